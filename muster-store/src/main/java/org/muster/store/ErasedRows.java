@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.BlockedNetwork;
@@ -34,6 +34,9 @@ public final class ErasedRows {
 
   /** Another zone or year moves a time by a multiple of this. */
   private static final long QUARTER_HOUR_MILLIS = 900_000;
+
+  /** From the westernmost zone to the easternmost. */
+  private static final long ALL_ZONES_MILLIS = 26 * 3_600_000L;
 
   private record Event(long millis, long source, long destination, long ports) {
     static Stream<Event> of(Row row) {
@@ -81,43 +84,77 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
 
-    Stream<Long> hashes() {
-      return Stream.of(exactly(), inAnyZone(), source, destination);
+    Stream<Long> proofs() {
+      return Stream.of(exactly(), source, destination);
+    }
+
+    Stream<Long> likenesses() {
+      return Stream.of(inAnyZone(), ~source, ~destination);
     }
   }
 
-  private ErasedRows() {}
+  private final Map<Long, Long> barred;
 
-  /** Returns a test that tells which of these rows have been erased. */
-  public static Predicate<Row> among(Transaction transaction, Stream<? extends Row> rows)
+  private ErasedRows(Map<Long, Long> barred) {
+    this.barred = barred;
+  }
+
+  /** Looks up which of these rows have been erased. */
+  public static ErasedRows among(Transaction transaction, Stream<? extends Row> rows)
       throws SQLException {
     long last = Bars.lastMillis(transaction.connection(), true);
     if (last == Head.NEVER) {
-      return _ -> false;
+      return new ErasedRows(Map.of());
     }
-    Map<Long, Long> barred =
+    return new ErasedRows(
         Bars.among(
             transaction.connection(),
             rows.flatMap(Event::of)
                 .filter(event -> event.millis() <= last)
-                .flatMap(Event::hashes)
-                .toList());
-    Predicate<Event> isBarred =
-        event ->
-            event
-                .hashes()
-                .anyMatch(hash -> event.millis() <= barred.getOrDefault(hash, Head.NEVER));
-    return row -> !barred.isEmpty() && Event.of(row).anyMatch(isBarred);
+                .flatMap(event -> Stream.concat(event.proofs(), event.likenesses()))
+                .toList()));
   }
 
-  /** Returns a batch without the rows and held records that have been erased. */
+  public boolean includes(Row row) {
+    return isBarred(row, Event::proofs);
+  }
+
+  /** Whether this is either an erased row that was read in another zone, or a similar one. */
+  public boolean mayInclude(Row row) {
+    return isBarred(row, Event::likenesses);
+  }
+
+  private boolean isBarred(Row row, Function<Event, Stream<Long>> hashes) {
+    return !barred.isEmpty()
+        && Event.of(row)
+            .anyMatch(
+                event ->
+                    hashes
+                        .apply(event)
+                        .anyMatch(hash -> event.millis() <= barred.getOrDefault(hash, Head.NEVER)));
+  }
+
+  /**
+   * Returns a batch without what has been erased, in which the rows that may have been are held.
+   */
   public static LogBatch leftOutOf(LogBatch batch, Transaction transaction) throws SQLException {
-    Predicate<Row> isErased =
+    ErasedRows erased =
         among(
             transaction,
             Stream.concat(
                 Streams.stream(batch.rows()), batch.remarks().stream().flatMap(LogBatch::rowsOf)));
-    return batch.without(isErased);
+    if (erased.barred.isEmpty()) {
+      return batch;
+    }
+    LogBatch rest = batch.without(erased::includes);
+    List<Remark> remarks = new ArrayList<>(rest.remarks());
+    Streams.stream(rest.rows())
+        .filter(erased::mayInclude)
+        .forEach(
+            row ->
+                remarks.add(
+                    new HeldRecord(HoldCause.POSSIBLY_ERASED, "", row.toString(), List.of(row))));
+    return rest.without(erased::mayInclude).withRemarks(remarks);
   }
 
   /**
@@ -141,15 +178,14 @@ public final class ErasedRows {
 
     List<Bar> bars = new ArrayList<>();
     if (events.size() >= MOST_ROWS) {
-      bars.add(allOf(address, Math.min(events.get(MOST_ROWS - 1).millis(), nowMillis)));
+      long unhashed = Math.min(events.get(MOST_ROWS - 1).millis(), nowMillis);
+      bars.add(allOf(address, unhashed));
+      bars.add(Bars.of(List.of(~erased), Math.min(unhashed + ALL_ZONES_MILLIS, nowMillis)));
     }
-
     bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
-    List<Event> ahead = events.stream().filter(event -> event.millis() > nowMillis).toList();
-    ahead.stream()
-        .mapToLong(Event::millis)
-        .max()
-        .ifPresent(newest -> bars.add(Bars.of(Lists.transform(ahead, Event::exactly), newest)));
+    if (!events.isEmpty()) {
+      bars.add(Bars.of(Lists.transform(events, Event::exactly), events.getFirst().millis()));
+    }
     return bars;
   }
 

@@ -22,6 +22,8 @@ public enum HoldCause {
 
   POSSIBLY_CUT("Each record may have lost the end of its last value."),
 
+  POSSIBLY_ERASED(
+      "Each is either an erased record that was read in another zone or year, or a similar one."),
   RUNNING_TOTAL("These totals may continue flows that have been counted already."),
 
   MISSING_OPTIONS("The exporter has not yet sent its sampling rate or its boot time."),

@@ -117,6 +117,10 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.repeat(saved));
   }
 
+  void uphold(List<SavedWithdrawal> former) throws StoreException {
+    commit(null, false, transaction -> FormerErasures.uphold(transaction.connection(), former));
+  }
+
   public RecentErasures recentErasures() {
     return recentErasures;
   }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
-import org.muster.core.schema.IpAddress;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 import org.slf4j.Logger;
@@ -29,6 +29,7 @@ public final class WithdrawalJournal {
   private final CopyOnWriteArrayList<Long> carriedOut = new CopyOnWriteArrayList<>();
   private volatile @Nullable Path file;
   private volatile boolean isSettled = true;
+  private volatile long sequenceAtOpening;
 
   WithdrawalJournal(SiteStore store) {
     this.store = store;
@@ -37,15 +38,21 @@ public final class WithdrawalJournal {
   /** Repeats the file's withdrawals that the store lacks. Call it before any batch or question. */
   public void open(Path file) throws IOException {
     this.file = file;
+    sequenceAtOpening = store.head().sequence();
     isSettled = false;
     settle(store.onWriter(WithdrawalIds::all));
-    for (SavedWithdrawal withdrawal : read(file)) {
+    for (SavedWithdrawal withdrawal : upgrade(file)) {
       if (!carriedOut.contains(withdrawal.getId())) {
         long rows = store.repeat(withdrawal).withdrawnRows();
         carriedOut.add(withdrawal.getId());
         LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
       }
     }
+  }
+
+  /** The last batch that the store had before {@link #open}. */
+  public long sequenceAtOpening() {
+    return sequenceAtOpening;
   }
 
   /** Stands for all the withdrawals that the store has carried out; 0 for none. Returns at once. */
@@ -70,12 +77,7 @@ public final class WithdrawalJournal {
       return;
     }
     try {
-      SavedWithdrawals next =
-          SavedWithdrawals.newBuilder()
-              .addAllWithdrawals(read(journal))
-              .addAllWithdrawals(withdrawals)
-              .build();
-      DurableFiles.replace(draftOf(journal), next.toByteString(), DurableFiles.OWNER_ONLY);
+      write(draftOf(journal), Iterables.concat(read(journal), withdrawals));
     } catch (IOException e) {
       throw new StoreException(
           "Nothing was withdrawn, since %s cannot be written (%s): make room on its disk."
@@ -114,28 +116,36 @@ public final class WithdrawalJournal {
     return file.resolveSibling(file.getFileName() + ".next");
   }
 
-  /**
-   * Release 0.2.0 saved only an erasure's address. It came no later than the file's last change.
-   */
-  private static SavedWithdrawal upgrade(SavedWithdrawal saved, long writtenMillis) {
-    if (saved.getAddress().isEmpty() || saved.getAtMillis() != 0) {
-      return saved;
+  /** Returns the file's withdrawals, and saves what had to be added to those of release 0.2.0. */
+  private List<SavedWithdrawal> upgrade(Path file) throws IOException {
+    List<SavedWithdrawal> found = read(file);
+    if (found.isEmpty()) {
+      return found;
     }
-    return saved.toBuilder()
-        .setAtMillis(writtenMillis)
-        .addBars(ErasedRows.allOf(IpAddress.of(saved.getAddress().toByteArray()), writtenMillis))
-        .build();
+    long written = Files.getLastModifiedTime(file).toMillis();
+    List<SavedWithdrawal> completed =
+        store.onWriter(connection -> FormerErasures.completed(connection, found, written));
+    List<SavedWithdrawal> former = completed.stream().filter(SavedWithdrawal::getIsFormer).toList();
+    if (!former.isEmpty()) {
+      store.uphold(former);
+    }
+    if (!completed.equals(found)) {
+      write(file, completed);
+    }
+    return completed;
+  }
+
+  private static void write(Path file, Iterable<SavedWithdrawal> withdrawals) throws IOException {
+    SavedWithdrawals all = SavedWithdrawals.newBuilder().addAllWithdrawals(withdrawals).build();
+    DurableFiles.replace(file, all.toByteString(), DurableFiles.OWNER_ONLY);
   }
 
   private static List<SavedWithdrawal> read(Path file) throws IOException {
     if (!Files.exists(file)) {
       return List.of();
     }
-    long written = Files.getLastModifiedTime(file).toMillis();
     try {
-      return SavedWithdrawals.parseFrom(Files.readAllBytes(file)).getWithdrawalsList().stream()
-          .map(saved -> upgrade(saved, written))
-          .toList();
+      return SavedWithdrawals.parseFrom(Files.readAllBytes(file)).getWithdrawalsList();
     } catch (InvalidProtocolBufferException damaged) {
       throw new IOException(
           file

@@ -59,23 +59,28 @@ public final class WithdrawnLines {
       // A retried packet's equal line may stay in another batch, and only its place tells it apart.
       String sql =
           """
-          WITH own AS (FROM record_hashes WHERE batch = %d AND fate <> %d)
-          SELECT *, hash IN (
-            SELECT hash FROM record_hashes WHERE batch NOT IN %s AND fate = %d
-              AND seconds BETWEEN (SELECT min(seconds) FROM own) AND (SELECT max(seconds) FROM own)
-          ) AS has_twin FROM own"""
+          WITH own AS (FROM record_hashes WHERE batch = %d AND fate <> %d),
+          staying AS (FROM record_hashes WHERE batch NOT IN %s AND fate = %d
+            AND seconds BETWEEN (SELECT min(seconds) FROM own) AND (SELECT max(seconds) FROM own))
+          SELECT *, hash IN (SELECT hash FROM staying) AS has_twin,
+            EXISTS (FROM staying WHERE hash = own.hash AND number = own.number) AS is_copy
+          FROM own"""
               .formatted(
                   batch,
                   RecordHashes.code(RecordHash.Fate.SKIPPED),
                   listed,
                   RecordHashes.code(RecordHash.Fate.NEW));
-      record Line(RecordHash hash, boolean hasTwin) {}
+      record Line(RecordHash hash, boolean hasTwin, boolean isCopy) {}
       for (Line line :
           Sql.list(
               connection,
               sql,
-              row -> new Line(RecordHashes.record(row), row.getBoolean("has_twin")))) {
-        if (inAnyValues) {
+              row ->
+                  new Line(
+                      RecordHashes.record(row),
+                      row.getBoolean("has_twin"),
+                      row.getBoolean("is_copy")))) {
+        if (inAnyValues && !line.isCopy()) {
           bar.addHashes(byPlace(line.hash()));
         }
         if (!line.hasTwin()) {

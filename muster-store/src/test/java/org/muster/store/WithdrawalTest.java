@@ -10,6 +10,7 @@ import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -321,7 +322,13 @@ class WithdrawalTest {
     long ahead = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
     List<Flow> rows =
         LongStream.concat(
-                LongStream.range(0, 30_000), LongStream.of(ahead, 30_000, ahead - 900_000))
+                LongStream.range(0, 30_000),
+                LongStream.of(
+                    ahead,
+                    Duration.ofDays(2).toMillis() + 30_000,
+                    ahead - 900_000,
+                    3_600_000,
+                    3_629_999))
             .mapToObj(time -> new Flow(time, 5, busy, busy, null, null, 1, 1, 1, null))
             .toList();
     store.append(LogBatch.of(Table.FLOWS, rows.subList(0, 30_001)));
@@ -331,6 +338,38 @@ class WithdrawalTest {
     store.transact(
         null, transaction -> transaction.append(ErasedRows.leftOutOf(again, transaction)));
     assertThat(count(store, Table.FLOWS)).isEqualTo(2);
+    assertThat(store.head().doubts().heldRecords())
+        .as("its first and last, an hour on")
+        .isEqualTo(2);
+  }
+
+  @Test
+  void anErasureOfTheLastReleaseKeepsItsRowsOutAndNoLaterOnes(@TempDir Path outside)
+      throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress erased = IpAddress.parse("203.0.113.7");
+    long later = System.currentTimeMillis() + Duration.ofMinutes(1).toMillis();
+    List<Flow> rows =
+        LongStream.of(0, later)
+            .mapToObj(time -> new Flow(time, 5, erased, erased, null, null, 1, 1, 1, null))
+            .toList();
+    store.append(LogBatch.of(Table.FLOWS, rows.subList(0, 1)));
+    store.withdraw(Withdrawal.ofAddress(erased));
+    var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    Files.write(journal, saved.build().toByteArray());
+    Files.setLastModifiedTime(journal, FileTime.fromMillis(later + 1_000));
+    store.transact(null, old -> Database.execute(old.connection(), "DELETE FROM bars"));
+
+    LogBatch again = LogBatch.of(Table.FLOWS, rows);
+    try (SiteStore restored = SiteStore.open(outside.resolve("copy"), "site")) {
+      for (SiteStore each : List.of(store, restored)) {
+        each.withdrawals().open(journal);
+        each.transact(null, reading -> reading.append(ErasedRows.leftOutOf(again, reading)));
+        assertThat(count(each, Table.FLOWS)).isOne();
+      }
+    }
   }
 
   private void openOnAFullDisk() throws StoreException {

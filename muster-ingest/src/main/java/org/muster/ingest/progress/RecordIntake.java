@@ -145,7 +145,7 @@ public final class RecordIntake {
       Admitted.Builder outcome)
       throws SQLException {
     RecordHashes site = new RecordHashes(transaction);
-    Predicate<Row> isErased =
+    ErasedRows erased =
         ErasedRows.among(
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
@@ -161,7 +161,7 @@ public final class RecordIntake {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
-      if (isWithdrawn.test(hash) || rows.stream().anyMatch(isErased)) {
+      if (isWithdrawn.test(hash) || rows.stream().anyMatch(erased::includes)) {
         hash = hash.with(Fate.SKIPPED, 0);
       }
       BatchPart part =
@@ -169,6 +169,8 @@ public final class RecordIntake {
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
+      } else if (rows.stream().anyMatch(erased::mayInclude)) {
+        part.remarks.add(new HeldRecord(HoldCause.POSSIBLY_ERASED, "", record.text(), rows));
       } else if (hash.fate() == Fate.HELD && !rows.isEmpty()) {
         part.remarks.add(new HeldRecord(HoldCause.REPEATED_RECORDS, "", record.text(), rows));
       } else if (!rows.isEmpty()

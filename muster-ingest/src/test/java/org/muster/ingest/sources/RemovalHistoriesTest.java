@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -38,6 +39,7 @@ import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.store.Withdrawal;
+import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 /** A site has the lines that were delivered, less those that were removed, in whichever order. */
 class RemovalHistoriesTest {
@@ -116,6 +118,36 @@ class RemovalHistoriesTest {
     assertThatThrownBy(() -> store.withdraw(Withdrawal.ofBatches(List.of(lastBatch()))))
         .hasMessageContaining("follower");
     assertThat(FirewallLog.stored(store)).hasSize(lines);
+  }
+
+  @Test
+  void anErasureOfTheLastReleaseOutlastsARestore() throws Exception {
+    restoreAfterAFormer(Step.ERASE);
+  }
+
+  @Test
+  @ExpectedFailure("removals-of-0-2-0-left-no-bars")
+  void aWithdrawalOfTheLastReleaseOutlastsARestore() throws Exception {
+    restoreAfterAFormer(Step.WITHDRAW);
+  }
+
+  private void restoreAfterAFormer(Step removal) throws Exception {
+    take(removal);
+    Path journal = top.resolve("marks/withdrawals");
+    var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    Files.write(journal, saved.build().toByteArray());
+    removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH, Step.RESTORE, Step.LOSE_DISK));
+  }
+
+  @Test
+  void withdrawingCopiesDoesNotBarTheirOriginals() throws Exception {
+    Path original = live;
+    live = Files.copy(live, top.resolve("kern.log"));
+    take(Step.CRASH);
+    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.of(store.head().sequence()), true));
+    live = original;
+    removedLinesStayOutAndOthersStayIn(List.of(Step.RESTORE));
   }
 
   @Test

@@ -14,6 +14,11 @@ public record StoreHistory(SiteStore store) implements OwnBatches {
   }
 
   @Override
+  public long sequenceAtOpening() {
+    return store.withdrawals().sequenceAtOpening();
+  }
+
+  @Override
   public boolean contradicts(Mark earlier) throws StoreException {
     return store
         .chainAt(earlier.sequence())

@@ -14,6 +14,11 @@ public interface OwnBatches {
   /** The newest batch that is on disk. Returns at once. */
   Mark newest();
 
+  /** The number of the last batch from before this run, whose sources may have begun already. */
+  default long sequenceAtOpening() {
+    return newest().sequence();
+  }
+
   /**
    * Returns whether this earlier mark describes batches other than those on the disk. It may block.
    */

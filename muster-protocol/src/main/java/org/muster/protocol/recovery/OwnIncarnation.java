@@ -181,7 +181,7 @@ final class OwnIncarnation {
           incarnation.getRecovering() ? present.get() : present.get().setSequence(0));
     }
     if (!recovering) {
-      next.clearLostWithdrawals().clearHasWithdrawnRows().clearLastRestoredBatch();
+      next.clearLostWithdrawals();
     }
     return next.setGeneration(generation()).setNumber(number).setRecovering(recovering).build();
   }

@@ -90,6 +90,7 @@ public final class Recovery {
   private final Set<Note> inherited = new HashSet<>();
 
   private final long numberAtStart;
+  private final long placement;
   private int timesCopied;
 
   /** Whether the operator has accepted a loss in this run. */
@@ -115,6 +116,7 @@ public final class Recovery {
     incarnation = new OwnIncarnation(overlay, disk, markedNote.atStart(), this::present);
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     numberAtStart = incarnation.number();
+    placement = overlay.roster().placementOf(overlay.self());
     markedNote.atStart().ifPresent(inherited::add);
     lostUntilMillis = incarnation.get().getLostUntilMillis();
     run = loop.random().nextLong();
@@ -141,8 +143,15 @@ public final class Recovery {
       // The last run may have ended between saving the roster and saving what follows from it.
       forgetWitnessesIfAlone();
     }
-    timesCopied = incarnation.get().getTimesCopied() + (machineWentBack() ? 1 : 0);
+    countCopy();
     witness.start();
+  }
+
+  /** The files of a move are meant to be copied, so whichever machine starts them is no copy. */
+  private void countCopy() {
+    Incarnation own = incarnation.get();
+    boolean hasMoved = own.hasPlacement() && own.getPlacement() < placement;
+    timesCopied = hasMoved ? 0 : own.getTimesCopied() + (machineWentBack() ? 1 : 0);
   }
 
   /**
@@ -213,13 +222,12 @@ public final class Recovery {
 
   /** Whether accepting the loss may bring withdrawn or erased rows back into answers. */
   public boolean hasLostWithdrawals() {
-    return incarnation.get().getHasWithdrawnRows();
+    return incarnation.get().getLostWithdrawals() != 0;
   }
 
   /** Whether a lost withdrawal that is repeated by this number would take another batch. */
   public boolean mayHaveReused(long sequence) {
-    long last = incarnation.get().getLastRestoredBatch();
-    return last > 0 && sequence > last;
+    return hasLostWithdrawals() && sequence > incarnation.get().getLastRestoredBatch();
   }
 
   /** Whether the disk may lack what this peer had stored for others, until {@link #refilled}. */
@@ -370,9 +378,7 @@ public final class Recovery {
     }
     if (waiver == Waiver.ANY_WITHDRAWALS || incarnation.get().getLostWithdrawals() != 0) {
       incarnation.update(Incarnation.Builder::clearWithdrawalsOwedFrom);
-    } else if (standing != Standing.INTACT
-        && atStart.sequence() > 0
-        && !incarnation.get().hasWithdrawalsOwedFrom()) {
+    } else if (standing != Standing.INTACT && !incarnation.get().hasWithdrawalsOwedFrom()) {
       incarnation.update(next -> next.setWithdrawalsOwedFrom(numberAtStart));
     }
     if (standing == Standing.INTACT) {
@@ -514,7 +520,10 @@ public final class Recovery {
       witness.rosterHasCaughtUp();
       anchor.lay(
           incarnation.get().getAnchor(),
-          stamp -> incarnation.update(next -> next.setAnchor(stamp).setTimesCopied(timesCopied)));
+          stamp ->
+              incarnation.update(
+                  next ->
+                      next.setAnchor(stamp).setTimesCopied(timesCopied).setPlacement(placement)));
     } else {
       loop.schedule(RETRY_MILLIS, this::layAnchorOnceCaughtUp);
     }
@@ -599,6 +608,7 @@ public final class Recovery {
       return;
     }
     lookForLostWithdrawals(note);
+    learnOfEarlierLoss(note);
     if (incarnation.isAllowedFor(note) || !incarnation.isCredible(note)) {
       return;
     }
@@ -617,6 +627,14 @@ public final class Recovery {
       if (beingLookedUp.get(noted).size() == 1) {
         lookUp(noted);
       }
+    }
+  }
+
+  private void learnOfEarlierLoss(Note note) {
+    if (note.getLostUntilMillis() > incarnation.get().getLostUntilMillis()
+        && incarnation.isCredible(note)) {
+      lostUntilMillis = note.getLostUntilMillis();
+      incarnation.update(next -> next.setLostUntilMillis(note.getLostUntilMillis()));
     }
   }
 
@@ -678,8 +696,10 @@ public final class Recovery {
       incarnation.update(
           next ->
               next.setLostWithdrawals(digest)
-                  .setHasWithdrawnRows(atStart.sequence() > 0)
-                  .setLastRestoredBatch(atStart.sequence()));
+                  .setLastRestoredBatch(
+                      own.hasLastRestoredBatch()
+                          ? own.getLastRestoredBatch()
+                          : history.sequenceAtOpening()));
     }
   }
 
@@ -688,6 +708,9 @@ public final class Recovery {
     if (!wentBack) {
       wentBack = true;
       witness.ownDiskWentBack();
+      if (!incarnation.get().getRefilling() && !incarnation.get().getRecovering()) {
+        incarnation.update(next -> next.setLastRestoredBatch(history.sequenceAtOpening()));
+      }
       incarnation.update(next -> next.setRefilling(true));
     }
   }
@@ -718,6 +741,7 @@ public final class Recovery {
         .setRecovering(incarnation.get().getRecovering())
         .setSequence(newest.sequence())
         .setChain(newest.chain())
+        .setLostUntilMillis(incarnation.get().getLostUntilMillis())
         .setEdition(edition.number())
         .setRun(run);
   }

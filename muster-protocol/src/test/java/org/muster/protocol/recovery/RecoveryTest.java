@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -1511,6 +1512,59 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(INTACT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void batchesThatSourcesReadAgainAtTheStartHaveReusedNumbers(int backedUp) {
+    Site site = startPact();
+    IntStream.range(0, backedUp).forEach(_ -> site.ingest());
+    Backup old = site.backUp();
+    site.withdrawals = 1;
+    site.ingest();
+    site.ingest();
+    site.restoreOnANewMachine(old);
+    site.withdrawals = 0;
+    site.readAtStart = backedUp;
+    IntStream.range(0, backedUp).forEach(_ -> site.batches.add(7L));
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.recovery.mayHaveReused(backedUp)).isFalse();
+    assertThat(site.recovery.mayHaveReused(backedUp + 1)).isTrue();
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.WITHDRAWALS_LOST);
+  }
+
+  @Test
+  void anAcceptedLossIsStillAGapAfterTheSameRestore() {
+    Site site = startPact();
+    site.ingest();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restoreOnANewMachine(old);
+    site.restart();
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+    long lostUntil = site.recovery.lostUntilMillis();
+    site.restoreOnANewMachine(old);
+    site.restart();
+    assertThat(site.recovery.lostUntilMillis()).isPositive().isGreaterThanOrEqualTo(lostUntil);
+  }
+
+  @Test
+  void theFilesOfAMoveAreNoCopyButTheirBackupIs() {
+    Site site = startPact();
+    site.restoreOnANewMachine(site.backUp());
+    roster =
+        roster.with(
+            List.of(
+                Records.declare(
+                    roster,
+                    roster.find(site.name).orElseThrow(),
+                    move -> move.setPlacement(1),
+                    ModelNotary.of(roster, site.name))));
+    site.restart();
+    assertThat(site.recovery.timesCopied()).isZero();
+    site.restoreOnANewMachine(site.backUp());
+    site.restart();
+    assertThat(site.recovery.timesCopied()).isOne();
+  }
+
   @Test
   void aRestoredCopyRemembersThatItIsOne() {
     Site site = startPact();
@@ -1811,11 +1865,17 @@ class RecoveryTest {
     boolean knowsOfItsRestore;
     int copies;
     long withdrawals;
+    int readAtStart;
 
     Site(String name) {
       this.name = name;
       host = world.addHost(name);
       build();
+    }
+
+    @Override
+    public long sequenceAtOpening() {
+      return batches.size() - readAtStart;
     }
 
     @Override

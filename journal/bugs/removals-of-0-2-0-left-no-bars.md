@@ -1,0 +1,18 @@
+# Removals that 0.2.0 made did not keep their rows out after the upgrade
+
+**Partly fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
+
+**How it showed.** With 0.2.0, import a file and erase an address. Upgrade, undo the import, and import again: all 30 erased rows were back.
+After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost an erased address's later lines.
+
+**Cause.** That release saved neither times nor bars. An erasure's bar was added only to a store that lacked the erasure, and held up to the journal's last change.
+
+**Fix.** The first start completes those entries from the store, which still has each erasure's time in its ledger. Every start adds their bars to a store that lacks them.
+
+**Test.** `WithdrawalTest.anErasureOfTheLastReleaseKeepsItsRowsOutAndNoLaterOnes` and `RemovalHistoriesTest.anErasureOfTheLastReleaseOutlastsARestore`.
+
+**Cost.** The erased rows are gone, so such an erasure bars all of its address's lines that are dated before it, even from a file that the site had not seen.
+If the store is lost before the upgrade's first start, the journal's last change must serve as the time.
+
+**What remains.** A backup from before a withdrawal that 0.2.0 made lets a followed file bring those lines back. Making their bars from the store was built, and failed:
+0.2.0 deleted their hashes. Barring them by the bookmarks' offsets has not been tried. `aWithdrawalOfTheLastReleaseOutlastsARestore` is expected to fail.
