@@ -1,6 +1,9 @@
 package org.muster.cli.asking;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
@@ -14,6 +17,7 @@ import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.StatusLine;
+import org.muster.client.lists.ListTable;
 import org.muster.core.files.TextInput;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -77,12 +81,7 @@ public final class QueryCommand implements Callable<Integer> {
     MusterClient client = peer.client();
     Question question = question(client);
     try {
-      Answer answer =
-          ProgressLine.ask(
-              client,
-              question.withTables(lists.read(command.getErr())),
-              command.getErr(),
-              StatusLine.isTerminal());
+      Answer answer = ProgressLine.ask(client, question, command.getErr(), StatusLine.isTerminal());
       AnswerPrinter.printAll(command, client, answer, format, wholeManifest, withContext);
       return ExitCode.OK;
     } catch (PeerException error) {
@@ -92,7 +91,7 @@ public final class QueryCommand implements Callable<Integer> {
 
   private Question question(MusterClient client) throws IOException {
     if (text != null && earlier == null) {
-      return terms.question(sqlOf(text));
+      return terms.question(sqlOf(text)).withTables(lists.read(spec.commandLine().getErr()));
     }
     Question blank = terms.question("");
     if (text != null
@@ -103,7 +102,20 @@ public final class QueryCommand implements Callable<Integer> {
           spec.commandLine(),
           "Give either SQL, or --missing-from, which also sets the sites and the time.");
     }
-    return blank.forThoseMissingFrom(client.fetch(earlier));
+    Answer answer = client.fetch(earlier);
+    Map<String, ListTable> tables = lists.read(spec.commandLine().getErr());
+    for (JsonNode read : new ObjectMapper().readTree(answer.json()).path("lists")) {
+      String name = read.path("name").asText();
+      ListTable given = tables.get(name);
+      if (given != null
+          && !ListOptions.identify(name, given).sha256().equals(read.path("sha256").asText())) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "That answer read another list as %s, of %d rows. Attach the same file."
+                .formatted(name, read.path("rows").asInt()));
+      }
+    }
+    return blank.forThoseMissingFrom(answer).withTables(tables);
   }
 
   /** The SQL that an argument stands for. A dash stands for standard input. */

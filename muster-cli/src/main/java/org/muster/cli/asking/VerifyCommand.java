@@ -25,12 +25,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.ListOptions;
 import org.muster.cli.options.NamedFile;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.Answer;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
-import org.muster.client.lists.ListTable;
 import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.TextInput;
@@ -47,7 +47,6 @@ import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.verification.ManifestRules;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.lists.AnswerReferences;
-import org.muster.sql.lists.AttachedList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -145,7 +144,8 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     List<UsedList> lists = verifier.answer().subject().lists();
     for (Map.Entry<String, Path> table : NamedFile.byName(tables).entrySet()) {
-      if (!lists.contains(asList(table.getKey(), table.getValue()))) {
+      if (!lists.contains(
+          ListOptions.identify(table.getKey(), IndicatorFile.read(table.getValue()).table()))) {
         problems.add("It did not read " + table.getValue() + " as " + table.getKey() + ".");
       }
     }
@@ -255,15 +255,6 @@ public final class VerifyCommand implements Callable<Integer> {
             .map(member -> member.path("site").asText())
             .collect(Collectors.toSet());
     return site -> audience.isAll() || addressed.contains(site);
-  }
-
-  private static UsedList asList(String name, Path file) throws IOException {
-    ListTable table = IndicatorFile.read(file).table();
-    List<AttachedList.Column> columns =
-        table.columns().stream()
-            .map(column -> new AttachedList.Column(column.name(), column.type()))
-            .toList();
-    return UsedList.of(AttachedList.of(name, columns, table.rows()).reference());
   }
 
   private Terms terms() {

@@ -10,6 +10,8 @@ import java.util.Map;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
+import org.muster.core.attestation.Subject.UsedList;
+import org.muster.sql.lists.AttachedList;
 import picocli.CommandLine.Option;
 
 /** The analyst's own lists, as files. */
@@ -29,6 +31,15 @@ public final class ListOptions {
     file.notes().forEach(note -> notes.println("  " + TextTable.harmless(note)));
     notes.flush();
     return file.table();
+  }
+
+  /** The list as an answer that read it would name it. */
+  public static UsedList identify(String name, ListTable table) {
+    List<AttachedList.Column> columns =
+        table.columns().stream()
+            .map(column -> new AttachedList.Column(column.name(), column.type()))
+            .toList();
+    return UsedList.of(AttachedList.of(name, columns, table.rows()).reference());
   }
 
   public Map<String, ListTable> read(PrintWriter notes) throws IOException {

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.client.Addressees;
@@ -86,6 +89,32 @@ class ScopedQuestionsIT {
         Answer.parse(muster("query", "--format=json", "--missing-from=" + lacking.id()).out());
     assertThat(rest.rows()).hasToString("[[\"site-0001\"], [\"site-0004\"]]");
     assertThat(rest.asOf()).isEqualTo(lacking.asOf());
+  }
+
+  @Test
+  void theMissingAreAskedWithTheSameListOrNotAtAll(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("iocs.txt"), "192.0.2.1\n");
+    String table = "--table=iocs=" + file;
+    String sql = "SELECT count(*) FROM flows WHERE src_ip IN (SELECT ip FROM iocs)";
+    String lacking =
+        Answer.parse(
+                Launcher.muster(
+                        "query",
+                        "--url=" + pact.site(0).url(),
+                        "--token=" + pact.site(0).token(),
+                        "--format=json",
+                        "--min-coverage=0",
+                        "--max-lag=0s",
+                        table,
+                        sql)
+                    .out())
+            .id();
+    assertThat(muster("query", table, "--missing-from=" + lacking).exit()).isZero();
+
+    Files.writeString(file, "192.0.2.2\n");
+
+    assertThat(muster("query", table, "--missing-from=" + lacking).err())
+        .contains("read another list as iocs");
   }
 
   @Test

@@ -174,6 +174,43 @@ class MishapsIT {
   }
 
   @Test
+  void signingOutLeavesNoQuestionBehind() {
+    browser.click("#whom option[value=local]");
+    browser.ask(NUMBERS);
+    browser.see("#verdict", "30 rows");
+    browser.click("#library", "Beacons");
+    browser.click("#sign-out");
+    browser.see("#sign-in", "Use a token");
+    browser.back();
+    browser.see("#sign-in", "Use a token");
+    browser.fill("#token", pact.site(0).token());
+    browser.run("arguments[0].click(); arguments[0].click()", browser.find("#sign-in button"));
+
+    browser.see("#health-button", "is ready");
+    assertThat(browser.question()).doesNotContain(NUMBERS);
+  }
+
+  @Test
+  void onePageIsNotSortedFilteredOrExportedAsIfItWereAll() {
+    browser.click("#whom option[value=local]");
+    browser.ask("SELECT a FROM generate_series(1, 400) a, generate_series(1, 400) b LIMIT 120000");
+    browser.see("#verdict", "LIMIT of 120,000 was reached");
+    assertThat(browser.count("#view th button")).isZero();
+    assertThat(browser.find("#view input").isDisplayed()).isFalse();
+    browser.click("#export");
+    browser.see("#menu", "cannot export several pages");
+  }
+
+  @Test
+  void anOpenHealthNoticesThatItsPeerIsGone() {
+    browser.click("#health-button");
+    browser.see("#dialog", "is ready");
+    browser.run("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
+    browser.see("#dialog", "cannot be reached");
+    assertThat(browser.text("#dialog")).doesNotContain("is ready");
+  }
+
+  @Test
   void savingWhileThePeerIsDownSaysSo() {
     browser.run("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
     browser.click("#save");

@@ -1,15 +1,21 @@
 package org.muster.peer.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -136,6 +142,94 @@ class SavedWorkIT {
 
     open("SELECT 17");
     assertThat(browser.value("#coverage")).isEqualTo("90");
+  }
+
+  @Test
+  void anEditKeepsTheTermsAndTheValuesThroughAReload() throws IOException {
+    call(
+        "PUT",
+        "saved",
+        "{'question': {'sql': 'SELECT $1', 'parameters': [7], 'min_coverage': 0.5, 'max_lag_ms': 600000}}");
+    open("SELECT $1");
+    browser.clearEditor();
+    browser.type("SELECT $1 + 1");
+    browser.reload();
+    browser.seeInEditor(".cm-content", "+ 1");
+    browser.click("#watch");
+    assertThat(browser.value("#parameter-1")).isEqualTo("7");
+    browser.click("#confirm");
+    browser.see("#dialog", "Watch this question");
+    browser.fill("#saved-name", "kept");
+    confirm();
+
+    assertThat(call("GET", "saved", "").toString()).contains("+ 1", ":[7]", ":0.5", ":600000");
+  }
+
+  @Test
+  void aLocalQuestionIsNotSavedOverAWatchedOne() throws IOException {
+    JsonNode before = call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    open("SELECT 1");
+    browser.click("#whom option[value=local]");
+    browser.click("#watch");
+    browser.click("#confirm");
+
+    browser.see("#dialog", "cannot be watched");
+    assertThat(call("GET", "saved", "")).isEqualTo(before);
+  }
+
+  @Test
+  void anAdministratorsEditLeavesAQuestionWithItsOwner() throws Exception {
+    String token =
+        Launcher.muster(
+                "token", "add", "--config", RunningPact.configurationOf(pact.site(0)), "alice")
+            .out()
+            .strip();
+    for (String each : List.of(token, pact.site(0).token())) {
+      browser.run("sessionStorage.setItem('token', arguments[0])", each);
+      Browser.eventually(
+          () -> browser.run("await (await import('/console/api.js')).get('/v1/status')"));
+      browser.click("#watch");
+      browser.fill("#saved-name", "kept");
+      confirm();
+    }
+
+    assertThat(call("GET", "saved", "").path("saved_by").asText()).isEqualTo("alice");
+    assertThat(call("GET", "standing", "").path("analyst").asText()).isEqualTo("alice");
+  }
+
+  @Test
+  void aWebhookThatIsTypedAgainIsStillSigned() throws IOException {
+    List<Boolean> signed = new CopyOnWriteArrayList<>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          if (new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("987654321")) {
+            signed.add(exchange.getRequestHeaders().containsKey("Muster-Signature"));
+          }
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/hook";
+      call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+      call(
+          "PUT",
+          "standing",
+          "{'every_ms': 60000, 'webhook': '%s', 'webhook_secret': 's'}".formatted(url));
+      browser.clearEditor();
+      browser.type("SELECT '987654321'");
+      browser.click("#watch");
+      browser.fill("#saved-name", "kept");
+      browser.fill("#watch-webhook", url);
+      confirm();
+
+      Browser.eventually(() -> assertThat(signed).containsOnly(true));
+    } finally {
+      server.stop(0);
+    }
   }
 
   private void open(String itsText) {

@@ -117,17 +117,21 @@ class SightingsIT {
     browser.click("#tab-audit");
     browser.see("#dialog tbody", "<b>curious");
     browser.screenshot("audit");
+    browser.click("#audit-site option[value=site-0000]");
+    browser.see("#dialog", "Since ");
+    assertThat(browser.text("#dialog")).doesNotContain("<b>curious");
     browser.click("#tab-sources");
     browser.see("#dialog", "Records held in doubt: 0");
     browser.screenshot("sources");
     browser.click("#tab-grants");
     browser.see("#dialog", "Times the usual limits");
     browser.fill("#grant-names", "site-0000");
-    browser.click("#grant");
+    browser.run("arguments[0].click(); arguments[0].click()", browser.find("#grant"));
     browser.see("#grants", "10 times the limits for site-0000");
     browser.screenshot("grants");
     browser.click("#tab-budgets");
     browser.see("#dialog tbody", "of 120,000");
+    assertThat(pact.site(0).client().get("/v1/grants").path("grants").size()).isOne();
   }
 
   @Test

@@ -114,6 +114,22 @@ const repeated = answer(
 );
 check("two values for one point", chartable(repeated), null);
 
+const records = answer(
+  "",
+  ["ts timestamp", "src_port integer", "bytes bigint"],
+  Array.from({ length: 9 }, (_, minute) => [at(minute), 50_000 + minute, 60]),
+);
+check("single records are no series", chartable(records), null);
+
+for (const sql of [
+  `SELECT 1 FROM flows WHERE ${recent} OR bytes > 5`,
+  `SELECT 1 FROM flows -- WHERE ${recent}`,
+  `SELECT count(*) FILTER (WHERE ${recent}) FROM flows`,
+  `SELECT 1 FROM flows WHERE src_ip IN (SELECT src_ip FROM firewall WHERE ${recent})`,
+]) {
+  check(sql, String(rangeToFollow({ ...afterAnHour, sql }, 61 * MINUTE).from), "-Infinity");
+}
+
 const ports = answer(
   "",
   ["kind text", "dst_port integer", "flows bigint"],

@@ -4,14 +4,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import org.muster.client.lists.IndicatorFile;
+import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.files.TextInput;
 import org.muster.core.plan.ListEncoding;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.HttpException;
 
-/** The HTTP call that reads a file of indicators as the command line does. It stores nothing. */
+/** The HTTP calls that read and hash lists as the command line does. They store nothing. */
 public final class ListCalls {
   /** These leave room for comments and repeats beside the most that a list may have. */
   private static final int MOST_LINES = 4 * ListEncoding.MOST_ROWS;
@@ -30,6 +32,20 @@ public final class ListCalls {
         Right.ASK,
         LargeRequests.MAX_BYTES,
         call -> large.serveInTurn(call, ListCalls::parse));
+    routes.add(
+        "POST /v1/list-hashes",
+        Right.ASK,
+        LargeRequests.MAX_BYTES,
+        call -> large.serveInTurn(call, ListCalls::hash));
+  }
+
+  /** Names a question's lists as its answer would. */
+  private static void hash(Routes.Call call) throws HttpException, IOException {
+    List<UsedList> lists =
+        QuestionReader.read(call.caller().name(), call.exchange().body()).lists().stream()
+            .map(list -> UsedList.of(list.reference()))
+            .toList();
+    call.exchange().reply(Replies.JSON.createObjectNode().putPOJO("lists", lists));
   }
 
   private static void parse(Routes.Call call) throws HttpException, IOException {

@@ -4,19 +4,29 @@ import static org.muster.peer.api.Replies.JSON;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
 import java.util.List;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.sources.Exporters;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.Caller.Right;
+import org.muster.peer.http.HttpException;
 
 /** The HTTP call that says what has become of each log source's records. */
 public final class SourceCalls {
   private SourceCalls() {}
 
-  /** Adds the call. Its reply quotes raw log lines, so it needs the right to ingest. */
+  /** Adds the call. Its reply quotes raw log lines, so it is not for those who only ask. */
   public static void addTo(Routes routes, List<SourceStatus> sources) {
-    routes.add("GET /v1/sources", Right.INGEST, call -> call.exchange().reply(describe(sources)));
+    routes.add(
+        "GET /v1/sources",
+        call -> {
+          if (Collections.disjoint(
+              call.caller().rights(), List.of(Right.INGEST, Right.ADMINISTER))) {
+            throw new HttpException(403, "forbidden", "This token has no right to ingest.");
+          }
+          call.exchange().reply(describe(sources));
+        });
   }
 
   private static ObjectNode describe(List<SourceStatus> sources) {

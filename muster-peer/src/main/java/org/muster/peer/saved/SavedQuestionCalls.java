@@ -76,8 +76,7 @@ public final class SavedQuestionCalls {
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
     // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
     entry.askedBy(analyst);
-    saved.save(call.caller(), entry);
-    return JSON.valueToTree(entry.withoutTables());
+    return JSON.valueToTree(saved.save(call.caller(), entry).withoutTables());
   }
 
   private JsonNode delete(Call call) throws HttpException, IOException {

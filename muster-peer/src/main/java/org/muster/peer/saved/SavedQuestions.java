@@ -91,10 +91,18 @@ public final class SavedQuestions {
     return records.read(brief(name).name());
   }
 
-  synchronized void save(Caller caller, SavedQuestion saved) throws HttpException, IOException {
-    if (briefs.containsKey(saved.name())) {
-      brief(saved.name()).checkMayChange(caller);
-    }
+  synchronized SavedQuestion save(Caller caller, SavedQuestion edited)
+      throws HttpException, IOException {
+    SavedQuestion former = briefs.containsKey(edited.name()) ? brief(edited.name()) : edited;
+    former.checkMayChange(caller);
+    // An administrator's edit leaves a question with its owner.
+    SavedQuestion saved =
+        new SavedQuestion(
+            edited.name(),
+            edited.description(),
+            former.savedBy(),
+            edited.savedAt(),
+            edited.question());
     if (saved.withoutTables().question().toString().length() > MOST_BRIEF_CHARACTERS) {
       throw HttpException.badRequest(
           "A saved question may have %d characters. Attach long lists as tables."
@@ -117,6 +125,7 @@ public final class SavedQuestions {
     }
     records.write(saved.name(), saved);
     keep(saved.name(), brief);
+    return saved;
   }
 
   synchronized void delete(String name) throws IOException {

@@ -64,13 +64,19 @@ public final class StandingCalls {
     Request request = JsonFiles.readRequest(call.exchange(), Request.class);
     List<String> keyColumns = requireNonNullElse(request.keyColumns(), List.of());
     Webhook webhook = webhook(request);
-    if (webhook == null && request.keepWebhook()) {
-      webhook = standing.settingsOf(call.name()).map(Settings::webhook).orElse(null);
+    Webhook former = standing.settingsOf(call.name()).map(Settings::webhook).orElse(null);
+    if (request.keepWebhook()
+        && former != null
+        && (webhook == null || webhook.equals(new Webhook(former.url(), null)))) {
+      webhook = former;
     }
     Settings settings =
         new Settings(
             call.name(),
-            call.caller().name(),
+            standing
+                .ownerWhoMay(call.name(), webhook)
+                .filter(call.caller()::mayActFor)
+                .orElse(call.caller().name()),
             checked("every_ms", request.everyMs()),
             checked(
                 "expires_in_ms", requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),

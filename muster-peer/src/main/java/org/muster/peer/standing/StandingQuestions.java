@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
@@ -75,6 +76,15 @@ public final class StandingQuestions implements Closeable {
 
   synchronized Optional<Settings> settingsOf(String name) {
     return Optional.ofNullable(questions.get(name)).map(StandingQuestion::settings);
+  }
+
+  /** The question's analyst, unless they may no longer ask, or may not have this webhook called. */
+  Optional<String> ownerWhoMay(String name, @Nullable Webhook webhook) {
+    Permissions permissions = services.permissions();
+    return settingsOf(name)
+        .map(Settings::analyst)
+        .filter(permissions::mayAsk)
+        .filter(owner -> webhook == null || permissions.objection(owner, webhook).isEmpty());
   }
 
   /** Throws what {@link #put} would, and changes nothing. */

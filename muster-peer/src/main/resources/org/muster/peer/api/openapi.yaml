@@ -699,6 +699,33 @@ paths:
                   skipped: {type: integer, description: The records that had no address.}
                   notes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/list-hashes:
+    post:
+      summary: Name a question's lists as its answer would. Nothing is asked or stored.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Question"}
+      responses:
+        "200":
+          description: Each list's name, rows and hash.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lists]
+                properties:
+                  lists:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, rows, sha256]
+                      properties:
+                        name: {type: string}
+                        rows: {type: integer}
+                        sha256: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/context:
     post:
       summary: Give the owner and country of addresses or networks, from this peer's MMDB files.

@@ -86,9 +86,13 @@ async function* events(response) {
 
 const parseAnswer = (json) => ({ ...parse(json), json });
 
+/** A parameter goes back as the number that it was, unless JavaScript would round it. */
+const asParameter = (value) => (value instanceof Numeral && Number.isSafeInteger(+value) ? +value : value);
+
 /** Parses JSON, and makes a Numeral of each number in an array, which is where rows have their values. */
 function parse(json) {
-  return JSON.parse(json, function (_, value, context) {
+  return JSON.parse(json, function (key, value, context) {
+    if (key === "parameters") return value?.map(asParameter) ?? null;
     if (typeof value !== "number" || !Array.isArray(this)) return value;
     // An older browser gives no source text, and may have rounded.
     return new Numeral(context?.source ?? (Math.abs(value) > Number.MAX_SAFE_INTEGER ? "≈" : "") + value);

@@ -23,9 +23,14 @@ export const select = (choices, properties) =>
 /**
  * Tells the other parts of an event, so that no two modules need to import each other.
  *
- * - `ask`, with SQL: the analyst has chosen a follow-up question.
+ * - `follow-up`, with what differs from the question of the answer on the screen: ask that.
+ * - `ask-missing`: ask that answer's question of the sites that it lacks.
+ * - `ask-over`, with SQL: ask the form's question over another range of time.
+ * - `search-pact`, with SQL: ask other sites, even if the form's question is local.
+ * - `reword`, with SQL: change the form's text alone.
+ * - `attached`: a list has been attached for the form's question.
  * - `new-question`, with SQL: the analyst begins afresh, under the default terms.
- * - `edited`: the question's text has changed.
+ * - `edited`: the form's question has changed.
  * - `library`, perhaps with the name of a tab to show: the history, or a saved or standing question, has changed.
  * - `silence`: the peer has not replied in time.
  * - `appearance`: the theme or the time zone has changed.

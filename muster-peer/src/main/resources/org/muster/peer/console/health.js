@@ -3,9 +3,9 @@
 import { get } from "./api.js";
 import { table } from "./answer/table.js";
 import { byId, element, on, paragraph } from "./dom.js";
-import { count, roughly } from "./format.js";
+import { count, plural, roughly } from "./format.js";
 import { audit, budgets, grants, sources } from "./site.js";
-import { showDialog, tabs } from "./widgets.js";
+import { live, showDialog, tabs } from "./widgets.js";
 
 const EVERY_MILLIS = 15_000;
 const PATIENCE_MILLIS = 5000;
@@ -40,18 +40,27 @@ async function refresh() {
   button.classList.toggle("troubled", problems.length > 0);
 }
 
-async function showDetails() {
-  const [{ summary, problems }, counters] = await Promise.all([examine(), get("/v1/counters").catch(() => ({}))]);
+async function findings() {
+  const roster = get("/v1/roster", AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
+  const { summary, problems } = await examine();
+  const silent = (await roster)?.members.filter(({ link }) => link === "silent").length;
+  if (silent) problems.push(`This peer hears nothing from ${plural(silent, "member")}.`);
+  if (silent === undefined) problems.push("This peer has not said which members it hears from.");
   const calm = "The peer sees nothing wrong yet. Sources shows what each source has sent lately.";
-  const findings = problems.length ? problems : [calm];
-  const health = async () => [
-    element("ul", {}, ...findings.map((finding) => element("li", {}, finding))),
-    table(["counter", "value"], Object.entries(counters)),
-  ];
+  const items = (problems.length ? problems : [calm]).map((finding) => element("li", {}, finding));
+  return [paragraph("", summary), element("ul", {}, ...items)];
+}
+
+async function health() {
+  const counters = get("/v1/counters", AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => ({}));
+  return [await live(findings), table(["counter", "value"], Object.entries(await counters))];
+}
+
+function showDetails() {
   const views = { Health: health, Sources: sources, Budgets: budgets, Audit: audit, Grants: grants };
   const list = element("div", { role: "tablist" });
   const panel = element("div", { role: "tabpanel" });
-  showDialog(summary, list, panel);
+  showDialog("This site", list, panel);
   tabs(list, Object.keys(views), async (name) => {
     // Each choice fills a node of its own, so that a slow view cannot replace a later one.
     const view = element("div", {}, "Loading …");

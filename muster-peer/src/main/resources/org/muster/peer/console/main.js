@@ -11,13 +11,14 @@ import { answerId, get, token } from "./api.js";
 import { byId, element, emit } from "./dom.js";
 import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
+import { forgetAll } from "./kept.js";
 import { firstRecipe, loadCookbook } from "./library/cookbook.js";
 import { startSaving } from "./library/saved.js";
 import { startLibrary } from "./library/sidebar.js";
 import { startWatching } from "./library/standing.js";
 import { answerLink, fragment } from "./navigation.js";
-import { resume, startAsking } from "./question/asking.js";
-import { editor } from "./question/editor.js";
+import { followLocation, startAsking } from "./question/asking.js";
+import { startForm } from "./question/form.js";
 import { startLists } from "./question/lists.js";
 import { learnSchema } from "./question/sql.js";
 import { startTimePicker } from "./question/time-picker.js";
@@ -35,9 +36,10 @@ async function enter() {
     byId("token").focus();
     return;
   }
+  if (!byId("work").hidden) return;
   byId("sign-in").hidden = true;
   ["work", "health-button", "open", "sign-out"].forEach((id) => (byId(id).hidden = false));
-  editor.start(firstRecipe());
+  startForm(firstRecipe());
   startAsking();
   startTimePicker();
   startLists();
@@ -47,7 +49,7 @@ async function enter() {
   offerZones();
   watchHealth();
   drawMap();
-  resume();
+  followLocation();
 }
 
 /** @param {Error & {details?: {code: string}}} error */
@@ -84,10 +86,23 @@ byId("sign-in").onsubmit = (event) => {
   token.set(byId("token").value.replace(/[^!-~]|["']/g, ""), byId("remember").checked);
   enter();
 };
-byId("sign-out").onclick = () => {
+
+function signOut() {
   token.forget();
-  location.replace("/");
+  forgetAll();
+  document.body.hidden = true;
+  history.replaceState(null, "", "/");
+  location.reload();
+}
+
+const otherTabs = new BroadcastChannel("sign-out");
+otherTabs.onmessage = signOut;
+byId("sign-out").onclick = () => {
+  otherTabs.postMessage(null);
+  signOut();
 };
+// The browser may bring a page back just as it was left, after its analyst has signed out.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 byId("open").onsubmit = (event) => {
   event.preventDefault();
   location.assign(answerLink(answerId(byId("open-id").value)));

@@ -1,9 +1,9 @@
 // The views of this site in the dialog behind the header's button: its budgets, and what its administrator sees.
 import { table } from "./answer/table.js";
 import { ask, get, send } from "./api.js";
-import { button, element, paragraph } from "./dom.js";
+import { button, element, paragraph, select } from "./dom.js";
 import { count, HOUR, time, zone } from "./format.js";
-import { field } from "./widgets.js";
+import { field, live } from "./widgets.js";
 
 /**
  * @typedef {{site: string, budgets?: Record<string, {left: number, per_hour: number}>}} SiteBudgets
@@ -12,6 +12,7 @@ import { field } from "./widgets.js";
  *   release?: {rows: number, bytes: number, columns?: string[]}, recipients?: string[]}} AuditEntry
  */
 
+const MOST_AUDIT_ENTRIES = 500;
 const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses"];
 
 export async function budgets() {
@@ -38,14 +39,19 @@ const RECENT_RECORDS = ["flows", "firewall"]
 export async function sources() {
   const [all, recent] = await Promise.all([get("/v1/sources"), ask({ sql: RECENT_RECORDS, local: true })]);
   const { held_records = 0, gaps = [] } = recent.manifest.covered[0];
+  const lacking = gaps.length ? "The last hour has these gaps, some perhaps joined." : "The last hour has no gap.";
+  const totals = all.sources.map((/** @type {{malformed: Record<string, number>}} */ source) => ({
+    ...source,
+    malformed: Object.values(source.malformed).reduce((sum, lines) => sum + lines, 0),
+  }));
   const exporters = all.sources.flatMap((/** @type {{name: string, exporters?: object[]}} */ { name, exporters }) =>
     (exporters ?? []).map((exporter) => ({ name, ...exporter })),
   );
   return [
     table(recent.columns, recent.rows),
-    paragraph("", `Records held in doubt: ${count(held_records)}. Gaps in the last hour: ${gaps.length}.`),
+    paragraph("", `Records held in doubt: ${count(held_records)}. ${lacking}`),
     listing(gaps, "from to cause records"),
-    listing(all.sources, "name stored skipped trouble"),
+    listing(totals, "name stored skipped malformed trouble latest_problems"),
     listing(exporters, "name address records_in_last_minute seconds_since_last_record lost_records lost_datagrams"),
   ];
 }
@@ -60,7 +66,23 @@ function listing(entries, fields) {
 }
 
 export async function audit() {
-  const { entries, since } = await get("/v1/audit");
+  const { members } = await get("/v1/members");
+  const names = members.map((/** @type {{site: string}} */ { site }) => [site, site]);
+  const asker = select([["", "any site"], ...names], { id: "audit-site" });
+  const view = element("div", {}, ...(await auditOf("")));
+  asker.onchange = async () => {
+    const site = asker.value;
+    view.replaceChildren("Loading …");
+    const nodes = await auditOf(site).catch((error) => [paragraph("problem", error.message)]);
+    if (site === asker.value) view.replaceChildren(...nodes);
+  };
+  return [element("label", {}, "Asked by ", asker), view];
+}
+
+/** @param {string} site empty for all */
+async function auditOf(site) {
+  const { entries, since } = await get(`/v1/audit?${new URLSearchParams(site ? { site } : {})}`);
+  const isWhole = entries.length < MOST_AUDIT_ENTRIES;
   const row = (/** @type {AuditEntry} */ { at, asked, outcome, reason, release, recipients = [] }) => [
     at,
     asked.analyst ? `${asked.analyst} at ${asked.site}` : asked.site,
@@ -73,51 +95,60 @@ export async function audit() {
   const columns = [{ name: "time", type: "timestamp" }, "asked by", "outcome", "rows", "sent to", "from", "question"];
   return [
     paragraph("faint", `Since ${time(since)} ${zone.get()}. The command muster audit shows earlier entries.`),
-    table(columns, entries.map(row)),
+    isWhole ? "" : paragraph("notice", `These are only the newest ${MOST_AUDIT_ENTRIES}, so they have no filter.`),
+    table(columns, entries.map(row), String, isWhole),
   ];
 }
 
 export async function grants() {
-  const list = element("ul", { id: "grants" });
+  const list = element("div", { id: "grants" });
   const problem = element("p", { role: "alert" });
   const item = (/** @type {Grant} */ { id, names, kinds, regions, times, until }) =>
     element(
       "li",
       {},
-      `${times} times the limits for ${[...names, ...kinds, ...regions].join(", ")}, `,
-      `until ${time(until)} ${zone.get()} `,
+      `${times} times the limits for `,
+      [names, kinds, regions].flatMap((words) => words.join(" or ") || []).join(", if also "),
+      `, until ${time(until)} ${zone.get()} `,
       button("Revoke", () => change(send("DELETE", `/v1/grants/${id}`, undefined))),
     );
-  const refresh = async () => list.replaceChildren(...(await get("/v1/grants")).grants.map(item));
+  const inForce = async () => [element("ul", {}, ...(await get("/v1/grants")).grants.map(item))];
+  const refresh = async () => list.replaceChildren(await live(inForce));
   const change = (/** @type {Promise<unknown>} */ call) => {
     problem.textContent = "";
     call.then(refresh).catch((error) => (problem.textContent = error.message));
+    return call.then(Boolean, () => false);
   };
   await refresh();
   return [list, grantForm((grant) => change(send("POST", "/v1/grants", grant))), problem];
 }
 
-/** @param {(grant: object) => void} submit */
+/** @param {(grant: object) => Promise<boolean>} submit says whether the grant was made */
 function grantForm(submit) {
   const [names, kinds] = ["names", "kinds"].map((list) => element("input", { id: `grant-${list}` }));
   const times = element("input", { type: "number", min: "2", max: "1000", value: "10", required: true });
   const hours = element("input", { type: "number", min: "1", max: "720", value: "8", required: true });
-  const onsubmit = (/** @type {Event} */ event) => {
+  const confirm = element("button", { id: "grant", className: "primary" }, "Grant");
+  // The same grant is not made twice: the button comes back once the form has changed.
+  const oninput = () => (confirm.disabled = false);
+  const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
-    submit({
+    confirm.disabled = true;
+    const isMade = await submit({
       names: names.value.match(/[^,\s]+/g),
       kinds: kinds.value.match(/[^,\s]+/g),
       times: times.valueAsNumber,
       expires_in_ms: hours.valueAsNumber * HOUR,
     });
+    if (!isMade) confirm.disabled = false;
   };
   return element(
     "form",
-    { className: "fields", onsubmit },
+    { className: "fields", oninput, onsubmit },
     field("Sites", names),
     field("Kinds", kinds, "If both are given, a site must match both."),
     field("Times the usual limits", times),
     field("For so many hours", hours),
-    element("button", { id: "grant", className: "primary" }, "Grant"),
+    confirm,
   );
 }

@@ -2,6 +2,7 @@
 
 import { button, byId, element, paragraph } from "./dom.js";
 
+const RENEWAL_MILLIS = 2000;
 const MARGIN_PIXELS = 8;
 /** A menu may gain a line once a look-up returns. */
 const ROOM_TO_GROW_PIXELS = 40;
@@ -10,6 +11,28 @@ export function showDialog(heading, ...content) {
   byId("dialog-heading").textContent = heading;
   byId("dialog-body").replaceChildren(...content);
   byId("dialog").showModal();
+}
+
+/**
+ * Returns a node for the dialog, whose content is made afresh for as long as it is shown.
+ *
+ * @param {() => Promise<(Node | string)[]>} content
+ */
+export async function live(content) {
+  const node = element("div", {}, ...(await content()));
+  let text = node.textContent;
+  async function renew() {
+    if (!node.isConnected || !byId("dialog").open) return;
+    const fresh = element("div", {}, ...(await content().catch((error) => [paragraph("problem", error.message)])));
+    const isFiltered = [...node.querySelectorAll("input")].some((input) => input.value || input.matches(":focus"));
+    if (fresh.textContent !== text && !isFiltered) {
+      text = fresh.textContent;
+      node.replaceChildren(...fresh.childNodes);
+    }
+    setTimeout(renew, RENEWAL_MILLIS);
+  }
+  setTimeout(renew, RENEWAL_MILLIS);
+  return node;
 }
 
 export const closeDialog = () => byId("dialog").close();

@@ -46,7 +46,7 @@ export function chart(answer) {
   const canvas = element("canvas", { role: "img", ariaLabel: "A chart of the table's rows" });
   const frame = element("div", { className: "frame" }, canvas);
   const canZoom = overTime && readRange(answer.sql) !== null;
-  if (canZoom) zoomOnDrag(frame, (range) => emit("ask", withRange(answer.sql, range)));
+  if (canZoom) zoomOnDrag(frame, (range) => emit("follow-up", { sql: withRange(answer.sql, range) }));
 
   function draw() {
     const measures = measure.value.split(",").map(Number);

@@ -20,7 +20,8 @@ export function showExports(anchor, answer, ...notices) {
         download(`${name}.${extension}`, await response.blob());
       }),
     );
-  const addressColumns = answer.columns.filter(isAddress).map((column) => column.name);
+  const names = answer.columns.filter(isAddress).map((column) => column.name);
+  const addressColumns = names.filter((one) => answer.columns.filter((column) => column.name === one).length === 1);
   showMenu(
     anchor,
     ...notices,
@@ -30,7 +31,10 @@ export function showExports(anchor, answer, ...notices) {
     ]),
     item("CSV", "csv", { format: "csv" }),
     menuItem("JSON, with the manifest", () => download(`${name}.json`, new Blob([answer.json]))),
-    addressColumns.length ? "" : paragraph("faint", "A blocklist or STIX needs a column of addresses."),
+    names.length > addressColumns.length
+      ? paragraph("notice", "Columns of one name cannot be told apart in a blocklist or STIX. Rename one with AS.")
+      : "",
+    names.length ? "" : paragraph("faint", "A blocklist or STIX needs a column of addresses."),
   );
 }
 

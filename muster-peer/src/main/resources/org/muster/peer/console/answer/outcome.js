@@ -4,13 +4,15 @@ import { fetchPage } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { count, percent, plural, share, time, zone } from "../format.js";
 import { answerLink } from "../navigation.js";
-import { reportingFailure, tabs } from "../widgets.js";
+import { reportingFailure, showMenu, tabs } from "../widgets.js";
 import { chart } from "./chart.js";
 import { comparison } from "./compare.js";
 import { showExports } from "./exports.js";
 import { describeSite, drawMap, fillMap, whyMissing } from "./map.js";
 import { pivotingFrom } from "./pivots.js";
 import { table } from "./table.js";
+
+const TOO_MANY_TO_EXPORT = "The console cannot export several pages. muster query --local --format csv gives them all.";
 
 /** The IDs of the answers that this page has shown, to offer the last for comparison. */
 const shownIds = [];
@@ -65,12 +67,17 @@ export function showAnswer(answer, timing = "") {
   copy.onclick = () =>
     navigator.clipboard.writeText(byId("answer-link").href).then(() => (copy.textContent = "Copied"));
   copy.hidden = !navigator.clipboard || Boolean(answer.local);
-  byId("export").onclick = () => showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer));
+  byId("export").onclick = () =>
+    isWhole(answer)
+      ? showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer))
+      : showMenu(byId("export"), paragraph("notice", TOO_MANY_TO_EXPORT));
   byId("answer").hidden = false;
   document.title = `${answer.columns.map(({ name }) => name).join(", ")} · Muster`;
   if (!answer.local) shownIds.push(answer.id);
   redraw = () => keepingPlace(() => showAnswer(answer, timing));
 }
+
+const isWhole = ({ rows, total_rows = rows.length }) => rows.length === total_rows;
 
 const rowFilter = () => byId("view").querySelector("input[type=search]");
 
@@ -89,10 +96,10 @@ function keepingPlace(draw) {
   rowFilter().dispatchEvent(new Event("input"));
 }
 
-function limitNotice({ sql, rows }) {
+function limitNotice({ sql, rows, total_rows = rows.length }) {
   const limit = /\b(?:LIMIT|FIRST)\s+(\d+)[^()]*$/i.exec(sql.replace(/'[^']*'|--.*/g, ""))?.[1];
-  return rows.length === Number(limit)
-    ? paragraph("notice", `The question's LIMIT of ${count(rows.length)} was reached, so more rows may match.`)
+  return total_rows === Number(limit)
+    ? paragraph("notice", `The question's LIMIT of ${count(total_rows)} was reached, so more rows may match.`)
     : "";
 }
 
@@ -117,7 +124,7 @@ function showCoverage(answer, timing) {
     ),
     limitNotice(answer),
     ...warnings.map(warningLine),
-    missing.length ? button("Ask the missing sites", () => emit("ask-missing", answer), { id: "ask-missing" }) : "",
+    missing.length ? button("Ask the missing sites", () => emit("ask-missing"), { id: "ask-missing" }) : "",
   );
 }
 
@@ -150,6 +157,7 @@ function showLocal(answer, timing) {
     ),
     limitNotice(answer),
     ...warnings.map(warningLine),
+    part && paragraph("notice", "To sort or filter all of these rows, use ORDER BY or WHERE in the question."),
     next,
   );
 }
@@ -160,7 +168,7 @@ function sitesInRows({ columns, rows }) {
 }
 
 function rowsAndChart(answer) {
-  const rows = table(answer.columns, answer.rows, pivotingFrom(answer));
+  const rows = table(answer.columns, answer.rows, pivotingFrom(answer), isWhole(answer));
   const none = answer.rows.length ? "" : paragraph("faint", "No covered site has a row that matches.");
   return element("div", {}, element("div", { className: "rows-and-chart" }, rows, chart(answer) ?? ""), none);
 }

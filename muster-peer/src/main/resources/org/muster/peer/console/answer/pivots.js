@@ -2,9 +2,10 @@
 
 import { get } from "../api.js";
 import { button, element, emit, paragraph } from "../dom.js";
-import { duration, HOUR, MINUTE, SECOND } from "../format.js";
+import { duration, MINUTE, SECOND } from "../format.js";
+import { reachOf } from "../question/reach.js";
 import { describeRange } from "../question/time-picker.js";
-import { boundsOf, bucketFor, condition, readRange } from "../question/time-range.js";
+import { bucketFor, condition } from "../question/time-range.js";
 import { menuItem, showMenu } from "../widgets.js";
 import { isPseudonym } from "./columns.js";
 import { contextLabel } from "./context.js";
@@ -17,7 +18,7 @@ const BEGAN_IT = "NOT coalesce(reply, src_port < dst_port, false)";
 /** Returns a function that shows an address of the answer as a button. */
 export function pivotingFrom(answer) {
   return (address) => {
-    const link = button(address, () => openMenu(link, address, rangeToFollow(answer, Date.now())), {
+    const link = button(address, () => openMenu(link, address, answer), {
       className: "address",
       ariaHasPopup: "true",
     });
@@ -27,29 +28,36 @@ export function pivotingFrom(answer) {
 
 /** Returns the answer's range of time. For an old answer, "the last hour" is the hour before it was given. */
 export function rangeToFollow({ sql, as_of }, now) {
-  const range = readRange(sql) ?? { last: HOUR };
-  const asOf = Math.ceil(Date.parse(as_of) / SECOND) * SECOND;
-  return now - asOf > FRESH_MILLIS ? boundsOf(range, asOf) : range;
+  const asOf = Date.parse(as_of);
+  const { from, to } = reachOf(sql, asOf);
+  const endsNow = !isFinite(to) && reachOf(sql, asOf + 1).from > from && from < asOf;
+  if (!endsNow) return { from, to };
+  return now - asOf > FRESH_MILLIS ? { from, to: Math.ceil(asOf / SECOND) * SECOND } : { last: asOf - from };
 }
 
-function openMenu(anchor, address, range) {
+const follow = (changes) => emit("follow-up", changes);
+
+function openMenu(anchor, address, answer) {
+  const range = rangeToFollow(answer, Date.now());
+  const { logs } = reachOf(answer.sql, 0);
   showMenu(
     anchor,
     element("h3", {}, element("code", {}, address)),
-    isPseudonym(address) ? realAddress(address, range) : paragraph("", contextLabel(address)),
+    isPseudonym(address) ? realAddress(address, range, logs) : paragraph("", contextLabel(address)),
     paragraph("faint", describeRange(range)),
-    ...Object.entries(pivots(address, range)).map(([label, sql]) => menuItem(label, () => emit("ask", sql))),
+    ...Object.entries(pivots(address, range, logs)).map(([label, sql]) => menuItem(label, () => follow({ sql }))),
     navigator.clipboard ? menuItem("Copy", () => navigator.clipboard.writeText(address)) : "",
   );
 }
 
 /** Returns a line that names the host behind a pseudonym. Only the host's own site can know it. */
-function realAddress(pseudonym, range) {
+function realAddress(pseudonym, range, logs) {
   const line = paragraph("", "A masked host.");
   get(`/v1/pseudonyms/${pseudonym}`).then(
     ({ address }) => {
       line.replaceChildren("This site's own host ", element("code", {}, address));
-      line.after(menuItem("Its records in our own logs", () => emit("ask-locally", recordsOf(address, range))));
+      const sql = recordsOf(address, range, logs);
+      line.after(menuItem("Its records in our own logs", () => follow({ sql, local: true, sites: undefined })));
     },
     (error) =>
       error.details?.code === "not_found" && line.replaceChildren("A masked host. Only its own site can resolve it."),
@@ -57,62 +65,77 @@ function realAddress(pseudonym, range) {
   return line;
 }
 
+/** The columns that only one of the logs has. */
+const OWN_COLUMNS = { flows: "packets, bytes", firewall: "action, rule" };
+
+/** Returns what to select from, for the records of these logs that pass the test. */
+function records(logs, test, join = "") {
+  if (logs.length === 1) return `${logs[0]}${join}\nWHERE ${test}`;
+  const shared = "site, ts, src_ip, src_port, dst_ip, dst_port, proto";
+  return `(
+  SELECT ${shared}, reply, packets, bytes, NULL AS action, NULL AS rule FROM flows
+  WHERE ${test}
+  UNION ALL
+  SELECT ${shared}, NULL, NULL, NULL, action, rule FROM firewall
+  WHERE ${test}) logs${join}`;
+}
+
 /**
  * @param {string} host an address as the peer wrote it
  * @param {Parameters<typeof condition>[1]} range
+ * @param {string[]} logs
  */
-const recordsOf = (host, range) => `SELECT ts, src_ip, src_port, dst_ip, dst_port, proto, packets, bytes
-FROM flows
-WHERE ${condition("ts", range)} AND (src_ip = '${host}' OR dst_ip = '${host}')
+const recordsOf = (host, range, logs) =>
+  `SELECT ts, src_ip, src_port, dst_ip, dst_port, proto, ${logs.map((log) => OWN_COLUMNS[log]).join(", ")}
+FROM ${records(logs, `${condition("ts", range)} AND (src_ip = '${host}' OR dst_ip = '${host}')`)}
 ORDER BY ts DESC`;
 
 /** Returns the SQL of each follow-up question, by its label. */
-export function pivots(address, range) {
+export function pivots(address, range, logs = ["flows"]) {
   const isNetwork = address.includes("/");
   const text = `'${address.replaceAll("'", "''")}'`;
   const matches = `${isNetwork ? "<<=" : "="} ${text}`;
-  const inRange = condition("ts", range);
-  const atEitherEnd = `(src_ip ${matches} OR dst_ip ${matches})`;
-  const nearby = (end) => `SELECT ${end} AS ip, site FROM flows
-  WHERE ${inRange} AND ${end} <<= ${isNetwork ? text : `subnet(${text}, 24)`}`;
+  const where = (test, join) => records(logs, `${condition("ts", range)} AND ${test}`, join);
+  const atEitherEnd = where(`(src_ip ${matches} OR dst_ip ${matches})`, " JOIN sites USING (site)");
+  const hasFlows = logs.includes("flows");
+  const counted = logs.includes("firewall") ? "events" : "flows";
+  const totals = `count(*) AS ${counted}${hasFlows ? ", sum(bytes) AS total_bytes" : ""}`;
+  const size = logs.includes("firewall") ? counted : "total_bytes";
+  // A firewall logs attempts, so each of its records counts as a call.
+  const began = logs.length > 1 ? `\nWHERE action IS NOT NULL OR ${BEGAN_IT}` : `\n  AND ${BEGAN_IT}`;
+  const calls = (end) => where(`${end} ${matches}`) + (hasFlows ? began : "");
+  const nearby = (end) =>
+    `SELECT ${end} AS ip, site FROM ${where(`${end} <<= ${isNetwork ? text : `subnet(${text}, 24)`}`)}`;
   return {
     "Which sites saw it": `SELECT site, kind, region, min(ts) AS first_seen, max(ts) AS last_seen,
-  sum(bytes) AS total_bytes, count(*) AS flows
-FROM flows JOIN sites USING (site)
-WHERE ${inRange} AND ${atEitherEnd}
-GROUP BY site, kind, region ORDER BY flows DESC, site`,
+  ${hasFlows ? "sum(bytes) AS total_bytes, " : ""}count(*) AS ${counted}
+FROM ${atEitherEnd}
+GROUP BY site, kind, region ORDER BY ${counted} DESC, site`,
 
     "Its traffic over time": `SELECT time_bucket(INTERVAL '${duration(bucketFor(range))}', ts) AS bucket, kind,
-  count(*) AS flows, sum(bytes) AS total_bytes
-FROM flows JOIN sites USING (site)
-WHERE ${inRange} AND ${atEitherEnd}
+  ${totals}
+FROM ${atEitherEnd}
 GROUP BY 1, 2 ORDER BY 1, 2`,
 
-    "Ports that it called": `SELECT dst_port, proto, count(DISTINCT site) AS sites, count(*) AS flows
-FROM flows
-WHERE ${inRange} AND src_ip ${matches}
-  AND ${BEGAN_IT}
-GROUP BY dst_port, proto ORDER BY flows DESC, dst_port, proto LIMIT 50`,
+    "Ports that it called": `SELECT dst_port, proto, count(DISTINCT site) AS sites, count(*) AS ${counted}
+FROM ${calls("src_ip")}
+GROUP BY dst_port, proto ORDER BY ${counted} DESC, dst_port, proto LIMIT 50`,
 
-    "Hosts that it called": `SELECT site, dst_ip, count(*) AS flows, sum(bytes) AS total_bytes
-FROM flows
-WHERE ${inRange} AND src_ip ${matches}
-  AND ${BEGAN_IT}
-GROUP BY site, dst_ip ORDER BY total_bytes DESC, site, dst_ip LIMIT 50`,
+    "Hosts that it called": `SELECT site, dst_ip, ${totals}
+FROM ${calls("src_ip")}
+GROUP BY site, dst_ip ORDER BY ${size} DESC, site, dst_ip LIMIT 50`,
 
-    "Hosts that called it": `SELECT site, src_ip, count(*) AS flows, sum(bytes) AS total_bytes
-FROM flows
-WHERE ${inRange} AND dst_ip ${matches}
-  AND ${BEGAN_IT}
-GROUP BY site, src_ip ORDER BY total_bytes DESC, site, src_ip LIMIT 50`,
+    "Hosts that called it": `SELECT site, src_ip, ${totals}
+FROM ${calls("dst_ip")}
+GROUP BY site, src_ip ORDER BY ${size} DESC, site, src_ip LIMIT 50`,
 
     [isNetwork ? "Its active addresses" : "Its neighbours in the subnet"]:
-      `SELECT ip, count(DISTINCT site) AS sites, count(*) AS flows
+      `SELECT ip, count(DISTINCT site) AS sites, count(*) AS ${counted}
 FROM (
   ${nearby("src_ip")}
   UNION ALL
   ${nearby("dst_ip")}) seen
-GROUP BY ip ORDER BY flows DESC, ip LIMIT 100`,
+GROUP BY ip ORDER BY ${counted} DESC, ip LIMIT 100`,
 
     "Sites that have not blocked it": `SELECT site, kind, region FROM sites s
 WHERE NOT EXISTS (

@@ -25,6 +25,10 @@ export function chartable({ sql, columns, rows }) {
   const fewestRows = time !== undefined && readBucket(sql) ? 1 : 2;
   if (rows.length < fewestRows || !measures.length || (time === undefined && !labels.length)) return null;
 
+  // Single records are no series, and the largest few would pass for all of them.
+  const names = new Set(rows.map((row) => labelOf(row, labels)));
+  if (time !== undefined && names.size > MOST_SERIES && !/\bGROUP\s+BY\b/i.test(sql)) return null;
+
   // Two rows for one point would have to be added up, which is wrong for averages and distinct counts.
   const points = new Set(rows.map((row) => `${row[time]} ${labelOf(row, labels)}`));
   return time !== undefined && points.size < rows.length ? null : { time, labels, measures };

@@ -14,13 +14,15 @@ const ADDRESSES_AT_ONCE = 20_000;
  *
  * @param columns each is a name, or `{name, type}`
  * @param showAddress turns an address or network into the content of its cell
+ * @param {boolean} isWhole whether these are all the rows. To sort or filter a part would mislead
  */
-export function table(columns, rows, showAddress = String) {
+export function table(columns, rows, showAddress = String, isWhole = true) {
   const described = columns.map((column) => (typeof column === "string" ? { name: column } : column));
   const headings = described.map(heading);
   const body = element("tbody");
   const filter = element("input", {
     type: "search",
+    hidden: !isWhole,
     placeholder: "Filter these rows",
     ariaLabel: "Filter these rows",
     oninput: () => {
@@ -49,7 +51,7 @@ export function table(columns, rows, showAddress = String) {
     return element(
       "th",
       { scope: "col", className, title: column.type ?? "" },
-      button(name, () => sortBy(index)),
+      isWhole ? button(name, () => sortBy(index)) : name,
     );
   }
 

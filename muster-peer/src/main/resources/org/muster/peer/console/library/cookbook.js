@@ -1,6 +1,7 @@
 // The recipes of docs/cookbook.md, which the peer serves as it is.
 
-import { element, emit } from "../dom.js";
+import { element, emit, on } from "../dom.js";
+import { editor } from "../question/editor.js";
 import { tables } from "../question/sql.js";
 import { contains, item } from "./item.js";
 
@@ -30,10 +31,13 @@ export function recipeItems(search) {
 }
 
 /** A recipe's example values would hide an attached list of the same name, so they give way to it. */
-function use(sql) {
+function withoutExamples(sql) {
   const examples = /^WITH (\w+)\(\w+\) AS \(\s*VALUES .*\)\n(?=SELECT)/;
-  emit(
-    "new-question",
-    sql.replace(examples, (clause, name) => (tables.has(name) ? "" : clause)),
-  );
+  return sql.replace(examples, (clause, name) => (tables.has(name) ? "" : clause));
 }
+
+const use = (sql) => emit("new-question", withoutExamples(sql));
+
+on("attached", () => {
+  if (recipes.some(({ sql }) => sql === editor.text())) emit("reword", withoutExamples(editor.text()));
+});

@@ -4,18 +4,18 @@ import { get, getIfAny, savedQuestionPath, send } from "../api.js";
 import { button, byId, element, emit, paragraph } from "../dom.js";
 import { time } from "../format.js";
 import { savedLink } from "../navigation.js";
-import { currentQuestion, openedName } from "../question/asking.js";
-import { listsNamedIn } from "../question/lists.js";
+import { bodyOf, markSaved, readForm } from "../question/form.js";
+import { keepLists } from "../question/lists.js";
 import { dialogForm, field, showDialog } from "../widgets.js";
 import { contains, item } from "./item.js";
 
-/** The name and text that this page saved last. */
-let lastSaved = null;
+/** The terms that guard an answer, each with what the form has unless another is chosen. */
+const GUARDS = { min_coverage: 0.9, deadline_ms: 20_000, require_sites: undefined, max_lag_ms: undefined };
 
 export function startSaving() {
   byId("save").onclick = () => {
     if (!byId("question").reportValidity()) return;
-    const { fields, save } = savingFields();
+    const { fields, save } = savingFields(readForm());
     const submit = () => save().then(() => emit("library", "Saved"));
     showDialog("Save this question", dialogForm("Save", submit, ...fields));
   };
@@ -23,24 +23,29 @@ export function startSaving() {
 
 const allSaved = async () => (await get("/v1/saved-questions")).saved_questions;
 
-/** Returns the fields that name the question on the page, and a function that saves it and returns the name. */
-export function savingFields() {
+/** Returns the fields that name the question, and a function that saves it and returns the name. */
+export function savingFields(question) {
+  const { origin } = question;
   const name = element("input", {
     id: "saved-name",
     required: true,
     maxLength: 80,
     autofocus: true,
-    value: openedName() || (lastSaved?.sql === currentQuestion().sql ? lastSaved.name : ""),
+    value: origin?.sql === question.sql ? origin.name : "",
   });
   const description = element("input", { id: "saved-description" });
   const replacing = paragraph("notice");
   const existing = allSaved().catch(() => []);
+  let isDescribed = false;
+  description.oninput = () => (isDescribed = true);
   name.oninput = async () => {
     const other = (await existing).find((entry) => entry.name === name.value.trim());
-    replacing.textContent = other
-      ? `This replaces the question that ${other.saved_by} saved at ${time(other.saved_at)}.`
-      : "";
-    description.value ||= other?.description ?? "";
+    const terms = Object.keys(termsToKeep(question, other)).join(", ");
+    replacing.replaceChildren(
+      other ? `This replaces the question that ${other.saved_by} saved at ${time(other.saved_at)}.` : "",
+      terms && ` It keeps that one's ${terms}. To change those, open it from Saved.`,
+    );
+    if (!isDescribed) description.value = other?.description ?? "";
   };
   name.oninput();
   return {
@@ -51,23 +56,23 @@ export function savingFields() {
       field("Description", description),
     ],
     async save() {
-      const body = { description: description.value, question: await toSaveAs(name.value.trim()) };
-      const saved = await send("PUT", savedQuestionPath(name.value.trim()), body);
-      lastSaved = { name: saved.name, sql: body.question.sql };
+      const path = savedQuestionPath(name.value.trim());
+      const earlier = await getIfAny(path);
+      const lists = { ...keepLists(earlier?.question.tables ?? {}), ...question.lists };
+      const body = bodyOf({ ...question, ...termsToKeep(question, earlier), lists });
+      const saved = await send("PUT", path, { description: description.value, question: body });
+      markSaved({ name: saved.name, sql: question.sql });
       return saved.name;
     },
   };
 }
 
-/** Returns the question on the page, with the lists and the terms without a field that only the saved one still has. */
-async function toSaveAs(name) {
-  const onPage = currentQuestion();
-  const earlier = await getIfAny(savedQuestionPath(name));
-  // If it was opened on this page, a missing term is one that the analyst has removed.
-  const wasNotShown = earlier?.question.sql === onPage.sql && openedName() !== name;
-  const question = wasNotShown ? { ...earlier.question, ...onPage } : onPage;
-  const tables = { ...listsNamedIn(question.sql, Object.entries(earlier?.question.tables ?? {})), ...question.tables };
-  return Object.keys(tables).length ? { ...question, tables } : question;
+/** Returns the terms of a saved question that the analyst has neither been shown nor chosen anew. */
+function termsToKeep(question, earlier) {
+  if (!earlier || earlier.name === question.origin?.name) return {};
+  const isUnseen = ([term, value]) =>
+    term in GUARDS && value !== null && value !== GUARDS[term] && question[term] === GUARDS[term];
+  return Object.fromEntries(Object.entries(earlier.question).filter(isUnseen));
 }
 
 export async function savedItems(search) {

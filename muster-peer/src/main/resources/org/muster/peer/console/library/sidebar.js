@@ -40,13 +40,17 @@ export function startLibrary() {
   choose(shown);
 }
 
+/** It fails before the next refresh begins, so that a silent peer's last list does not stay. */
+const overdue = () =>
+  new Promise((_, reject) => setTimeout(reject, 0.8 * REFRESH_MILLIS, new Error("This peer has not replied.")));
+
 async function refresh() {
   const mine = ++refreshes;
   const { items, empty } = TABS[shown];
   const search = byId("library-search").value.trim();
   let nodes;
   try {
-    nodes = await items(search);
+    nodes = await Promise.race([items(search), overdue()]);
     if (!nodes.length) nodes = [paragraph("faint", search ? "Nothing matches." : empty)];
   } catch (error) {
     nodes = [paragraph("problem", error.message)];

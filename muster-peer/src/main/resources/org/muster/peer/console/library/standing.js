@@ -5,26 +5,26 @@ import { get, getIfAny, send } from "../api.js";
 import { button, byId, element, emit, paragraph, select } from "../dom.js";
 import { DAY, duration, HOUR, MINUTE, plural, SECOND, share, time } from "../format.js";
 import { answerLink, savedLink } from "../navigation.js";
-import { editor } from "../question/editor.js";
+import { readForm } from "../question/form.js";
+import { withParameters } from "../question/parameters.js";
 import { readRange } from "../question/time-range.js";
-import { closeDialog, dialogForm, field, reportingFailure, showDialog } from "../widgets.js";
+import { closeDialog, dialogForm, field, live, reportingFailure, showDialog } from "../widgets.js";
 import { contains, item } from "./item.js";
 import { savingFields } from "./saved.js";
 
 const INTERVALS = [MINUTE, 5 * MINUTE, 15 * MINUTE, HOUR, DAY];
 const LIFETIMES = [DAY, 7 * DAY, 30 * DAY];
+const PATIENCE_MILLIS = 10_000;
 const ROWS_IN_EVENT = 5;
-const RECHECK_MILLIS = 500;
 
 const pathOf = (name) => `/v1/standing-questions/${encodeURIComponent(name)}`;
 
 export function startWatching() {
-  byId("watch").onclick = openForm;
+  byId("watch").onclick = () => byId("question").reportValidity() && withParameters(readForm(), openForm);
 }
 
-function openForm() {
-  if (!byId("question").reportValidity()) return;
-  const { name, fields, save } = savingFields();
+function openForm(question) {
+  const { name, fields, save } = savingFields(question);
   const durations = (lengths, id) =>
     select(
       lengths.map((millis) => [millis, duration(millis)]),
@@ -42,8 +42,9 @@ function openForm() {
     { id: "watch-reports" },
   );
   const webhook = element("input", { id: "watch-webhook", type: "url", placeholder: "https://" });
-  const isFixed = readRange(editor.text())?.from !== undefined;
+  const isFixed = readRange(question.sql)?.from !== undefined;
   const keep = element("input", { id: "watch-keep", type: "checkbox", checked: true });
+  const second = paragraph("notice");
   const keeping = element("label");
 
   // A question that is already standing starts from its own settings, but for those that have been chosen here.
@@ -62,6 +63,9 @@ function openForm() {
     preset(every, present?.every_ms ?? 5 * MINUTE);
     preset(lifetime, present?.expires_in_ms ?? 7 * DAY);
     preset(reports, present?.only_new === false ? "changed" : "new");
+    const former = question.origin?.name;
+    const isSecond = former && former !== wanted && (await getIfAny(pathOf(former)));
+    second.textContent = isSecond ? `This is a second watch. “${former}” goes on, and keeps its webhook.` : "";
     keeping.replaceChildren(
       ...(present?.webhook ? [keep, ` Unless another is given, keep the webhook at ${present.webhook}`] : []),
     );
@@ -73,6 +77,8 @@ function openForm() {
   preview();
 
   async function submit() {
+    if (question.local)
+      throw new Error("A question of our own logs cannot be watched, since its answers are not stored.");
     const present = await showPresent();
     const settings = {
       every_ms: Number(every.value),
@@ -95,6 +101,7 @@ function openForm() {
       paragraph("", "This peer asks the question at an interval. It reports rows, and also when too few sites answer."),
       isFixed ? paragraph("notice", "The question's time range is fixed, so it will never see newer traffic.") : "",
       ...fields,
+      second,
       element(
         "div",
         { className: "columns" },
@@ -146,14 +153,15 @@ function lastResult({ last_tick: tick }) {
 
 const openDetails = (name) => reportingFailure(name, () => showDetails(name))();
 
-async function showDetails(name) {
-  const status = await get(pathOf(name));
+const showDetails = async (name) => showDialog(name, await live(() => details(name)));
+
+async function details(name) {
+  const status = await get(pathOf(name), AbortSignal.timeout(PATIENCE_MILLIS));
   const renew = reportingFailure(name, () => send("POST", pathOf(name)).then(() => showDetails(name)));
   const slowed =
     status.paced_every_ms > status.every_ms ? `, which the sites' budgets slow to every ${pace(status)}` : "";
   const result = paragraph("", `${lastResult(status)}.`);
-  showDialog(
-    name,
+  return [
     paragraph(
       "",
       `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. `,
@@ -170,13 +178,8 @@ async function showDetails(name) {
       button("Stop watching", () => confirmStopping(name), { id: "stop-watching" }),
     ),
     element("h3", {}, status.events.length ? "Reports, newest first" : "No reports yet"),
-    ...status.events.map(report),
-  );
-  emit("library");
-  if (!status.last_tick) {
-    const isStillShown = () => result.isConnected && byId("dialog").open;
-    setTimeout(() => isStillShown() && openDetails(name), RECHECK_MILLIS);
-  }
+    ...status.events.map((event) => report(name, event)),
+  ];
 }
 
 function confirmStopping(name) {
@@ -185,7 +188,7 @@ function confirmStopping(name) {
   showDialog(`Stop watching “${name}”?`, dialogForm("Stop watching", stop, consequence));
 }
 
-function report({ at, text, answer, columns, appeared = [], changed = [] }) {
+function report(name, { at, text, answer, columns, appeared = [], changed = [] }) {
   const rows = [...appeared, ...changed].slice(0, ROWS_IN_EVENT);
   return element(
     "article",
@@ -194,7 +197,7 @@ function report({ at, text, answer, columns, appeared = [], changed = [] }) {
       "faint",
       time(at),
       " ",
-      answer ? element("a", { href: answerLink(answer), onclick: closeDialog }, "Open the answer") : "",
+      answer ? element("a", { href: answerLink(answer, name), onclick: closeDialog }, "Open the answer") : "",
     ),
     paragraph("", text),
     rows.length ? table(columns, rows) : "",

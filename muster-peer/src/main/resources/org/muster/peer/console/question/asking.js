@@ -2,25 +2,19 @@
 
 import { drawMap, fillMap, fillMapWithAllBut, learnMembers } from "../answer/map.js";
 import { hideOutcome, showAnswer, showRefusal, showVerdict } from "../answer/outcome.js";
-import { ask, fetchAnswer, get, getIfAny, savedQuestionPath, token } from "../api.js";
+import { ask, fetchAnswer, get, getIfAny, savedQuestionPath } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { share } from "../format.js";
-import {
-  draft,
-  draftAddressees,
-  enterAnswer,
-  enterDraft,
-  fragment,
-  keepUnasked,
-  savedOrigin,
-  takeUnasked,
-} from "../navigation.js";
+import { keep, kept } from "../kept.js";
+import { addEntry, amendEntry, enterAnswer, entry, fragment } from "../navigation.js";
 import { showDialog } from "../widgets.js";
-import { currentAddressees, setAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
+import { showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
-import { attachSaved, listsNamedIn } from "./lists.js";
+import { bodyOf, fillForm, readForm } from "./form.js";
+import { keepLists, listsNamedIn, listsReadBy } from "./lists.js";
 import { withParameters } from "./parameters.js";
-import { currentTerms, setTerms } from "./terms.js";
+
+/** @typedef {import("./form.js").Question} Question */
 
 /** A peer replies within a second of the deadline. The rest is for a large answer on a slow link. */
 const PATIENCE_MILLIS = 15_000;
@@ -33,128 +27,150 @@ const FIRST_ROWS_PIXELS = 160;
 /** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
 let newest = new AbortController();
 
-/** The saved question whose terms are in the form, if there is one. */
-let opened = null;
+/** The answer on the screen and its question, from which every follow-up starts. */
+let shown = null;
+
+/** A coverage or deadline that has been typed since the last asking. It is meant for the next, whatever that is. */
+let typed = {};
+
+/** Whether the newest asking was of our own logs. */
+let isLocal = false;
+
+/** While an address is being opened, the form still holds the question of another. */
+let isOpening = true;
 
 export function startAsking() {
   byId("question").onsubmit = (event) => {
     event.preventDefault();
-    withParameters(editor.text(), askPact);
+    withParameters(readForm(), askDraft);
   };
+  byId("coverage").oninput = () => (typed.min_coverage = readForm().min_coverage);
+  byId("deadline").oninput = () => (typed.deadline_ms = readForm().deadline_ms);
+  byId("question").oninput = byId("question").onchange = keepDraft;
   byId("cancel").onclick = cancel;
   byId("explain").onclick = explain;
   byId("whom").onchange = () => {
     showFields();
     get("/v1/members").then(({ members }) => suggestAddressees(members), () => {});
   };
-  byId("editor").addEventListener("focusout", () => location.hash || keepDraft());
   document.onkeydown = ({ key, ctrlKey, metaKey, defaultPrevented }) => {
     if (byId("dialog").open || byId("menu").matches(":popover-open")) return;
     if (key === "Enter" && (ctrlKey || metaKey)) byId("question").requestSubmit();
     if (key === "Escape" && !defaultPrevented) cancel();
   };
   window.onpopstate = followLocation;
-  on("edited", () => {
-    window.onpagehide = () => void (token.get() && keepUnasked(editor.text(), currentAddressees()));
+  on("edited", keepDraft);
+  on("reword", (sql) => fillForm({ ...readForm(), sql }));
+  on("follow-up", (changes) => followUp({ ...shown.question, origin: undefined, ...changes }, sameInstant()));
+  on("ask-missing", askMissing);
+  on("ask-over", (sql) => {
+    const question = { ...readForm(), sql, as_of: undefined };
+    if (shown?.question.sql === editor.text()) followUp(question);
+    else if (byId("question").reportValidity()) withParameters(question, askDraft);
   });
-  on("ask", (sql) => {
-    replaceText(sql);
-    byId("question").requestSubmit();
-  });
-  on("ask-locally", (sql) => {
-    replaceText(sql);
-    setAddressees({ local: true });
-    byId("question").requestSubmit();
-  });
-  on("ask-missing", ({ sql, as_of, manifest }) => {
-    replaceText(sql);
-    askPact({ as_of, local: false, sites: { names: manifest.missing.map(({ site }) => site) } });
-  });
+  on("search-pact", (sql) => askPact({ ...readForm(), sql, local: undefined, as_of: undefined, origin: undefined }));
   on("new-question", (sql) => {
     supersede();
     hideOutcome();
-    opened = null;
-    loadQuestion({ sql });
-    enterDraft(sql);
+    addEntry();
+    typed = {};
+    fillForm({ sql });
+    editor.focus();
   });
 }
 
-/** A saved question's terms do not pass to another question, but a follow-up goes to no more sites. */
-function replaceText(sql) {
-  if (opened && opened.question.sql !== sql) {
-    opened = null;
-    setTerms(currentAddressees());
+const keepDraft = () => void (isOpening || amendEntry({ draft: readForm() }));
+
+/** With this, "the last hour" is the answer's hour, so a record at its very start is found again. */
+const sameInstant = () => ({ as_of: shown.answer.as_of });
+
+function askMissing() {
+  const { answer, question } = shown;
+  const names = answer.manifest.missing.map(({ site }) => site);
+  const require_sites = question.require_sites?.filter((site) => names.includes(site));
+  followUp({ ...question, as_of: answer.as_of, sites: { names }, require_sites, origin: undefined });
+}
+
+/**
+ * Asks with the very lists that the answer on the screen read, or not at all.
+ *
+ * @param {Question} question
+ * @param {object} once terms that hold for this asking alone
+ */
+async function followUp(question, once = {}) {
+  const from = shown;
+  try {
+    const needed = listsNamedIn(question.sql, from.question.lists);
+    const lacksSome = Object.values(needed).includes("");
+    const lists = lacksSome ? listsNamedIn(question.sql, await listsReadBy(from.answer)) : needed;
+    const lacking = Object.keys(lists).filter((name) => !lists[name]);
+    if (lacking.length)
+      throw new Error(`This browser lacks the list ${lacking.join(", ")} that the answer read. Attach the same file.`);
+    if (from === shown) askPact({ ...question, lists, ...typed }, once);
+  } catch (error) {
+    showDialog("Nothing was asked", paragraph("problem", error.message));
   }
-  editor.setText(sql);
-}
-
-/** A draft that comes back after a reload must not go to more sites than it was meant for. */
-const keepDraft = () => enterDraft(editor.text(), openedName(), currentAddressees());
-
-/** Returns the question on the page, as the body of `POST /v1/queries`. */
-export function currentQuestion() {
-  const sql = editor.text();
-  const tables = listsNamedIn(sql);
-  return { ...currentTerms(), sql, ...(Object.keys(tables).length ? { tables } : {}) };
-}
-
-/** Returns the name under which the text in the editor is saved, if it was opened from there and has not changed. */
-export const openedName = () => (opened?.question.sql === editor.text() ? opened.name : "");
-
-/** Shows what the address names when the page has loaded, with any text that had been typed over it. */
-export async function resume() {
-  const unasked = takeUnasked();
-  await followLocation();
-  if (!unasked) return;
-  editor.setText(unasked.sql);
-  setAddressees(unasked.whom);
 }
 
 /** Shows what the page's address names: an answer, a saved question or a draft. It never asks the pact. */
 export async function followLocation() {
   const signal = supersede();
   const place = fragment();
+  const { draft, answered } = entry();
   hideOutcome();
+  isOpening = true;
   try {
-    await reopenOrigin(signal);
+    if (draft) fillForm({ ...draft, ...(answered && !draft.origin ? typed : (typed = {})) });
     if (place.has("answer")) {
       showVerdict("", "Fetching …");
       const answer = await fetchAnswer(place.get("answer"), signal);
-      replaceText(answer.sql);
-      setAddressees(answer);
+      const question = answered ?? kept(answer.id) ?? (await questionOf(answer, place.get("saved"), signal));
+      signal.throwIfAborted();
+      amendEntry({ answered: question });
+      if (!draft) fillForm({ ...question, ...(question.origin ? (typed = {}) : typed) });
+      shown = { answer, question };
       showAnswer(answer);
     } else if (place.has("saved")) {
-      opened = await get(savedQuestionPath(place.get("saved")), signal);
-      loadQuestion(opened.question);
-    } else {
-      replaceText(draft() ?? editor.text());
-      setAddressees(draftAddressees() ?? currentAddressees());
+      const saved = fromSaved(await get(savedQuestionPath(place.get("saved")), signal));
+      // A draft that was never changed gives way to what is saved now.
+      if (JSON.stringify(draft) === JSON.stringify(entry().opened)) {
+        typed = {};
+        fillForm(saved);
+        amendEntry({ opened: readForm() });
+      }
+      editor.focus();
     }
   } catch (error) {
     if (!signal.aborted) showVerdict("failed", "This link cannot be opened", paragraph("", messageOf(error)));
   }
+  if (signal.aborted) return;
+  isOpening = false;
+  if (draft || shown || entry().opened || !place.size) keepDraft();
 }
 
-/** After a reload or a step back, an entry that came from a saved question has that question's terms again. */
-async function reopenOrigin(signal) {
-  const name = savedOrigin();
-  if (!name || name === opened?.name) return;
-  opened = await getIfAny(savedQuestionPath(name), signal);
-  const terms = Object.entries(opened?.question ?? {}).filter(([key]) => key !== "sql" && key !== "tables");
-  setTerms(Object.fromEntries(terms));
-}
+/** @returns {Question} */
+const fromSaved = ({ name, question: { tables, ...question } }) => ({
+  ...question,
+  lists: keepLists(tables ?? {}),
+  origin: { name, sql: question.sql },
+});
 
-function loadQuestion({ sql, tables, ...terms }) {
-  editor.setText(sql);
-  setTerms(terms);
-  editor.focus();
-  attachSaved(tables ?? {});
+/**
+ * Returns the question of an answer that was asked elsewhere. Its terms are known only if it is a saved question's.
+ *
+ * @returns {Promise<Question>}
+ */
+async function questionOf(answer, savedName, signal) {
+  const saved = savedName && (await getIfAny(savedQuestionPath(savedName), signal));
+  return { ...(saved && fromSaved(saved)), sql: answer.sql, sites: answer.sites, lists: await listsReadBy(answer) };
 }
 
 /** Aborts what is under way, and returns the signal for what follows it. */
 function supersede() {
   newest.abort();
   newest = new AbortController();
+  shown = null;
+  isOpening = false;
   byId("cancel").hidden = true;
   return newest.signal;
 }
@@ -162,13 +178,32 @@ function supersede() {
 function cancel() {
   if (byId("cancel").hidden) return;
   supersede();
-  showVerdict("", "Cancelled across the pact");
+  showVerdict("", isLocal ? "Cancelled" : "Cancelled across the pact");
 }
 
-/** Asks the question on the page. Any terms that are given hold for this asking alone. */
-async function askPact(terms = {}) {
+/** @param {Question} question what is in the form */
+const askDraft = (question) => askPact(question, {}, true);
+
+/**
+ * Puts the question into the form, and asks it.
+ *
+ * @param {Question} question
+ * @param {object} once terms that hold for this asking alone
+ * @param {boolean} isDraft whether it is the present entry's own question, which need not be kept for Back
+ */
+async function askPact(question, once = {}, isDraft = false) {
+  if (!byId("question").reportValidity()) return;
   const signal = supersede();
-  const question = { ...currentQuestion(), ...terms };
+  const { answered } = entry();
+  // An answer's entry gets its own question back, unless it holds other SQL that is yet to be asked.
+  if (answered && (isDraft || answered.sql === editor.text())) amendEntry({ draft: answered });
+  if (!isDraft || location.hash || answered) addEntry();
+  fillForm(question);
+  keepDraft();
+  question = readForm();
+  question.lists = listsNamedIn(question.sql, question.lists);
+  typed = {};
+  isLocal = Boolean(question.local);
   const start = performance.now();
   const seconds = () => (performance.now() - start) / 1000;
   const reached = new Set();
@@ -180,7 +215,6 @@ async function askPact(terms = {}) {
   };
 
   showVerdict("", "Asking …");
-  keepDraft();
   byId("cancel").hidden = false;
   const giveUp = () => {
     if (signal.aborted) return;
@@ -190,17 +224,23 @@ async function askPact(terms = {}) {
   };
   let overdue = setTimeout(giveUp, question.deadline_ms + FIRST_REPLY_MILLIS);
   try {
+    const body = bodyOf({ ...question, ...once });
     const { members } = await get("/v1/members", signal);
     clearTimeout(overdue);
     overdue = setTimeout(giveUp, question.deadline_ms + PATIENCE_MILLIS);
     learnMembers(members);
     drawMap(sitesAddressed(members, question));
-    const answer = await ask(question, signal, onProgress);
-    if (!answer.local) enterAnswer(answer.id);
+    const answer = await ask(body, signal, onProgress);
+    amendEntry({ answered: question });
+    if (!answer.local) {
+      enterAnswer(answer.id);
+      keep(answer.id, question);
+    }
+    shown = { answer, question };
     showAnswer(answer, ` in ${seconds().toFixed(2)} s`);
     emit("library");
   } catch (error) {
-    if (!signal.aborted) showFailure(error);
+    if (!signal.aborted) showFailure(error, question, once);
   } finally {
     clearTimeout(overdue);
     if (!signal.aborted) byId("cancel").hidden = true;
@@ -214,10 +254,12 @@ function reveal() {
     byId("outcome").scrollIntoView({ block: "nearest" });
 }
 
-function showFailure(error) {
+function showFailure(error, question, once) {
   if (error.details?.code === "refused") {
     fillMapWithAllBut(error.details.missing);
-    showRefusal(error.details, (percent) => askPact({ min_coverage: percent / 100 }));
+    showRefusal(error.details, (percent) =>
+      askPact({ ...question, ...typed }, { ...once, min_coverage: percent / 100 }, editor.text() === question.sql),
+    );
   } else if (error.details?.code === "too_expensive") {
     const estimates = button("Show the estimates", explain, { id: "show-estimates" });
     showVerdict("failed", "Too expensive: the pact was not asked", paragraph("", error.message), estimates);
@@ -227,15 +269,17 @@ function showFailure(error) {
   }
 }
 
-const messageOf = (error) => (error.details ? error.message : `The peer cannot be reached (${error.message}).`);
+const messageOf = (error) =>
+  error instanceof TypeError ? `The peer cannot be reached (${error.message}).` : error.message;
 
-const explain = () => withParameters(editor.text(), explainWith);
+const explain = () => withParameters(readForm(), explainWith);
 
-async function explainWith(terms) {
+/** @param {Question} draft */
+async function explainWith(draft) {
   const plan = element("pre", { id: "plan" }, "Planning …");
   showDialog("The plan, its cost, and what leaves each site", plan);
   try {
-    const question = { ...currentQuestion(), ...terms };
+    const question = bodyOf(draft);
     const { rows, warnings } = await ask({ ...question, sql: `EXPLAIN ${question.sql}`, min_coverage: 0 });
     plan.textContent = rows.map((row) => row.join("  ")).join("\n");
     plan.before(...warnings.map(({ message }) => paragraph("warning", message)));

@@ -1,7 +1,7 @@
 // The SQL editor, which is CodeMirror.
 
 import { acceptCompletion, autocompletion, closeCompletion, moveCompletionSelection } from "@codemirror/autocomplete";
-import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
+import { defaultKeymap, history, historyKeymap, invertedEffects, isolateHistory } from "@codemirror/commands";
 import { bracketMatching, HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, EditorView, keymap, lineNumbers } from "@codemirror/view";
@@ -46,10 +46,18 @@ const mistake = StateField.define({
 const acceptChosenOrFirst = (target) =>
   acceptCompletion(target) || (moveCompletionSelection(true)(target) && acceptCompletion(target));
 
+/** Marks a step from one question to another. In the undo history, it holds the question to go back to. */
+const otherQuestion = StateEffect.define();
+
 let view;
 
 export const editor = {
-  start(text) {
+  /**
+   * @param {string} text
+   * @param {() => object} read returns the whole question
+   * @param {(question: object) => void} restore puts back all of it but its text
+   */
+  start(text, read, restore) {
     view = new EditorView({
       doc: text,
       // In a shadow tree CodeMirror adopts its style sheet, whereas in the page it would add an inline one, which the
@@ -74,7 +82,14 @@ export const editor = {
         ]),
         EditorView.lineWrapping,
         EditorView.contentAttributes.of({ "aria-label": "The question, in SQL" }),
-        EditorView.updateListener.of(({ docChanged }) => docChanged && emit("edited")),
+        invertedEffects.of(({ effects }) =>
+          effects.some((effect) => effect.is(otherQuestion)) ? [otherQuestion.of(read())] : [],
+        ),
+        EditorView.updateListener.of(({ docChanged, transactions }) => {
+          const step = transactions.flatMap(({ effects }) => effects).findLast((effect) => effect.is(otherQuestion));
+          if (step?.value) restore(step.value);
+          else if (docChanged && !step) emit("edited");
+        }),
       ],
     });
     view.focus();
@@ -82,11 +97,11 @@ export const editor = {
 
   text: () => view.state.doc.toString(),
 
-  /** Replaces the whole text, as one step that Ctrl+Z undoes. */
+  /** Begins another question. Ctrl+Z brings back the present one, whole. */
   setText(text) {
-    if (text === editor.text()) return;
     view.dispatch({
       changes: { from: 0, to: view.state.doc.length, insert: text },
+      effects: otherQuestion.of(null),
       annotations: isolateHistory.of("full"),
     });
   },
@@ -102,7 +117,8 @@ export const editor = {
   pointAt({ line, column }) {
     const { doc } = view.state;
     if (doc.length === 0) return;
-    const from = Math.min(doc.line(Math.min(line, doc.lines)).from + column - 1, doc.length - 1);
+    const { from: start, text } = doc.line(Math.min(line, doc.lines));
+    const from = Math.min(start + [...text].slice(0, column - 1).join("").length, doc.length - 1);
     const to = Math.max(view.state.wordAt(from)?.to ?? 0, from + 1);
     view.dispatch({ selection: { anchor: from }, effects: markMistake.of({ from, to }), scrollIntoView: true });
     view.focus();

@@ -2,10 +2,12 @@
 
 import { isAddress } from "../answer/columns.js";
 import { table } from "../answer/table.js";
-import { call } from "../api.js";
+import { call, send } from "../api.js";
 import { byId, element, emit, paragraph } from "../dom.js";
 import { HOUR, plural } from "../format.js";
+import { keep, kept, newKey } from "../kept.js";
 import { chip, dialogForm, field, showDialog } from "../widgets.js";
+import { currentAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { tables } from "./sql.js";
 import { condition, readRange } from "./time-range.js";
@@ -14,38 +16,115 @@ const VISIBILITY = "Every member of the pact can see a list, if it is asked a qu
 const ROWS_IN_PREVIEW = 5;
 const TYPING_PAUSE_MILLIS = 300;
 
-/** Each list's columns and rows, by its name. */
+/** @typedef {Record<string, string>} Lists for each list's name, the key under which its content is kept */
+
+/** Each attached list's key, columns and rows, by its name. */
 const lists = new Map();
 
 export function startLists() {
   byId("attach").onclick = openDialog;
 }
 
-/** Returns the lists that the text names. The others stay in the browser, where no member sees them. */
-export function listsNamedIn(sql, candidates = lists) {
-  const words = new Set(sql.toLowerCase().match(/\w+/g));
-  return Object.fromEntries([...candidates].filter(([name]) => words.has(name)));
+/** @returns {Lists} */
+export const attachedLists = () => Object.fromEntries([...lists].map(([name, { key }]) => [name, key]));
+
+/** @param {string} sql */
+const codeOf = (sql) => sql.replace(/("[^"]*")|'[^']*'|--[^\n]*|\/\*.*?\*\//gs, " $1").toLowerCase();
+
+/**
+ * Returns the lists that the text names. The others stay in the browser, where no member sees them.
+ *
+ * @param {string} sql
+ * @param {Lists} candidates
+ * @returns {Lists}
+ */
+export function listsNamedIn(sql, candidates) {
+  const words = new Set(codeOf(sql).match(/\w+/g));
+  return Object.fromEntries(Object.entries(candidates).filter(([name]) => words.has(name)));
 }
 
-/** Attaches a saved question's lists. A different list that has one of their names is kept under another. */
-export function attachSaved(saved) {
+/**
+ * Returns the `tables` to send with the text.
+ *
+ * @param {string} sql
+ * @param {Lists} candidates
+ */
+export function tablesFor(sql, candidates) {
+  const named = Object.entries(listsNamedIn(sql, candidates));
+  for (const [name] of named) {
+    const definition = String.raw`(\bwith|\brecursive|,)\s*"?\b${name}\b"?\s*(\([^()]*\))?\s*as(\s|not|materialized)*\(`;
+    if (new RegExp(definition).test(codeOf(sql)))
+      throw new Error(`The question's WITH hides the attached list ${name}. Remove one of the two.`);
+  }
+  return Object.fromEntries(named.map(([name, key]) => [name, kept(key)]).filter(([, list]) => list));
+}
+
+/**
+ * Keeps each content once.
+ *
+ * @param {Record<string, {columns: object[], rows: unknown[][]}>} given
+ * @returns {Lists}
+ */
+export function keepLists(given) {
+  const keyOf = ({ columns, rows }) => {
+    const known = kept("lists") ?? [];
+    const json = JSON.stringify({ columns, rows });
+    const key = known.find((other) => JSON.stringify(kept(other)) === json) ?? newKey();
+    keep(key, { columns, rows });
+    keep("lists", [...new Set([...known, key])]);
+    return key;
+  };
+  return Object.fromEntries(Object.entries(given).map(([name, list]) => [name, keyOf(list)]));
+}
+
+/**
+ * Finds an answer's lists among those that this tab has had, under whatever name. The key of any other is empty.
+ *
+ * @param {{lists?: {name: string, rows: number, sha256: string}[]}} answer
+ * @returns {Promise<Lists>}
+ */
+export async function listsReadBy(answer) {
+  const found = {};
+  for (const { name, rows, sha256 } of answer.lists ?? []) {
+    found[name] = "";
+    for (const key of kept("lists") ?? []) {
+      const list = kept(key);
+      if (list?.rows.length !== rows) continue;
+      const hash = kept(`hash ${key}`) ?? (await send("POST", "/v1/list-hashes", { sql: "", tables: { list } })).lists[0];
+      keep(`hash ${key}`, hash);
+      if (hash.sha256 === sha256) found[name] = key;
+    }
+  }
+  return found;
+}
+
+/**
+ * Attaches these lists. A different list that has one of their names is kept under another.
+ *
+ * @param {Lists} wanted a name whose key has no content is left free
+ */
+export function attachLists(wanted) {
   const notices = [];
-  const content = ({ columns, rows }) => JSON.stringify([columns, rows.map((row) => row.map(String))]);
-  for (const [name, list] of Object.entries(saved)) {
-    if (lists.has(name) && content(lists.get(name)) !== content(list)) {
+  for (const [name, key] of Object.entries(wanted)) {
+    const present = lists.get(name)?.key;
+    if (present === key) continue;
+    detach(name);
+    if (present && !Object.values({ ...attachedLists(), ...wanted }).includes(present)) {
       let free = name;
-      for (let number = 2; lists.has(free) || free in saved; number++) free = `${name}_${number}`;
-      attach(free, lists.get(name));
+      for (let number = 2; lists.has(free) || free in wanted; number++) free = `${name}_${number}`;
+      attach(free, present);
       notices.push(paragraph("", `This question has its own list ${name}. The one that you had is now ${free}.`));
     }
-    attach(name, list);
+    attach(name, key);
   }
   if (notices.length) showDialog("A list has been renamed", ...notices);
 }
 
-function attach(name, { columns, rows }) {
-  lists.set(name, { columns, rows });
-  tables.set(name, columns);
+function attach(name, key) {
+  const list = kept(key);
+  if (!list) return;
+  lists.set(name, { key, ...list });
+  tables.set(name, list.columns);
   showLists();
 }
 
@@ -57,7 +136,10 @@ function detach(name) {
 
 function showLists() {
   const chips = [...lists].map(([name, { rows }]) =>
-    chip(`${name}: ${plural(rows.length, "row")}`, VISIBILITY, () => detach(name)),
+    chip(`${name}: ${plural(rows.length, "row")}`, VISIBILITY, () => {
+      detach(name);
+      emit("edited");
+    }),
   );
   byId("lists").replaceChildren(...chips, lists.size ? element("span", { className: "faint" }, VISIBILITY) : "");
   emit("library");
@@ -73,6 +155,7 @@ function openDialog() {
     placeholder: "203.0.113[.]7\n198.51.100.0/24",
   });
   const search = element("input", { type: "checkbox", checked: true });
+  const whose = currentAddressees().sites ? "chosen sites'" : "pact's";
   const preview = element("div", { id: "list-preview" });
 
   const parse = async () => (await call("/v1/lists", { method: "POST", body: file.files[0] ?? pasted.value })).json();
@@ -95,8 +178,10 @@ function openDialog() {
     const list = await parse();
     if (!byId("dialog").open || !name.isConnected) return;
     if (search.checked && !list.columns.some(isAddress)) throw new Error("The list has no addresses to search for.");
-    attach(name.value, list);
-    if (search.checked) emit("ask", sightingsOf(name.value, list));
+    attachLists(keepLists({ [name.value]: list }));
+    emit("edited");
+    if (search.checked) emit("search-pact", sightingsOf(name.value, list));
+    else emit("attached");
   }
 
   showDialog(
@@ -109,7 +194,7 @@ function openDialog() {
       field("Or paste them", pasted),
       preview,
       field("Its name as a table", name, "Lower-case letters, digits and underscores."),
-      element("label", {}, search, " Search the pact's flows for them now"),
+      element("label", {}, search, ` Search the ${whose} flows for them now`),
     ),
   );
 }

@@ -1,6 +1,6 @@
 // A question's terms: the form's coverage and deadline, and those for which it has no field, such as `as_of`.
 
-import { byId } from "../dom.js";
+import { byId, emit } from "../dom.js";
 import { chip } from "../widgets.js";
 import { currentAddressees, setAddressees } from "./addressees.js";
 
@@ -37,6 +37,11 @@ export function setTerms({ min_coverage, deadline_ms, local, sites, ...rest }) {
 /** @param {Record<string, unknown>} terms */
 function setOthers(terms) {
   others = terms;
-  const names = Object.keys(terms).join(", ");
-  byId("other-terms")?.replaceChildren(names && chip(`With ${names}`, JSON.stringify(terms), () => setOthers({})));
+  const chips = Object.entries(terms).map(([name, value]) =>
+    chip(`With ${name}`, JSON.stringify(value), () => {
+      setOthers(Object.fromEntries(Object.entries(terms).filter(([other]) => other !== name)));
+      emit("edited");
+    }),
+  );
+  byId("other-terms")?.replaceChildren(...chips);
 }

@@ -15,8 +15,11 @@ export function startTimePicker() {
   showRange();
 }
 
-export const describeRange = ({ last, from, to }) =>
-  last ? `Last ${duration(last).replace(/^1 /, "")}` : timeSpan(from, to);
+export function describeRange({ last, from, to }) {
+  if (last) return `Last ${duration(last).replace(/^1 /, "")}`;
+  if (isFinite(from)) return isFinite(to) ? timeSpan(from, to) : `Since ${time(from)}`;
+  return isFinite(to) ? `Before ${time(to)}` : "All time";
+}
 
 function showRange() {
   const range = readRange(editor.text());
@@ -60,4 +63,4 @@ function fixedRangeForm(range) {
   );
 }
 
-const choose = (range) => emit("ask", withRange(editor.text(), range));
+const choose = (range) => emit("ask-over", withRange(editor.text(), range));

@@ -87,9 +87,9 @@ export function withRange(sql, range) {
 
 /** Returns the SQL that holds a column to the range. */
 export function condition(column, { last, from, to }) {
-  return last
-    ? `${column} >= now() - INTERVAL '${duration(last)}'`
-    : `${column} >= ${literal(from)} AND ${column} < ${literal(to)}`;
+  if (last) return `${column} >= now() - INTERVAL '${duration(last)}'`;
+  const bounds = [isFinite(from) && `${column} >= ${literal(from)}`, isFinite(to) && `${column} < ${literal(to)}`];
+  return bounds.filter(Boolean).join(" AND ") || "true";
 }
 
 /** Returns the range's start and end, for a question whose `now()` is given. */
@@ -99,7 +99,7 @@ export const boundsOf = ({ last, from, to }, now) => (last ? { from: now - last,
 export const roundLength = (span, mostParts) =>
   ROUND_LENGTHS.find((length) => span / length <= mostParts) ?? Math.ceil(span / mostParts / DAY) * DAY;
 
-export const bucketFor = (range) => roundLength(lengthOf(range), MOST_BUCKETS);
+export const bucketFor = (range) => (isFinite(lengthOf(range)) ? roundLength(lengthOf(range), MOST_BUCKETS) : HOUR);
 
 /** Returns the length of the question's time buckets, or null if it has none or several. */
 export function readBucket(sql) {

@@ -1,0 +1,101 @@
+// Which logs a question reads, and between which times. What cannot be read here sets no bound, so the span may be
+// wider than the question's, but never narrower.
+import { DAY, UNITS } from "../format.js";
+
+/**
+ * @typedef {{from: number, to: number}} Span either end may be infinite
+ * @typedef {{text: string, depth: number}} Token
+ */
+
+export const LOGS = ["flows", "firewall"];
+
+const TOKEN = /--.*|\/\*[^]*?\*\/|\$\$[^]*?\$\$|'(?:[^']|'')*'|"[^"]*"|\w+|[<>=!]+|::|\S/g;
+const END_OF_WHERE = /^(select|group|having|window|order|limit|offset|fetch|union|intersect|except|;)$/;
+const LITERAL = /^(?:timestamp(?:tz)? )?'(\d{4}-\d\d-\d\d)(?:[ t]([\d:.]+)(z|[-+]\d\d:\d\d)?)?'(?: :: timestamp(?:tz)?)?$/;
+const RELATIVE = /^(?:now \( \)|current_timestamp)(?: - interval '(\d+)'? ?([a-z]+?)s?'?)?$/;
+
+/** @type {Record<string, number>} */
+const LENGTHS = { ...UNITS, week: 7 * DAY };
+
+/**
+ * @param {string} sql
+ * @param {number} now
+ * @returns {Span & {logs: string[]}}
+ */
+export function reachOf(sql, now) {
+  const tokens = tokensOf(sql);
+  const scans = [...tokens.keys()].filter((at) => isScan(tokens, at));
+  // The rows of an earlier answer may be of any log and time.
+  if (!scans.length || /muster_answer/i.test(sql)) return { logs: LOGS, from: -Infinity, to: Infinity };
+  const spans = scans.map((at) => spanOfScan(tokens.slice(at), now));
+  return {
+    logs: LOGS.filter((log) => scans.some((at) => tokens[at].text === log)),
+    from: Math.min(...spans.map(({ from }) => from)),
+    to: Math.max(...spans.map(({ to }) => to)),
+  };
+}
+
+/** @param {string} sql */
+function tokensOf(sql) {
+  let depth = 0;
+  return [...(sql.toLowerCase().match(TOKEN) ?? [])]
+    .filter((text) => !/^(--|\/\*)/.test(text))
+    .map((text) => {
+      if (["(", "case"].includes(text)) return { text, depth: ++depth };
+      return { text: text.replace(/^"(flows|firewall|ts)"$/, "$1"), depth: [")", "end"].includes(text) ? depth-- : depth };
+    });
+}
+
+/**
+ * @param {Token[]} tokens
+ * @param {number} at
+ */
+function isScan(tokens, at) {
+  const { text, depth } = tokens[at];
+  if (!LOGS.includes(text) || !/^(from|join|table|[,.(])$/.test(tokens[at - 1]?.text)) return false;
+  const clauses = tokens.slice(0, at).filter((token) => token.depth === depth && /^(select|from|by)$/.test(token.text));
+  return tokens[at - 1].text !== "," || clauses.at(-1)?.text === "from";
+}
+
+/**
+ * Only the bounds that its own WHERE joins by AND hold for all of a scan's rows.
+ *
+ * @param {Token[]} tokens from the log's name on
+ * @param {number} now
+ * @returns {Span}
+ */
+function spanOfScan([log, ...rest], now) {
+  const alias = rest[rest[0]?.text === "as" ? 1 : 0]?.text;
+  const span = { from: -Infinity, to: Infinity };
+  /** @type {string[]} */
+  const tests = [];
+  for (const { text, depth } of rest) {
+    const word = depth === log.depth ? text : "";
+    if (depth < log.depth || word === ")" || END_OF_WHERE.test(word)) break;
+    if (word === "or" && tests.length) return span;
+    const isBetween = / between (?!.* and )/.test(tests.at(-1) ?? "");
+    if (word === "where" || (word === "and" && tests.length && !isBetween)) tests.push("");
+    else if (tests.length) tests[tests.length - 1] += ` ${text}`;
+  }
+  for (const test of tests) {
+    const [, table = alias, operator, value] = test.match(/^ (?:(\w+) \. )?ts (>=?|<=?|between) (.*)$/) ?? [];
+    if (!operator || ![alias, log.text].includes(table)) continue;
+    const [first, last = first] = (operator === "between" ? value.split(" and ") : [value]).map((at) => instant(at, now));
+    if (operator[0] !== "<" && first > span.from) span.from = first;
+    if (operator[0] !== ">" && last < span.to) span.to = last + Number(operator !== "<");
+  }
+  return span;
+}
+
+/**
+ * Returns NaN if the text is no plain time.
+ *
+ * @param {string} text
+ * @param {number} now
+ */
+function instant(text, now) {
+  const [isRelative, amount, unit] = text.match(RELATIVE) ?? [];
+  if (isRelative) return amount ? now - Number(amount) * LENGTHS[unit] : now;
+  const [, day, clock = "00:00", offset = "z"] = text.match(LITERAL) ?? [];
+  return day ? Date.parse(`${day}T${clock}${offset}`.toUpperCase()) : NaN;
+}
