@@ -79,21 +79,24 @@ record Weight(
   static final Weight COUNT = new Weight(COUNT_BITS, 0, COUNT_BITS, 0, true, Detail.SUMMARY);
   static final Weight SITE = new Weight(12, 0, 0, 0, false, Detail.SUMMARY);
 
-  /** A stored value is one field of one record, however long it is when written out. */
+  /** One text can name thousands of addresses, so only a length in bytes bounds it. */
+  static final Weight FREE_TEXT = packed(Double.POSITIVE_INFINITY, Detail.IDENTITY);
+
+  /** A column that is not listed here is taken to hold anything, as free text does. */
   static Weight of(StoredColumn column) {
     String name = column.name().substring(column.name().indexOf('.') + 1);
     return switch (name) {
       case "site" -> SITE;
-      case "src_port" -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
+      case "reply" -> new Weight(2, 0, 0, 0, false, Detail.SUMMARY);
+      case "dst_port", "proto", "tcp_flags", "sampling", "direction", "action", "kind", "region" ->
+          new Weight(16, 0, 0, 0, false, Detail.SUMMARY);
       case "bytes", "packets" -> new Weight(32, 0, SUM_BITS, 0, false, Detail.SIZE);
       case "duration_ms" -> new Weight(32, 0, SHORT_SUM_BITS, 0, false, Detail.SIZE);
-      default ->
-          switch (column.kind()) {
-            case TIMESTAMP -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);
-            case INET, CIDR -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.IDENTITY);
-            case BOOLEAN -> new Weight(2, 0, 0, 0, false, Detail.SUMMARY);
-            default -> new Weight(16, 0, 0, 0, false, Detail.SUMMARY);
-          };
+      case "ts", "added_at" -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);
+      case "src_port" -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
+      case "src_ip", "dst_ip", "network" ->
+          new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.IDENTITY);
+      default -> FREE_TEXT;
     };
   }
 

@@ -210,6 +210,8 @@ final class WidespreadKeys {
     for (int position : scan.getColumnsList()) {
       StoredColumn column = stored.get(position);
       require(!column.name().endsWith(".site") && !column.name().endsWith(".src_port"));
+      // A text about a widespread address can name rare ones.
+      require(!Weight.of(column).equals(Weight.FREE_TEXT));
       roles.add(
           switch (column.kind()) {
             case INET -> Role.ADDRESS;

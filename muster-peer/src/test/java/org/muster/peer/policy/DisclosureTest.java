@@ -164,6 +164,8 @@ class DisclosureTest {
         "SELECT row_number() OVER () FROM (SELECT DISTINCT src_ip FROM flows) s",
         "SELECT dst_port FROM flows ORDER BY src_ip LIMIT 9",
         "SELECT dst_port, bytes, packets FROM flows",
+        "SELECT dst_port, count(*) FROM firewall WHERE rule LIKE '%45.0.%' GROUP BY 1",
+        "SELECT dst_port, sum(ascii(substr(rule, 9))) FROM firewall GROUP BY 1",
         "SELECT src_port, count(*) FROM flows GROUP BY 1",
         "SELECT time_bucket(INTERVAL '1' SECOND, ts), count(*) FROM flows GROUP BY 1",
         "SELECT dst_port, min(ts) FROM flows GROUP BY 1",
@@ -186,6 +188,21 @@ class DisclosureTest {
         "SELECT string_agg('x', ',') FROM flows GROUP BY src_ip LIMIT 1"
       })
   void aListInOneValueIsChargedForAllThatWasSent(String sql) throws Declined {
+    assertThat(rowsCharged(plan(sql), MANY)).isGreaterThanOrEqualTo(MANY / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT site, reason FROM blocklist",
+        "SELECT max(rule) FROM firewall",
+        "SELECT upper(rule) FROM firewall LIMIT 1",
+        "SELECT lag(rule) OVER (ORDER BY dst_port) FROM firewall LIMIT 1",
+        "SELECT DISTINCT replace(reason, '.', '')::bigint FROM blocklist",
+        "SELECT DISTINCT split_part(rule, ' ', 4)::inet FROM firewall",
+        "SELECT src_ip, max(rule) FROM firewall GROUP BY 1 HAVING count(DISTINCT site) >= 10"
+      })
+  void freeTextIsChargedAsTheAddressesThatItCanHold(String sql) throws Declined {
     assertThat(rowsCharged(plan(sql), MANY)).isGreaterThanOrEqualTo(MANY / 2);
   }
 
