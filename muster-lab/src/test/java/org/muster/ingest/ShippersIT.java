@@ -344,7 +344,7 @@ class ShippersIT {
   void aBlocklistIsFetchedAndItsKeyIsNotShown() throws Exception {
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> peer.ask("SELECT * FROM blocklist").contains("203.0.113.0/24 drop.txt"));
+        .until(() -> peer.ask("SELECT * FROM blocklist").contains("203.0.113.0/24 127.0.0.1"));
     assertThat(peer.site().client().get("/v1/sources").toString()).doesNotContain("secret");
   }
 

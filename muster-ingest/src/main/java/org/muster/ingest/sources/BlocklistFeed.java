@@ -25,12 +25,11 @@ public record BlocklistFeed(URI url, Duration refresh, Path folder) {
   private static final long MOST_BYTES = 64 << 20;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** The copy has the name that the URL ends in, because that becomes the name of its list. */
+  /** The copy's name becomes a reason, which other members read, so it is only the URL's host. */
   public Path copy() {
-    String name = url.getPath().replaceFirst("(?s).*/", "");
     return folder
         .resolve(Hashing.farmHashFingerprint64().hashUnencodedChars(url.toString()).toString())
-        .resolve(name.matches("\\w[\\w.-]{0,99}") ? name : url.getHost());
+        .resolve(url.getHost());
   }
 
   /** The rest of the URL is left out, since it may hold a subscriber's key. */
