@@ -14,8 +14,8 @@ import org.muster.sql.cost.CostEstimator;
 
 /**
  * The size of answer that an asker expects, and is charged for. Zero announces nothing. A number of
- * rows does not bound an answer whose values are lists, so that has a length in bytes too. Both are
- * corrected as {@link AnnouncedRows} describes.
+ * rows does not bound an answer whose values are lists or free text, so that has a length in bytes
+ * too. Both are corrected as {@link AnnouncedRows} describes.
  */
 public record Announcement(int rows, int bytes) {
   public static final Announcement NONE = new Announcement(0, 0);
@@ -24,9 +24,8 @@ public record Announcement(int rows, int bytes) {
   private static final int FIRST_GUESS_BYTES = 1_600;
 
   public static Announcement guess(Plan plan, CostEstimator estimator, Instant asOf) {
-
     return new Announcement(
-        AnnouncedRows.guess(plan, estimator, asOf), makesLists(plan) ? FIRST_GUESS_BYTES : 0);
+        AnnouncedRows.guess(plan, estimator, asOf), needsLength(plan) ? FIRST_GUESS_BYTES : 0);
   }
 
   /** What to announce instead, if this outcome says that too little was. */
@@ -45,8 +44,18 @@ public record Announcement(int rows, int bytes) {
     return terms.toBuilder().setAnnouncedRows(rows).setAnnouncedBytes(bytes).build();
   }
 
-  static boolean makesLists(Plan plan) {
-    return RelationTrees.roots(plan).anyMatch(Announcement::makesLists);
+  /**
+   * Whether only bytes bound what the plan discloses: its answer has a list or free text, and no
+   * LIMIT keeps the sites' contributions as short as the answer.
+   */
+  private static boolean needsLength(Plan plan) {
+    try {
+      PlanBounds bounds = new PlanBounds(plan);
+      return RelationTrees.roots(plan).anyMatch(Announcement::makesLists)
+          || (bounds.result().hasValueOfAnyLength() && bounds.sitesSendMoreThanShows());
+    } catch (Declined malformed) {
+      return false;
+    }
   }
 
   private static boolean makesLists(Relation relation) {

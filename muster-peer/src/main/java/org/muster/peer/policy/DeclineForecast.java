@@ -26,6 +26,10 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
         return Optional.empty();
       }
       long rows = mostRowsSent(query.getPlan(), disclosure);
+      if (rows == MOST_ROWS && !new PlanBounds(query.getPlan()).sitesSendMoreThanShows()) {
+        // A LIMIT holds the sites' rows, and the plan cannot tell how long their texts are.
+        return Optional.empty();
+      }
       String who =
           rows == MOST_ROWS ? "much" : String.format(Locale.ROOT, "more than about %,d rows", rows);
       return warning("a site with " + who + " to send would decline" + advice(query));
@@ -50,7 +54,7 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
   }
 
   private String advice(Query query) throws Declined {
-    if (Announcement.makesLists(query.getPlan())) {
+    if (new PlanBounds(query.getPlan()).result().hasValueOfAnyLength()) {
       long bytes =
           largest(
               query.getPlan(),

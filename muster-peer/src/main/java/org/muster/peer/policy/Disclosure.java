@@ -122,7 +122,7 @@ final class Disclosure {
 
   /**
    * How many values are possible, if the result is one column that has just been masked and then
-   * sorted. Infinite otherwise. The column's weight cannot say this: a stored text counts as 16
+   * sorted. Infinite otherwise. The column's weight cannot say this: a stored number counts as 16
    * bits, but the asker can put millions of different ones in its own logs.
    */
   private static double sortedValues(Plan plan) {

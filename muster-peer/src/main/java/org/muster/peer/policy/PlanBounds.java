@@ -80,10 +80,21 @@ final class PlanBounds {
     return lookUp(sent, exchange);
   }
 
+  /** False only if the result has a limited number of rows, and a site sends no more than that. */
+  boolean sitesSendMoreThanShows() {
+    double rows =
+        sent.entrySet().stream()
+            .filter(exchange -> plan.getExchanges(exchange.getKey()).getStage() == 0)
+            .mapToDouble(exchange -> exchange.getValue().rows())
+            .sum();
+    return Double.isInfinite(rows) || rows > result.rows();
+  }
+
   /**
-   * Whether the plan reads no address and no source port, and selects no exact time and no single
-   * record's size. Even a plan that only counts distinct addresses can find out what they are: the
-   * engine sorts them among the asker's own, and the plan can number the rows in that order.
+   * Whether the plan reads no address, source port or free text, and selects no exact time and no
+   * single record's size. Even a plan that only counts distinct addresses can find out what they
+   * are: the engine sorts them among the asker's own, and the plan can number the rows in that
+   * order.
    */
   boolean isStatistics() {
     return !readsIdentity

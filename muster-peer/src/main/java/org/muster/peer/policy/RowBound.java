@@ -22,6 +22,10 @@ record RowBound(double rows, List<Weight> columns) {
     return new RowBound(rows, columns.stream().map(Weight::orNull).toList());
   }
 
+  boolean hasValueOfAnyLength() {
+    return columns.stream().anyMatch(weight -> Double.isInfinite(weight.bits()));
+  }
+
   Weight column(int position) throws Declined {
     Declined.unlessWellFormed(position >= 0 && position < columns.size());
     return columns.get(position);

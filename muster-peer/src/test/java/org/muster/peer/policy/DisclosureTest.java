@@ -206,6 +206,26 @@ class DisclosureTest {
     assertThat(rowsCharged(plan(sql), MANY)).isGreaterThanOrEqualTo(MANY / 2);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          100000 | 1600 | SELECT rule, count(DISTINCT src_ip) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 30
+          100000 | 1600 | SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 10
+             100 |    0 | SELECT * FROM firewall ORDER BY ts DESC LIMIT 100
+          """)
+  void aShortAnswerWithFreeTextIsCheap(int rowsSent, int bytes, String sql) throws Declined {
+    Plan plan = plan(sql);
+    Announcement announced = Announcement.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW);
+    Query.Builder query = Query.newBuilder().setPlan(plan);
+    query.setTerms(announced.addTo(query.getTerms()));
+    Map<Resource, Long> cost = new Disclosure(query.build()).ofReleasing(bundle(plan, rowsSent));
+
+    assertThat(announced.bytes()).isEqualTo(bytes);
+    assertThat(cost.get(Resource.DISCLOSED_ROWS)).isBetween(100L, 400L);
+  }
+
   @Test
   void wideRowsAreChargedForEachColumn() throws Declined {
     String lags = repeated("lag(src_ip, %1$d) OVER w, lag(dst_ip, %1$d) OVER w", 20);
