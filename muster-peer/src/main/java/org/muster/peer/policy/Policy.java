@@ -9,7 +9,9 @@ import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.Immutable;
 import java.util.EnumSet;
 import java.util.Map;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Problem;
+import org.muster.core.schema.Schema;
 
 /**
  * What a site is willing to release.
@@ -72,6 +74,11 @@ public record Policy(
 
   public boolean limits(Resource resource) {
     return !allowance(resource).equals(Allowance.UNLIMITED);
+  }
+
+  public boolean hasRuleFor(Table table, String column) {
+    String name = Schema.name(table) + "." + column;
+    return columns.keySet().stream().anyMatch(ruled -> ruled.name().equals(name));
   }
 
   /** What the asker may be told of a failure. */

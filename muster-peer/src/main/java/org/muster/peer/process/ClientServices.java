@@ -127,7 +127,7 @@ final class ClientServices {
         resources,
         parts.engine(),
         parts.networks(),
-        parts.statistics(),
+        parts.statistics()::forLocalQuestions,
         () -> parts.store().hasLostLogs() || stack.recovery().standing() != Standing.INTACT,
         parts.ledger()::recordLocal);
   }

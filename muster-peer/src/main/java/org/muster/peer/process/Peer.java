@@ -130,7 +130,7 @@ final class Peer implements Closeable {
               loop,
               stack,
               resources,
-              statistics,
+              () -> statistics.forPactQuestions(ledger.policy()::hasRuleFor),
               () -> ledger.disclosureLeft(configuration.site()),
               ledger.policy().limits(Resource.DISCLOSED_ROWS),
               networks);

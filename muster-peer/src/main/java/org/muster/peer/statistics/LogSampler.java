@@ -36,21 +36,35 @@ final class LogSampler {
   private final Statement statement;
   private final Pseudonyms pseudonyms;
 
+  /** What is applied to the values that are drawn. */
+  private final Pseudonyms mask;
+
   private LogSampler(
-      Snapshot snapshot, TableReader reader, Statement statement, Pseudonyms pseudonyms) {
+      Snapshot snapshot,
+      TableReader reader,
+      Statement statement,
+      Pseudonyms pseudonyms,
+      Pseudonyms mask) {
+    this.mask = mask;
     this.pseudonyms = pseudonyms;
     this.reader = reader;
     this.snapshot = snapshot;
     this.statement = statement;
   }
 
+  /** Of the rows as a question to the pact sees them. */
   static SiteStatistics sample(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
       throws SQLException {
+    return sample(snapshot, pseudonyms, pseudonyms, now);
+  }
+
+  static SiteStatistics sample(
+      Snapshot snapshot, Pseudonyms pseudonyms, Pseudonyms mask, Instant now) throws SQLException {
     Map<Table, TableSample> samples = new EnumMap<>(Table.class);
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
-            LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms);
+            LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms, mask);
             for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
               sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
             }
@@ -68,7 +82,8 @@ final class LogSampler {
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
-            LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
+            LogSampler sampler =
+                new LogSampler(snapshot, reader, statement, Pseudonyms.NONE, Pseudonyms.NONE);
             for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
               volumes.add(reader.storedRows(table));
               volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
@@ -169,10 +184,13 @@ final class LogSampler {
               result.getInt(field),
               ((Number) result.getObject(field + 1)).longValue(),
               ((Number) result.getObject(field + 2)).longValue());
-      return ValueCodes.ofAddress(address, isLocal(isSource, address, direction));
+      IpAddress shown = mask.replacement(address.family(), address.high(), address.low());
+      return ValueCodes.ofAddress(
+          shown == null ? address : shown, isLocal(isSource, address, direction));
     }
     return switch (result.getObject(field)) {
-      case String text -> ValueCodes.ofText(text);
+      case String text ->
+          ValueCodes.ofText(mask.masks() && Pseudonyms.appliesTo(column) ? mask.show(text) : text);
       case Long number -> number;
       case null, default -> ValueCodes.NULL;
     };

@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Table;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a site's statistics, and renews them in the background, so that no question waits for them.
  * Most sites are seldom asked, so theirs are seldom renewed.
  */
-public final class StatisticsCache implements Supplier<SiteStatistics>, Closeable {
+public final class StatisticsCache implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StatisticsCache.class);
   private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
   private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
@@ -37,7 +38,8 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private final SiteStore store;
   private final Pseudonyms pseudonyms;
   private final Future<?> checking;
-  private volatile SiteStatistics statistics = SiteStatistics.NONE;
+  private volatile SiteStatistics masked = SiteStatistics.NONE;
+  private volatile SiteStatistics asLogged = SiteStatistics.NONE;
   private volatile boolean used;
 
   // Touched only by the background task.
@@ -56,10 +58,15 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
             this::renewIfDue, 0, CHECK_EVERY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  @Override
-  public SiteStatistics get() {
+  /** An analyst sees estimates, so they must not rest on what the site withholds. */
+  public SiteStatistics forPactQuestions(BiPredicate<Table, String> hasRule) {
     used = true;
-    return statistics;
+    return masked.without(hasRule);
+  }
+
+  public SiteStatistics forLocalQuestions() {
+    used = true;
+    return asLogged;
   }
 
   @Override
@@ -94,7 +101,11 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
           || snapshot.head().blocklistSequence() > sampledSequence
           || differ(sampledVolumes, volumes)) {
         markSampled(sequence, now);
-        statistics = LogSampler.sample(snapshot, pseudonyms, now);
+        masked = LogSampler.sample(snapshot, pseudonyms, now);
+        asLogged =
+            pseudonyms.masks()
+                ? LogSampler.sample(snapshot, pseudonyms, Pseudonyms.NONE, now)
+                : masked;
         sampledVolumes = volumes;
       }
     } catch (SQLException | StoreException e) {

@@ -10,9 +10,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,8 +28,10 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
+import org.muster.core.schema.IpNetwork;
 import org.muster.engine.LocalPact;
 import org.muster.peer.policy.AnnouncedRows;
+import org.muster.peer.policy.Policy;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
@@ -205,6 +210,45 @@ class EstimatesTest {
         assertThat(check(sql, LogSampler.sample(snapshot, Pseudonyms.NONE, NOW), 3)).isEmpty();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "src_ip <<= '198.51.100.0/25'",
+        "dst_port = 1",
+        "dst_ip = '10.0.0.1'",
+        "dst_ip <<= '10.0.0.0/25'",
+        "rule = 'to 10.0.0.1'"
+      })
+  void anEstimateTellsNothingOfARuledColumnOrAMaskedHost(String test, @TempDir Path folder)
+      throws IOException, SQLException {
+    Pseudonyms mask = new Pseudonyms(new byte[] {7}, List.of(IpNetwork.parse("10.0.0.0/8")));
+    Policy policy =
+        Policy.STANDARD.with("firewall.src_ip", "/24 /48").with("firewall.dst_port", "never");
+    Plan plan = new Planner().plan("SELECT proto FROM firewall WHERE " + test, NOW);
+    ToDoubleFunction<SiteStatistics> rows =
+        own -> new CostEstimator(own, 3).estimate(plan, NOW).perSite().rows();
+    Set<Double> forPact = new HashSet<>();
+    Set<Double> local = new HashSet<>();
+    for (int secret : List.of(1, 200)) {
+      String event =
+          "%s,198.51.100.%d,10.0.0.%<d,%<d,6,deny,to 10.0.0.%<d\n".formatted(NOW, secret);
+      String csv = "ts,src_ip,dst_ip,dst_port,proto,action,rule\n" + event.repeat(50);
+      try (LocalPact alone = new LocalPact(folder.resolve("of-" + secret), 1)) {
+        alone
+            .store(0)
+            .appendCsv(Table.FIREWALL, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+        try (Snapshot snapshot = alone.store(0).pin()) {
+          forPact.add(
+              rows.applyAsDouble(
+                  LogSampler.sample(snapshot, mask, NOW).without(policy::hasRuleFor)));
+          local.add(rows.applyAsDouble(LogSampler.sample(snapshot, mask, Pseudonyms.NONE, NOW)));
+        }
+      }
+    }
+    assertThat(forPact).hasSize(1);
+    assertThat(local).hasSize(2);
   }
 
   @Test

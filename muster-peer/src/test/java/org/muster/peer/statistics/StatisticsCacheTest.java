@@ -29,17 +29,21 @@ class StatisticsCacheTest {
         var background = new HandCranked();
         var cache = new StatisticsCache(store, Pseudonyms.NONE, background)) {
       appendAndCheck(store, 1_000);
-      SiteStatistics first = cache.get();
+      SiteStatistics first = cache.forLocalQuestions();
       assertThat(first).isNotSameAs(SiteStatistics.NONE);
 
       appendAndCheck(store, 10);
-      assertThat(cache.get()).as("twice the batches, but few more rows").isSameAs(first);
+      assertThat(cache.forLocalQuestions())
+          .as("twice the batches, but few more rows")
+          .isSameAs(first);
 
       appendAndCheck(store, 900);
-      assertThat(cache.get()).as("more rows, but only one more batch").isSameAs(first);
+      assertThat(cache.forLocalQuestions())
+          .as("more rows, but only one more batch")
+          .isSameAs(first);
 
       appendAndCheck(store, 20);
-      assertThat(cache.get()).isNotSameAs(first);
+      assertThat(cache.forLocalQuestions()).isNotSameAs(first);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
@@ -39,6 +40,15 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
       case LIST -> 20_000;
       case ROSTER -> 1;
     };
+  }
+
+  /** Statistics from which no estimate can tell anything of some columns' values. */
+  public SiteStatistics without(BiPredicate<Table, String> isWithheld) {
+    return new SiteStatistics(
+        Maps.toMap(
+            samples.keySet(),
+            table -> sample(table).without(table, column -> isWithheld.test(table, column))),
+        masksHosts);
   }
 
   TableSample sample(Table table) {

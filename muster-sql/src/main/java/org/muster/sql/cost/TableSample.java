@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
@@ -47,8 +49,9 @@ public final class TableSample {
     this.olderUntilMicros = oldestMicros;
   }
 
-  private TableSample(TableSample sample, double olderRows, long olderUntilMicros) {
-    this.columns = sample.columns;
+  private TableSample(
+      TableSample sample, long[][] columns, double olderRows, long olderUntilMicros) {
+    this.columns = columns;
     this.population = sample.population;
     this.oldestMicros = sample.oldestMicros;
     this.newestMicros = sample.newestMicros;
@@ -91,7 +94,21 @@ public final class TableSample {
 
   /** The same sample, of a log that has so many rows before the time that was sampled. */
   public TableSample withOlderRows(long rows, long untilMicros) {
-    return new TableSample(this, (double) rows, untilMicros);
+    return new TableSample(this, columns, (double) rows, untilMicros);
+  }
+
+  /** The same sample, with made-up values in the columns of these names. */
+  TableSample without(Table table, Predicate<String> isWithheld) {
+    SplittableRandom random = new SplittableRandom(table.getNumber());
+    long[][] shown = columns.clone();
+    for (int position = 0; position < shown.length; position++) {
+      String name = Schema.columns(table).get(position).getName();
+      if (isWithheld.test(name)) {
+        shown[position] =
+            LongStream.generate(() -> TypicalValues.draw(name, random)).limit(size()).toArray();
+      }
+    }
+    return new TableSample(this, shown, olderRows, olderUntilMicros);
   }
 
   int size() {
