@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
@@ -146,6 +147,29 @@ class MaskedViewTest {
     assertThat(unmasked.getSnapshot().getMasked()).isFalse();
     assertThat(unmasked.getBundle()).isNotEqualTo(sent.getBundle());
     assertThat(fromMemory.contribute(0, query).getRows()).isEqualTo(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"network", "reason", "DISTINCT network", "DISTINCT reason"})
+  void aSortedBlocklistDoesNotRankItsOwnHosts(String columns, @TempDir Path own)
+      throws IOException {
+    List<SiteProfile> masking = List.of(new SiteProfile("site-0000", "isp", "eu", MASK));
+    List<String> hosts = IntStream.range(10, 22).mapToObj(host -> "10.1.0." + host).toList();
+    List<BlockedNetwork> sorted =
+        hosts.stream().map(host -> new BlockedNetwork(IpNetwork.parse(host), host, null)).toList();
+    try (LocalPact memory = new LocalPact(own.resolve("memory"), masking);
+        LocalPact store = new LocalPact(own.resolve("store"), masking, 0)) {
+      for (LocalPact pact : List.of(memory, store)) {
+        pact.store(0).append(LogBatch.of(Table.BLOCKLIST, sorted));
+        Plan firstHalf = plan("SELECT %s FROM blocklist LIMIT 6".formatted(columns));
+        String answer = pact.run(firstHalf, 1);
+
+        assertThat(hosts.stream().filter(host -> answer.contains(MASK.show(host))).toList())
+            .hasSize(6)
+            .isNotEqualTo(hosts.subList(0, 6));
+        assertThat(pact.run(firstHalf, 1)).isEqualTo(answer);
+      }
+    }
   }
 
   private static Contribution.Rows replay(Query query, CoveredSite snapshot) {

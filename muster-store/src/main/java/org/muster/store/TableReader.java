@@ -88,6 +88,13 @@ public final class TableReader {
         });
   }
 
+  /** The blocklist's {@link #rows}, in an order that tells nothing without the key. */
+  public String shuffledBlocklist(String key) throws SQLException {
+    return "(FROM %s ORDER BY %s)"
+        .formatted(
+            rows(Table.BLOCKLIST), Segments.keyedHash(key, StoredTables.columns(Table.BLOCKLIST)));
+  }
+
   /**
    * As {@link #rows}, but whole hours come from a summary where they can, so that one row may stand
    * for many. The columns {@code row_count} and {@code last_ts} follow. The caller must use only

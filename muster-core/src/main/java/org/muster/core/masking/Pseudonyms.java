@@ -99,6 +99,11 @@ public final class Pseudonyms {
     };
   }
 
+  /** A secret for shuffling rows, whose order could otherwise rank the real addresses. */
+  public String shufflingKey() {
+    return keyed.hashString("the order of rows", UTF_8).toString();
+  }
+
   /** Returns whether the site masks any address at all. */
   public boolean masks() {
     return blocks.length > 0;

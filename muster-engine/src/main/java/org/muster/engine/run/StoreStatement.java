@@ -64,13 +64,17 @@ final class StoreStatement {
   void run(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
       throws SQLException {
     Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
-    Logs logs = new Logs(site, inputs, this::rows);
+    Logs logs =
+        new Logs(site, inputs, (table, summary, wanted) -> rows(site, table, summary, wanted));
     Statements.Written statement = execution.call(() -> logs.write(pseudonyms, shared, targets));
     execution.run(reader.connection(), statement);
   }
 
-  private String rows(Table table, Optional<Summary> summary, Restriction wanted)
+  private String rows(SiteData site, Table table, Optional<Summary> summary, Restriction wanted)
       throws SQLException {
+    if (table == Table.BLOCKLIST && site.pseudonyms().masks()) {
+      return reader.shuffledBlocklist(site.pseudonyms().shufflingKey());
+    }
     Restriction narrowed = new Restriction(wanted.period().intersect(period), wanted.addresses());
     String rows =
         summary.isPresent()
