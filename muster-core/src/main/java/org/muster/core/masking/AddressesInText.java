@@ -1,8 +1,8 @@
 package org.muster.core.masking;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,14 +16,21 @@ import org.muster.core.schema.IpAddress;
  * as in {@code host10.1.2.3:22} or {@code src:2001:db8::1}, so every position is tried.
  */
 final class AddressesInText {
-  /** Names of rules and objects often have underscores or hyphens for the dots. */
+  /**
+   * Names of rules and objects often have underscores or hyphens for the dots and colons. Reports
+   * bracket a dot, and patterns escape it.
+   */
   private static final Pattern IPV4 =
-      Pattern.compile("(?<!\\d)(\\d{1,3})([._-])(\\d{1,3})\\2(\\d{1,3})\\2(\\d{1,3})(?!\\d)");
+      Pattern.compile(
+          "(?<!\\d)%1$s%2$s([._-])%3$s%1$s%2$s\\2%3$s%1$s%2$s\\2%3$s%1$s(?!\\d)((?i)\\.in-addr\\.arpa)?"
+              .formatted("(\\d{1,3})", "[\\[({\\\\]?", "[\\])}]?"));
 
   private static final int[] OCTET_GROUPS = {1, 3, 4, 5};
+  private static final int REVERSE_ZONE_GROUP = 6;
   private static final Pattern IPV6_CANDIDATE =
-      Pattern.compile("\\p{XDigit}{0,4}:\\p{XDigit}{0,4}:[\\p{XDigit}:.]{0,40}");
-  private static final CharMatcher SEPARATOR = CharMatcher.anyOf(":.");
+      Pattern.compile("\\p{XDigit}{0,4}([:_-])\\p{XDigit}{0,4}\\1(?:[\\p{XDigit}.]|\\1){0,40}");
+  private static final Pattern REVERSED_IPV6 =
+      Pattern.compile("(?i)((?:\\p{XDigit}\\.){32})ip6\\.arpa");
 
   private record Found(IpAddress replacement, int end) {}
 
@@ -37,6 +44,7 @@ final class AddressesInText {
     Interruption.check();
     // IPv6 goes first, because one of its forms ends in an IPv4 address.
     String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
+    partly = replace(partly, REVERSED_IPV6, match -> reversedIpv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
   }
 
@@ -72,18 +80,29 @@ final class AddressesInText {
       }
       bits = bits << 8 | octet;
     }
+    bits = match.group(REVERSE_ZONE_GROUP) == null ? bits : Integer.reverseBytes(bits);
     return replacement.apply(IpAddress.ipv4(bits)).map(other -> new Found(other, match.end()));
   }
 
-  /** Returns the longest prefix of the match that is an address. The rest may be a port. */
+  private static Optional<Found> reversedIpv6(
+      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+    CharSequence digits = new StringBuilder(match.group(1).replace(".", "")).reverse();
+    return replacement
+        .apply(IpAddress.of(HexFormat.of().parseHex(digits)))
+        .map(other -> new Found(other, match.end()));
+  }
+
+  /**
+   * Returns the longest prefix of the match that is an address. The rest may be a port or a word.
+   */
   private static Optional<Found> ipv6(
       Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
-    String candidate = match.group();
+    String candidate = match.group().replace(match.group(1), ":");
     // No address has three colons in a row.
     int triple = candidate.indexOf(":::");
     for (int length = triple < 0 ? candidate.length() : triple + 2; length > 1; length--) {
       String beginning = candidate.substring(0, length);
-      if ((length == candidate.length() || SEPARATOR.matches(candidate.charAt(length)))
+      if ((length == candidate.length() || !Character.isDigit(candidate.charAt(length)))
           && InetAddresses.isInetAddress(beginning)) {
         int end = match.start() + length;
         return replacement.apply(IpAddress.parse(beginning)).map(other -> new Found(other, end));
