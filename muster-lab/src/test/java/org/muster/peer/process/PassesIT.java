@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
 import org.muster.client.Question;
+import org.muster.core.plan.Plan;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.TestPact;
 import org.muster.peer.audit.AuditEntry.Release;
@@ -110,7 +111,7 @@ class PassesIT {
 
     assertThat(text(ask(sql))).isEqualTo("[[20.0.0.0,60],[20.0.0.1,60]]");
     List<Release> passes = releases(sql, 3);
-    assertThat(passes.get(1).hintedPlan()).isNotNull();
+    assertThat(Plan.parseFrom(passes.get(1).plan()).hasCounterexamples()).isTrue();
     assertThat(passes.getLast().rows()).isEqualTo(SMALL_FLOWS + LEADERS);
   }
 

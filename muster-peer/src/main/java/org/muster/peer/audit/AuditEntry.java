@@ -2,6 +2,7 @@ package org.muster.peer.audit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,8 +104,7 @@ public record AuditEntry(
    *
    * @param rowsDigest the hash of the rows, which the site signs. Earlier releases did not log it
    * @param columns the stored columns that the rows' values were made from
-   * @param hintedPlan the encoded plan, if it followed a hint or read a list, and so cannot be made
-   *     again from the SQL
+   * @param plan the encoded plan. 0.2.0 logged it only if it followed a hint or read a list
    */
   @SuppressWarnings("ArrayRecordComponent") // Jackson writes an array of bytes as Base64.
   public record Release(
@@ -114,7 +114,7 @@ public record AuditEntry(
       long bytes,
       byte @Nullable [] rowsDigest,
       @Nullable List<String> columns,
-      byte @Nullable [] hintedPlan) {}
+      @JsonProperty("hinted_plan") byte @Nullable [] plan) {}
 
   public Instant time() {
     return Instant.parse(at);

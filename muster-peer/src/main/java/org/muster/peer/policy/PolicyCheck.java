@@ -138,17 +138,12 @@ final class PolicyCheck implements SitePolicy.Check {
       Contribution.Rows rows, ByteString digest, List<String> aggregators) {
     Bundle bundle = rows.getBundle();
     long bytes = bundle.getSerializedSize();
-    byte[] hintedPlan =
-        query.getPlan().hasCounterexamples() || query.getPlan().getListsCount() > 0
-            ? query.getPlan().toByteArray()
-            : null;
+    byte[] plan = query.getPlan().toByteArray();
     try {
       Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(bundle);
       cost.put(Resource.TRANSIT_BYTES, bytes);
-      if (hintedPlan != null) {
-        // In Base64, three bytes take four.
-        cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(hintedPlan.length, 3));
-      }
+      // In Base64, three bytes take four.
+      cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(plan.length, 3));
       take(cost);
     } catch (Declined no) {
       decline(no);
@@ -169,7 +164,7 @@ final class PolicyCheck implements SitePolicy.Check {
             bytes,
             digest.toByteArray(),
             columns,
-            hintedPlan);
+            plan);
     ReleasedRows released = new ReleasedRows(site, query, bundle);
     released.log(release, charged, aggregators);
     return Optional.of(released);

@@ -57,8 +57,8 @@ record LoggedRelease(List<Release> entries) {
     return found;
   }
 
-  Optional<byte[]> hintedPlan() {
-    return entries.stream().flatMap(entry -> Stream.ofNullable(entry.hintedPlan())).findFirst();
+  Optional<byte[]> plan() {
+    return entries.stream().flatMap(entry -> Stream.ofNullable(entry.plan())).findFirst();
   }
 
   /**

@@ -92,19 +92,16 @@ record Replays(
     }
   }
 
-  /**
-   * A plan that followed a hint, or read a list, is in the audit log. Any other is made again from
-   * its SQL.
-   */
+  /** A plan that the audit log no longer has is made again from its SQL. */
   private Plan planOf(Subject subject, LoggedRelease logged) throws IOException {
-    Optional<byte[]> hinted = logged.hintedPlan();
-    if (hinted.isEmpty() && !subject.lists().isEmpty()) {
+    Optional<byte[]> kept = logged.plan();
+    if (kept.isEmpty() && !subject.lists().isEmpty()) {
       throw new IOException(
           "That question read a list, and its plan is no longer in the audit log.");
     }
-    return hinted.isEmpty()
+    return kept.isEmpty()
         ? resources.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
-        : Plan.parseFrom(hinted.get());
+        : Plan.parseFrom(kept.get());
   }
 
   private CompletableFuture<JsonNode> replay(

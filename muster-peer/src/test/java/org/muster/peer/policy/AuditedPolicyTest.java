@@ -167,6 +167,16 @@ class AuditedPolicyTest {
   }
 
   @Test
+  void thePlanThatRanIsLoggedSinceItsSqlNeedNotGiveItAgain() {
+    Query query = question("isp");
+    ask(query);
+
+    assertThat(audit().stream().flatMap(entry -> Stream.ofNullable(entry.release())))
+        .singleElement()
+        .satisfies(release -> assertThat(release.plan()).isEqualTo(query.getPlan().toByteArray()));
+  }
+
+  @Test
   void aFloodOfQuestionsFromOneSiteStopsNoOtherSite() {
     RecentQuestions recent = new RecentQuestions(host.loop(), Floors.getDefaultInstance());
     assertThatThrownBy(
