@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
@@ -145,7 +144,6 @@ class MuteMemberTest {
   /** Work that outlasts its question ends with it, and the site is then as quick as ever. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @ExpectedFailure("heavy-question-made-a-site-mute")
   void aSiteThatMissedHeavyQuestionsIsAwaitedByTheNextLightOne(int heavy) {
     Pact pact = readyPact(6);
     Site large = pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getLast().site());

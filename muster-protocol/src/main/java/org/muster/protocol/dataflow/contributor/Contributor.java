@@ -108,6 +108,14 @@ public final class Contributor {
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    if (request.getTrial()) {
+      Cancellable emptyJob =
+          context
+              .engine()
+              .decodeDeltas(List.of(), _ -> responder.reply(ContributeReply.getDefaultInstance()));
+      responder.onAbandoned(emptyJob::cancel);
+      return;
+    }
     trains.coalesceEventsFor(
         RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {

@@ -106,7 +106,8 @@ public final class Stragglers {
   /**
    * Keeps one request open for its full time at a site that has missed a collection, and counts it
    * as a further miss if no reply comes. The queries that go on without it cancel theirs, so a site
-   * that is only slow could never show that it works.
+   * that is only slow could never show that it works. The request costs the site nothing, since the
+   * question that it missed may only have been heavy.
    */
   public void keepOnTrial(Dht dht, String site, ContributeRequest request, long millis) {
     Misses record = misses.computeIfAbsent(site, _ -> new Misses(overlay.loop().now()));
@@ -114,8 +115,9 @@ public final class Stragglers {
       return;
     }
     record.onTrial = true;
+    ContributeRequest trial = request.toBuilder().setTrial(true).build();
     Cancellable call =
-        dht.call(site, Procedures.CONTRIBUTE, request, Long.MAX_VALUE, _ -> replied(site));
+        dht.call(site, Procedures.CONTRIBUTE, trial, Long.MAX_VALUE, _ -> replied(site));
     overlay
         .loop()
         .schedule(
