@@ -1,24 +1,24 @@
 package org.muster.ingest.sources;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
-import org.muster.ingest.files.LogFiles;
-import org.muster.ingest.files.LogFormat;
-import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
 
 /** Keeps the site's blocklist equal to the union of some files. */
 final class BlocklistLoader {
@@ -26,102 +26,160 @@ final class BlocklistLoader {
 
   private static final Duration UNTIL_THE_NEXT_LIST = Duration.ofDays(3_650);
 
-  private final List<Path> files;
-  private final LineOptions options;
+  /** Entries that take about a quarter of the heap. A shorter list is not what has filled it. */
+  private static final long MANY_ENTRIES = HeapAccounts.OF_THIS_PROCESS.bytes() / 400;
+
   private final SiteStore store;
   private final SourceStatus status;
-  private String seen = "";
-  private String loaded;
-  private String marks;
-  private String refused = "";
+  private volatile List<Path> files;
+  private volatile Interruption reading = new Interruption();
+  private volatile @Nullable String refused;
   private String refusal = "";
+  private String seen = "";
+  private boolean knowsBookmark;
+  private String loaded = "";
+  private String marks = "";
 
-  BlocklistLoader(List<Path> files, LineOptions options, SiteStore store, SourceStatus status)
-      throws IOException {
+  /** The last batch that was found to hold a list from elsewhere. */
+  private long othersList;
+
+  BlocklistLoader(List<Path> files, SiteStore store, SourceStatus status) {
     this.files = files;
-    this.options = options;
     this.store = store;
     this.status = status;
-    // The bookmark has a line for each file's version, and then the marks of their endings.
-    String position = store.position(SOURCE).orElse("");
-    loaded = position.substring(0, position.lastIndexOf('\n') + 1);
-    marks = position.substring(loaded.length());
+  }
+
+  /** Once this returns, no list of other files is committed. Any thread may call it. */
+  synchronized void use(List<Path> wanted) {
+    refused = null;
+    if (!wanted.equals(files)) {
+      interrupt();
+      files = wanted;
+    }
+  }
+
+  void interrupt() {
+    reading.request();
+  }
+
+  /** Returns whether a list from files may be in force, which must go with its last file. */
+  boolean mayHaveLoaded() {
+    try {
+      return store.position(SOURCE).orElse("").contains("\n");
+    } catch (StoreException leftToTheSteps) {
+      return true;
+    }
   }
 
   /** Loads files only once they have stayed the same from one step to the next. */
   boolean step() throws IOException {
-    String version = version();
+    if (!knowsBookmark) {
+      readBookmark();
+    }
+    List<Path> ofStep = files;
+    String version = version(ofStep);
     boolean stable = version.equals(seen);
     seen = version;
     if (version.equals(refused)) {
       throw new IOException(refusal);
     }
-    if (stable && !version.equals(loaded)) {
-      long unreadableBefore = status.tally().unreadable();
-      ListEndings endings = new ListEndings(marks);
-      RowList list = read(version, endings);
-      if (version.equals(version())) {
-        commit(list, endings, version);
-        long unreadable = status.tally().unreadable() - unreadableBefore;
-        status.missing(
-            unreadable == 0 ? null : unreadable + " lines of the list are malformed",
-            UNTIL_THE_NEXT_LIST);
-        status.tally().addHeld(endings.held().size());
-        status.stored(list.rows.size());
-        loaded = version;
+    if (stable && !version.equals(loaded) && (!ofStep.isEmpty() || isOwnListInForce())) {
+      try {
+        load(ofStep, version);
+      } catch (RefusedListException wrong) {
+        refused = version;
+        refusal = String.valueOf(wrong.getMessage());
+        throw wrong;
+      } catch (CancellationException noLongerWanted) {
+        return true;
       }
     }
     return false;
   }
 
-  private void commit(RowList list, ListEndings endings, String version) throws IOException {
-    Origin origin = Origin.source(status.name());
+  /** The bookmark has a line for each file's version, and then the marks of their endings. */
+  private void readBookmark() throws StoreException {
+    String position = store.position(SOURCE).orElse("");
+    loaded = position.substring(0, position.lastIndexOf('\n') + 1);
+    marks = position.substring(loaded.length());
+    knowsBookmark = true;
+  }
+
+  /** A list that was imported or posted does not go with the last file. */
+  private boolean isOwnListInForce() throws StoreException {
+    long inForce = store.head().blocklistSequence();
+    if (inForce != othersList
+        && store.batches(inForce + 1, 1, null).stream()
+            .noneMatch(batch -> batch.sequence() == inForce && origin().equals(batch.origin()))) {
+      othersList = inForce;
+    }
+    return inForce != othersList;
+  }
+
+  private Origin origin() {
+    return Origin.source(status.name());
+  }
+
+  private void load(List<Path> ofStep, String version) throws IOException {
+    long unreadableBefore = status.tally().unreadable();
+    ListEndings endings = new ListEndings(marks);
+    RowList list = new RowList(status);
+    reading = new Interruption();
+    for (Path file : ofStep) {
+      BlocklistFile found = read(file, list);
+      endings.finishFile(file, found.isUnterminated(), found.inDoubt(), list);
+    }
+    if (commit(list, endings, version)) {
+      long unreadable = status.tally().unreadable() - unreadableBefore;
+      status.missing(
+          unreadable == 0 ? null : unreadable + " lines of the list are malformed",
+          UNTIL_THE_NEXT_LIST);
+      status.tally().addHeld(endings.held().size());
+      status.stored(list.rows.size());
+    }
+  }
+
+  /** Returns false if the files have changed meanwhile, or others are wanted. */
+  private synchronized boolean commit(RowList list, ListEndings endings, String version)
+      throws IOException {
+    if (!version.equals(version(files))) {
+      return false;
+    }
     store.append(
         LogBatch.of(Table.BLOCKLIST, list.rows)
             .withRemarks(endings.held())
             .withBookmark(new Bookmark(SOURCE, version + endings.marks()))
-            .from(origin));
+            .from(origin()));
     marks = endings.marks();
+    loaded = version;
+    return true;
   }
 
-  private RowList read(String version, ListEndings endings) throws IOException {
-    RowList list = new RowList(status);
-    LogFiles reader = new LogFiles(LogFormat.BLOCKLIST, list);
-    for (Path file : files) {
-      int rowsBefore = list.rows.size();
-      long malformedBefore = status.tally().malformedInAll();
-      try (InputStream in = Files.newInputStream(file)) {
-        new Interruption()
-            .call(
-                () -> {
-                  reader.read(file, in, options);
-                  return true;
-                });
-        endings.finishFile(file, list.unterminated, list.remarks, list);
-        list.unterminated = false;
-        list.remarks.clear();
-      } catch (NoRoomException _) {
-        refused = version;
-        refusal = file + " is too large for MUSTER_MEMORY, so the last list stays in force";
-        throw new IOException(refusal);
-      } catch (IOException e) {
-        throw new IOException(
-            "%s cannot be read, so the last list stays in force: %s"
-                .formatted(file, e.getMessage()),
-            e);
-      }
-      // A list with no valid line is rejected, because a feed that is down tends to leave an error
-      // page in its place.
-      if (list.rows.size() == rowsBefore && status.tally().malformedInAll() > malformedBefore) {
-        refused = version;
-        refusal = file + " is no blocklist, so the last one stays in force";
-        throw new IOException(refusal);
-      }
+  /** A download that fails tends to leave an error page, or nothing, in a list's place. */
+  private BlocklistFile read(Path file, RowList list) throws IOException {
+    if (Files.size(file) == 0 && hadContent(file)) {
+      throw new RefusedListException(file + " is empty (to empty a list, leave a comment in it)");
     }
-    return list;
+    BlocklistFile found;
+    try {
+      found = reading.call(() -> BlocklistFile.read(file, list.rows::add, status));
+    } catch (NoRoomException full) {
+      throw list.rows.size() < MANY_ENTRIES
+          ? new IOException("the peer's memory is nearly full", full)
+          : new RefusedListException(file + " is too large for MUSTER_MEMORY");
+    }
+    if (!found.hasEntries() && found.hasMalformedLines()) {
+      throw new RefusedListException(file + " is no blocklist");
+    }
+    return found;
   }
 
-  private String version() throws IOException {
+  /** A file's size comes last in its version. */
+  private boolean hadContent(Path file) {
+    return loaded.lines().anyMatch(line -> line.startsWith(file + " [") && !line.endsWith(" 0]"));
+  }
+
+  private static String version(List<Path> files) throws IOException {
     StringBuilder version = new StringBuilder();
     for (Path file : files) {
       // Some tools give every file one time of last change, but none can set the ctime.

@@ -94,10 +94,8 @@ final class DatagramReceiver implements Closeable {
   public void close() throws IOException {
     poller.close();
     try (socket) {
-      if (poller.hasEnded()) {
-        handler.stopped();
-        countDrops();
-      }
+      handler.stopped();
+      countDrops();
     }
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.CountDownLatch;
 
 /** A thread that repeats one step until it is closed, whatever the step throws. */
 final class Poller implements Closeable {
-  private static final Duration TIME_TO_STOP = Duration.ofSeconds(2);
+  private static final Duration HURRY_EVERY = Duration.ofMillis(20);
 
   interface Step {
     /** Returns true if there is more to do at once. */
@@ -32,22 +32,28 @@ final class Poller implements Closeable {
         status.working();
       } catch (IOException | RuntimeException e) {
         more = false;
-        status.failing(e);
+        if (stop.getCount() > 0) {
+          status.failing(e);
+        }
       }
     } while (!Uninterruptibles.awaitUninterruptibly(stop, more ? Duration.ZERO : pause));
   }
 
-  boolean hasEnded() {
-    return !thread.isAlive();
-  }
-
   /**
-   * Stops the thread. It lets the step end by itself, because an interrupt would close any file
-   * that the step is using.
+   * Returns once the last step has ended, so that none runs beside a successor's. The thread is not
+   * interrupted, because that would close any file that the step is using.
    */
   @Override
   public void close() {
+    close(() -> {});
+  }
+
+  /** Works like {@link #close()}, and keeps asking the step to end early. */
+  void close(Runnable hurry) {
     stop.countDown();
-    Uninterruptibles.joinUninterruptibly(thread, TIME_TO_STOP);
+    while (thread.isAlive()) {
+      hurry.run();
+      Uninterruptibles.joinUninterruptibly(thread, HURRY_EVERY);
+    }
   }
 }

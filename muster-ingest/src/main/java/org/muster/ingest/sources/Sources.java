@@ -6,7 +6,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +19,6 @@ import org.muster.store.SiteStore;
 
 /** The running sources of one site. Close them before the store: they commit what they hold. */
 public final class Sources implements Closeable {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
-  private static final Duration FEEDS_TRIED_EVERY = Duration.ofMinutes(1);
-
   /** A source that listens. Closing it commits what it holds. */
   public interface Listener extends Closeable {
     /** Takes other senders, certificates and options. Its sockets stay open, so nothing is lost. */
@@ -40,6 +36,7 @@ public final class Sources implements Closeable {
   private final SiteStore store;
   private final Disk exporters;
   private final Followers followers;
+  private final Blocklists blocklists;
   private final Map<LogFormat, SourceStatus> shipped = new ConcurrentHashMap<>();
   private final SenderMemories memories;
   private final Downtime downtime;
@@ -47,7 +44,7 @@ public final class Sources implements Closeable {
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
-  /** The listeners and the blocklists' threads, with the oldest first. */
+  /** The listeners, with the oldest first. */
   private final List<Closeable> running = new CopyOnWriteArrayList<>();
 
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
@@ -59,6 +56,7 @@ public final class Sources implements Closeable {
     this.exporters = exporters;
     this.store = store;
     closedPorts = new ClosedPorts(exporters);
+    blocklists = closer.register(new Blocklists(store, statuses));
     memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     followers = closer.register(new Followers(store, statuses));
@@ -77,12 +75,6 @@ public final class Sources implements Closeable {
     followers.follow(files);
   }
 
-  /** Keeps the feed's copy fresh, until the result is closed. */
-  public Closeable fetch(BlocklistFeed feed) {
-    SourceStatus status = add(feed.name(), false);
-    return removable(status, new Poller(status, FEEDS_TRIED_EVERY, feed::step));
-  }
-
   /** Returns the shipper that sends this format with the token of this name. Thread-safe. */
   public Shipper shipper(String name, LogFormat format) {
     SourceStatus status = shipped.computeIfAbsent(format, _ -> add(format + " over HTTP", true));
@@ -90,14 +82,12 @@ public final class Sources implements Closeable {
   }
 
   /**
-   * Keeps the blocklist equal to these files. A site has one blocklist, so all its files must be
-   * given in one call.
+   * Keeps the blocklist equal to the union of just these files.
+   *
+   * @param feeds those whose copies are among the files
    */
-  public Closeable loadBlocklists(List<Path> files, LineOptions options) throws IOException {
-    SourceStatus status = add("blocklist", false);
-    return removable(
-        status,
-        new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
+  public void loadBlocklists(List<Path> files, List<BlocklistFeed> feeds) {
+    blocklists.use(files, feeds);
   }
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */

@@ -286,7 +286,7 @@ class SourcesTest {
     Path own = Files.writeString(folder.resolve("own.txt"), "192.0.2.1\n");
     Path feed = Files.writeString(folder.resolve("drop.txt"), "; DROP\n10.0.0.0/8 ; SBL1\n");
     BlocklistLoader loader =
-        new BlocklistLoader(List.of(own, feed), OPTIONS, store, new SourceStatus("lists"));
+        new BlocklistLoader(List.of(own, feed), store, new SourceStatus("lists"));
     loader.step();
     loader.step();
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
@@ -297,11 +297,11 @@ class SourcesTest {
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
 
     Files.writeString(feed, "10.0.0.0/8\n2001:db8::/32\n");
-    sources.loadBlocklists(List.of(own, feed), OPTIONS);
+    sources.loadBlocklists(List.of(own, feed), List.of());
     await(() -> count(store, Table.BLOCKLIST) == 3);
     sources.close();
 
-    loader = new BlocklistLoader(List.of(own, feed), OPTIONS, store, new SourceStatus("lists"));
+    loader = new BlocklistLoader(List.of(own, feed), store, new SourceStatus("lists"));
     loader.step();
     loader.step();
     assertThat(store.head().sequence()).isEqualTo(2);
@@ -311,8 +311,7 @@ class SourcesTest {
   @ValueSource(strings = {"", "10.0.0.0/8\n"})
   void aBlocklistWithZerosFromAPowerCutReplacesNothing(String start) throws Exception {
     Path feed = Files.writeString(folder.resolve("drop.txt"), "10.0.0.0/8\n192.0.2.1\n");
-    BlocklistLoader loader =
-        new BlocklistLoader(List.of(feed), OPTIONS, store, new SourceStatus("lists"));
+    BlocklistLoader loader = new BlocklistLoader(List.of(feed), store, new SourceStatus("lists"));
     loader.step();
     loader.step();
     Files.writeString(feed, start + "\0".repeat(4096));
@@ -328,7 +327,7 @@ class SourcesTest {
     for (String end : List.of("13\n", "1", "13\nrubbish\n")) {
       Files.writeString(feed, "10.0.0.0/8\n192.0.2." + end);
       SourceStatus status = new SourceStatus("lists");
-      BlocklistLoader loader = new BlocklistLoader(List.of(feed), OPTIONS, store, status);
+      BlocklistLoader loader = new BlocklistLoader(List.of(feed), store, status);
       loader.step();
       loader.step();
       int held = end.equals("1") ? 1 : 0;
@@ -341,8 +340,7 @@ class SourcesTest {
   @Test
   void aBlocklistIsReplacedByOneOfTheSameSizeAndTime() throws Exception {
     Path feed = folder.resolve("drop.txt");
-    BlocklistLoader loader =
-        new BlocklistLoader(List.of(feed), OPTIONS, store, new SourceStatus("lists"));
+    BlocklistLoader loader = new BlocklistLoader(List.of(feed), store, new SourceStatus("lists"));
     for (String list : List.of("192.0.2.1\n#92.0.2.2\n", "192.0.2.1\n192.0.2.2\n")) {
       Path next = Files.writeString(folder.resolve("next"), list);
       Files.setLastModifiedTime(next, FileTime.fromMillis(1_000));

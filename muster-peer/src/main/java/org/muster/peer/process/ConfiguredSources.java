@@ -48,8 +48,6 @@ final class ConfiguredSources {
   private final Path stateFolder;
   private final Map<Port, Sources.Listener> listeners = new HashMap<>();
   private List<FollowedPath> followed = List.of();
-  private List<LogSource> blocklists = List.of();
-  private Closer blocklistThreads = Closer.create();
 
   ConfiguredSources(Sources sources, Path stateFolder) {
     this.sources = sources;
@@ -115,13 +113,8 @@ final class ConfiguredSources {
     };
   }
 
-  private void loadBlocklists(List<LogSource> lists) throws IOException {
-    if (lists.equals(blocklists)) {
-      return;
-    }
-    blocklistThreads.close();
-    blocklistThreads = Closer.create();
-    blocklists = List.of();
+  private void loadBlocklists(List<LogSource> lists) {
+    List<BlocklistFeed> feeds = new ArrayList<>();
     List<Path> files = new ArrayList<>();
     for (LogSource list : lists) {
       if (list.url() == null) {
@@ -131,16 +124,11 @@ final class ConfiguredSources {
             Duration.ofMinutes(requireNonNullElse(list.refreshMinutes(), REFRESH_MINUTES));
         BlocklistFeed feed =
             new BlocklistFeed(URI.create(list.url()), refresh, stateFolder.resolve("feeds"));
-        blocklistThreads.register(sources.fetch(feed));
+        feeds.add(feed);
         files.add(feed.copy());
       }
     }
-    if (!files.isEmpty()) {
-      blocklistThreads.register(
-          sources.loadBlocklists(
-              files, new LineOptions(Clock.system(ZoneId.systemDefault()), null)));
-    }
-    blocklists = lists;
+    sources.loadBlocklists(files, feeds);
   }
 
   private static boolean isBlocklist(LogSource source) {

@@ -7,14 +7,12 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.sources.Sources;
@@ -30,7 +28,7 @@ class PeerMetricsTest {
     PeerMetrics metrics = new PeerMetrics();
     try (SiteStore store = SiteStore.open(folder.resolve("logs"), "a");
         Sources sources = new Sources(store, new FileDisk(folder.resolve("exporters")))) {
-      sources.loadBlocklists(List.of(list), new LineOptions(Clock.systemUTC(), null));
+      sources.loadBlocklists(List.of(list), List.of());
       metrics.measure(new IdleIntake(), sources.statuses());
 
       Awaitility.await()

@@ -1,0 +1,105 @@
+package org.muster.ingest.sources;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.Row;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.files.LogFiles;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Remark;
+
+/** What reading one blocklist has shown. Its entries are handed on, and not kept. */
+final class BlocklistFile implements RecordSink {
+  /** A blocklist has neither times nor verdicts. */
+  private static final LineOptions OPTIONS = new LineOptions(Clock.systemUTC(), null);
+
+  private final Consumer<Row> entries;
+  private final RecordSink counts;
+  private final List<Remark> inDoubt = new ArrayList<>();
+  private boolean hasRows;
+  private boolean hasMalformedLines;
+  private boolean unterminated;
+
+  private BlocklistFile(Consumer<Row> entries, @Nullable SourceStatus status) {
+    this.entries = entries;
+    counts = new RowList(status);
+  }
+
+  /** Reads the file, and counts nothing. A failure calls it by this name. */
+  static BlocklistFile survey(Path file, String name) throws IOException {
+    return new BlocklistFile(_ -> {}, null).readFrom(file, name);
+  }
+
+  static BlocklistFile read(Path file, Consumer<Row> entries, SourceStatus status)
+      throws IOException {
+    return new BlocklistFile(entries, status).readFrom(file, file.toString());
+  }
+
+  private BlocklistFile readFrom(Path file, String name) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      new LogFiles(LogFormat.BLOCKLIST, this).read(file, in, OPTIONS);
+      return this;
+    } catch (IOException e) {
+      throw new IOException(
+          "%s cannot be read, so the last list stays in force: %s".formatted(name, e.getMessage()),
+          e);
+    }
+  }
+
+  boolean hasEntries() {
+    return hasRows || !inDoubt.isEmpty();
+  }
+
+  boolean hasMalformedLines() {
+    return hasMalformedLines;
+  }
+
+  boolean isUnterminated() {
+    return unterminated;
+  }
+
+  /** Returns the last entry, if that may be cut. */
+  List<Remark> inDoubt() {
+    return inDoubt;
+  }
+
+  @Override
+  public void unterminated() {
+    unterminated = true;
+  }
+
+  @Override
+  public void row(Row row) {
+    Interruption.check();
+    hasRows = true;
+    entries.accept(row);
+  }
+
+  @Override
+  public void remark(Remark remark) {
+    inDoubt.add(remark);
+  }
+
+  @Override
+  public void skipped() {
+    Interruption.check();
+    counts.skipped();
+  }
+
+  @Override
+  public void malformed(String place, MalformedException problem) {
+    Interruption.check();
+    hasMalformedLines = true;
+    counts.malformed(place, problem);
+  }
+}

@@ -1,0 +1,217 @@
+package org.muster.ingest.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.store.SampleRows.count;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.IpNetwork;
+import org.muster.runtime.files.FileDisk;
+import org.muster.store.BatchEntry;
+import org.muster.store.LogBatch;
+import org.muster.store.SiteStore;
+
+@Timeout(120)
+class BlocklistsTest {
+  private static final String TWO = "192.0.2.1\n192.0.2.2\n";
+  private static final String OK = "HTTP/1.1 200 OK\r\nConnection: close\r\n";
+
+  @TempDir Path folder;
+  private SiteStore store;
+  private Sources sources;
+  private ServerSocket server;
+  private BlocklistFeed feed;
+  private Path own;
+
+  @BeforeEach
+  void start() throws IOException {
+    store = SiteStore.open(folder.resolve("store"), "site");
+    sources = new Sources(store, new FileDisk(folder.resolve("exporters")));
+    server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    URI url = URI.create("http://localhost:" + server.getLocalPort() + "/drop.txt");
+    feed = new BlocklistFeed(url, Duration.ZERO, folder.resolve("feeds"));
+    own = Files.writeString(folder.resolve("own.txt"), "10.0.0.0/8\n");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    sources.close();
+    store.close();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "# Too many requests\n", "<p>503</p>\n", "{}", "::1\n\0\0"})
+  void aReplyThatIsNoListDoesNotReplaceTheCopy(String body) throws Exception {
+    fetch(head(TWO) + TWO);
+    assertThatThrownBy(() -> fetch(head(body) + body)).hasMessageContaining("stays in force");
+    assertThat(feed.copy()).hasContent(TWO);
+  }
+
+  @Test
+  void norDoesOneThatBreaksOff() throws Exception {
+    fetch(head(TWO) + TWO);
+    for (String cut : List.of(head(TWO) + "192.0.2.1\n", OK + "\r\n192.0.2.1\n192.")) {
+      assertThatThrownBy(() -> fetch(cut)).hasMessageContaining("stays in force");
+      assertThat(feed.copy()).hasContent(TWO);
+    }
+    fetch(OK + "\r\n::1\n");
+    assertThat(feed.copy()).hasContent("::1\n");
+  }
+
+  @Test
+  void aFileIsEmptiedOnlyOnPurpose() throws Exception {
+    Path blank = Files.createFile(folder.resolve("blank.txt"));
+    BlocklistLoader loader = new BlocklistLoader(List.of(blank, own), store, new SourceStatus("b"));
+    loader.step();
+    loader.step();
+    Files.writeString(own, "");
+    loader.step();
+    assertThatThrownBy(loader::step).hasMessageContaining("own.txt is empty");
+    assertThat(entries()).isEqualTo(1);
+
+    Files.writeString(own, "# Nobody, for now.\n");
+    loader.step();
+    loader.step();
+    assertThat(entries()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 70})
+  void aReloadLetsADownloadGoOn(int sentBefore) throws Exception {
+    String reply = head(TWO) + TWO;
+    sources.loadBlocklists(List.of(feed.copy()), List.of(feed));
+    try (Socket client = accept()) {
+      write(client, reply.substring(0, sentBefore));
+      BlocklistFeed rarer = new BlocklistFeed(feed.url(), Duration.ofHours(1), feed.folder());
+      sources.loadBlocklists(List.of(feed.copy(), own), List.of(rarer));
+      write(client, reply.substring(sentBefore));
+      await(() -> entries() == 3);
+    }
+    server.setSoTimeout(1);
+    assertThatThrownBy(server::accept).as("a second download").isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 70})
+  void aRemovedFeedsDownloadEndsAtOnceAndLeavesNothing(int sentBefore) throws Exception {
+    sources.loadBlocklists(List.of(feed.copy()), List.of(feed));
+    try (Socket client = accept()) {
+      write(client, (head(TWO) + TWO).substring(0, sentBefore));
+      sources.loadBlocklists(List.of(own), List.of());
+      await(() -> entries() == 1);
+      assertThat(feed.copy()).doesNotExist();
+      assertThat(sources.statuses()).map(SourceStatus::name).containsExactly("blocklist");
+
+      sources.loadBlocklists(List.of(feed.copy()), List.of(feed));
+      try (Socket successor = accept()) {
+        write(successor, head(TWO) + TWO);
+      }
+      await(() -> entries() == 2);
+    }
+  }
+
+  @Test
+  void aFileThatIsRemovedWhileItIsReadNeverComesInForce() throws Exception {
+    Path large = Files.writeString(folder.resolve("large.txt"), "ip\n" + TWO.repeat(1_000_000));
+    sources.loadBlocklists(List.of(own, large), List.of());
+    await(() -> sources.statuses().getFirst().tally().skipped() > 0);
+    sources.loadBlocklists(List.of(own), List.of());
+    long before = store.head().sequence();
+    await(() -> entries() == 1);
+    sources.close();
+    assertThat(Thread.getAllStackTraces().keySet())
+        .map(Thread::getName)
+        .doesNotContain("blocklist");
+    assertThat(store.batches(Long.MAX_VALUE, 9, null))
+        .filteredOn(batch -> batch.sequence() > before)
+        .map(BatchEntry::rows)
+        .containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theListGoesWithItsLastFileAndComesBackWithIt(boolean restarts) throws Exception {
+    sources.loadBlocklists(List.of(own), List.of());
+    await(() -> entries() == 1);
+    if (restarts) {
+      sources.close();
+      sources = new Sources(store, new FileDisk(folder.resolve("exporters")));
+    }
+    sources.loadBlocklists(List.of(), List.of());
+    await(() -> entries() == 0);
+    sources.loadBlocklists(List.of(own), List.of());
+    await(() -> entries() == 1);
+  }
+
+  @Test
+  void butOneThatWasPostedSinceStays() throws Exception {
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    loader.step();
+    loader.step();
+    BlockedNetwork posted = new BlockedNetwork(IpNetwork.parse("192.0.2.0/24"), null, null);
+    store.append(LogBatch.of(Table.BLOCKLIST, List.of(posted, posted)));
+    loader.use(List.of());
+    loader.step();
+    loader.step();
+    assertThat(store.head().sequence()).isEqualTo(2);
+  }
+
+  private void fetch(String reply) throws Exception {
+    FutureTask<Boolean> step = new FutureTask<>(new FeedFetcher(feed)::step);
+    Thread.ofPlatform().start(step);
+    try (Socket client = accept()) {
+      write(client, reply);
+    }
+    step.get(60, SECONDS);
+  }
+
+  /** Returns a connection whose request has been read. */
+  private Socket accept() throws IOException {
+    Socket client = server.accept();
+    BufferedReader in = new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8));
+    assertThat(in.lines().takeWhile(line -> !line.isEmpty())).contains("GET /drop.txt HTTP/1.1");
+    return client;
+  }
+
+  private static String head(String body) {
+    return OK + "Content-Length: " + body.length() + "\r\n\r\n";
+  }
+
+  private static void write(Socket client, String text) throws IOException {
+    client.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  private long entries() throws Exception {
+    return count(store, Table.BLOCKLIST);
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+}
