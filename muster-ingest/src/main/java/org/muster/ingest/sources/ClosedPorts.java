@@ -5,6 +5,8 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.muster.core.runtime.Disk;
 import org.muster.store.Gap;
@@ -23,6 +25,9 @@ final class ClosedPorts {
   private final Disk disk;
   private final Multiset<String> open = HashMultiset.create();
 
+  /** The ends that a full disk has not taken. */
+  private final Map<String, Long> unwritten = new HashMap<>();
+
   ClosedPorts(Disk disk) {
     this.disk = disk;
   }
@@ -34,6 +39,7 @@ final class ClosedPorts {
     Optional<Gap> gap = Optional.empty();
     try {
       gap = closedAt(name).map(millis -> Gap.notListening(millis, System.currentTimeMillis()));
+      unwritten.remove(name);
       if (gap.isPresent() || !disk.has(name)) {
         disk.write(name, ByteString.EMPTY);
       }
@@ -65,11 +71,15 @@ final class ClosedPorts {
         disk.write(name, ByteString.copyFromUtf8(Long.toString(millis)));
       }
     } catch (IOException e) {
+      unwritten.putIfAbsent(name, millis);
       LOG.warn("Cannot note that a listener has been removed: {}", e.toString());
     }
   }
 
   private Optional<Long> closedAt(String name) throws IOException {
-    return disk.read(name).map(ByteString::toStringUtf8).map(Longs::tryParse);
+    return disk.read(name)
+        .map(ByteString::toStringUtf8)
+        .map(Longs::tryParse)
+        .or(() -> Optional.ofNullable(unwritten.get(name)));
   }
 }

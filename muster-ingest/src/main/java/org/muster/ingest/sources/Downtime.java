@@ -37,7 +37,7 @@ final class Downtime implements Closeable {
   }
 
   /** Call it once the queue's listener is listening. */
-  void endsFor(RowQueue queue) throws IOException {
+  synchronized void endsFor(RowQueue queue) throws IOException {
     if (noting == null && !hasStarted) {
       leftByLastRun = store.unstoredGaps().lastNote();
       if (leftByLastRun.isEmpty()) {
@@ -52,7 +52,7 @@ final class Downtime implements Closeable {
   }
 
   /** Call it once a listener has been removed, and its queue has committed everything. */
-  void forget(RowQueue queue) throws IOException {
+  synchronized void forget(RowQueue queue) throws IOException {
     if (noting != null && queues.equals(List.of(queue))) {
       noting.close();
       noting = null;

@@ -18,9 +18,12 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
 import org.muster.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a thread running for each of the site's sources that names a file or a pattern. */
 final class Followers implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final Duration LIST_EVERY = Duration.ofSeconds(2);
   private static final Duration QUIET_TIME = Duration.ofSeconds(2);
@@ -44,7 +47,7 @@ final class Followers implements Closeable {
   }
 
   /** A source that has not changed goes on undisturbed, with all that its parsers have learned. */
-  synchronized void follow(List<FollowedPath> paths) throws IOException {
+  synchronized void follow(List<FollowedPath> paths) {
     Map<String, FollowedPath> wanted = new LinkedHashMap<>();
     paths.stream()
         .sorted(comparing(source -> FollowedPath.isPattern(source.path())))
@@ -80,7 +83,7 @@ final class Followers implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     follow(List.of());
   }
 
@@ -159,10 +162,14 @@ final class Followers implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
       isClosed = true;
       synchronized (this) {
-        parts.close();
+        try {
+          parts.close();
+        } catch (IOException e) {
+          LOG.warn("While closing {}: {}", source.name(), e.toString());
+        }
       }
       if (poller != null) {
         poller.close();

@@ -16,11 +16,19 @@ import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The running sources of one site. Close them before the store: they commit what they hold. */
 public final class Sources implements Closeable {
-  /** A source that listens. Closing it commits what it holds. */
+  private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
+
+  /** A source that listens. */
   public interface Listener extends Closeable {
+    /** Stops listening. What the store cannot take now is committed once it can. */
+    @Override
+    void close();
+
     /** Takes other senders, certificates and options. Its sockets stay open, so nothing is lost. */
     void reconfigure(ListeningAddress address, LineOptions options);
   }
@@ -40,6 +48,7 @@ public final class Sources implements Closeable {
   private final Map<LogFormat, SourceStatus> shipped = new ConcurrentHashMap<>();
   private final SenderMemories memories;
   private final Downtime downtime;
+  private final Leftovers leftovers;
   private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
@@ -59,6 +68,7 @@ public final class Sources implements Closeable {
     blocklists = closer.register(new Blocklists(store, statuses));
     memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
+    leftovers = closer.register(new Leftovers());
     followers = closer.register(new Followers(store, statuses));
   }
 
@@ -71,7 +81,7 @@ public final class Sources implements Closeable {
    * Follows just these files, each from its first line or from where this site left it. Blocklists
    * among them are not followed, and are only kept from being taken for rotations.
    */
-  public void follow(List<FollowedPath> files) throws IOException {
+  public void follow(List<FollowedPath> files) {
     followers.follow(files);
   }
 
@@ -152,20 +162,27 @@ public final class Sources implements Closeable {
       String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
     SourceStatus status = add(name, true);
+    RowQueue queue = new RowQueue(store, status);
     Closer parts = Closer.create();
-    Closeable removal = removable(status, parts);
     parts.register(new ExporterFile(exporters, status));
-    RowQueue queue = parts.register(new RowQueue(store, status));
+    Closeable whole =
+        () -> {
+          try (queue) {
+            parts.close();
+          }
+        };
     T server;
     try {
       server = parts.register(binding.open(queue, name));
     } catch (IOException taken) {
-      removal.close();
+      statuses.remove(status);
+      whole.close();
       throw new IOException(
           "Cannot listen for %s (%s): stop what is using that port, or configure another."
               .formatted(name, taken.getMessage()),
           taken);
     }
+    running.add(whole);
     int port = listener.address().getPort();
     closedPorts.opened(port).ifPresent(queue::remark);
     downtime.endsFor(queue);
@@ -176,22 +193,23 @@ public final class Sources implements Closeable {
       }
 
       @Override
-      public void close() throws IOException {
+      public void close() {
+        running.remove(whole);
         queue.retire();
-        removal.close();
+        try {
+          parts.close();
+        } catch (IOException e) {
+          LOG.warn("While removing {}: {}", name, e.toString());
+        }
         closedPorts.closed(port, queue.atRisk(System.currentTimeMillis()));
-        downtime.forget(queue);
+        leftovers.add(
+            status,
+            () -> {
+              queue.close();
+              downtime.forget(queue);
+              statuses.remove(status);
+            });
       }
-    };
-  }
-
-  /** Returns what stops the source and takes it off the list. */
-  private Closeable removable(SourceStatus status, Closeable source) {
-    running.add(source);
-    return () -> {
-      running.remove(source);
-      statuses.remove(status);
-      source.close();
     };
   }
 

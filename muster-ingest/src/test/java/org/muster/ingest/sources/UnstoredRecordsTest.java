@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,46 @@ class UnstoredRecordsTest {
 
     listen(LogFormat.NETFILTER);
     assertThat(causesAt(whileRemoved)).containsExactly("not_listening");
+  }
+
+  @Test
+  void aListenerIsRemovedOnAFullDiskAndItsRowsStayAGap() throws Exception {
+    stop();
+    open(folder, FULL_DISK);
+    Sources.Listener listener =
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+    sendFlowThatBegan(yesterday);
+    await().until(() -> causesAt(1_000L * yesterday).contains("not_stored"));
+
+    listener.close();
+    new DatagramSocket(address).close();
+    assertThat(causesAt(1_000L * yesterday)).containsExactly("not_stored");
+    assertThat(sources.statuses().getFirst().trouble()).get().asString().contains("is full");
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    sources.started();
+    assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
+  }
+
+  @Test
+  void whatARemovedListenerHoldsIsStoredOnceThereIsRoom() throws Exception {
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    try (SiteStore full = SiteStore.open(folder.resolve("full"), "site", FULL_DISK, List.of());
+        Leftovers leftovers = new Leftovers()) {
+      RowQueue queue = new RowQueue(store, new SourceStatus("netflow"));
+      queue.enqueue(
+          (_, _, _) -> {
+            if (isFull.get()) {
+              full.append(SampleRows.flows(0, 1));
+            }
+          });
+      SampleRows.flows(0, 100).rows().forEach(queue::row);
+      leftovers.add(queue.status(), queue);
+      assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
+      isFull.set(false);
+      await().until(() -> SampleRows.count(store, Table.FLOWS) == 100);
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
-import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
@@ -62,12 +61,17 @@ final class ConfiguredSources {
       for (LogSource source : configured) {
         prepare(source, wanted, changes);
       }
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       closeAllBut(listeners.keySet(), wanted);
       sources.follow(followed);
       throw failure;
     }
     changes.forEach(Runnable::run);
+    switchTo(configured, wanted);
+  }
+
+  /** Nothing here may fail, since it cannot be undone. */
+  private void switchTo(List<LogSource> configured, Map<Port, Sources.Listener> wanted) {
     listeners.putAll(wanted);
     followed =
         configured.stream()
@@ -95,12 +99,9 @@ final class ConfiguredSources {
     }
   }
 
-  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all)
-      throws IOException {
-    try (Closer closer = Closer.create()) {
-      for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
-        closer.register(all.remove(port));
-      }
+  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all) {
+    for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
+      requireNonNull(all.remove(port)).close();
     }
   }
 

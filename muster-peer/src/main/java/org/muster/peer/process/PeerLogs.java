@@ -57,6 +57,7 @@ final class PeerLogs implements Closeable {
   private volatile @Nullable String compactionFailure;
   private volatile @Nullable String freeingFailure;
   private volatile boolean reloadRefused;
+  private boolean isClosed;
 
   PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources resources)
       throws IOException {
@@ -97,6 +98,9 @@ final class PeerLogs implements Closeable {
   }
 
   synchronized void runSourcesOf(SiteConfiguration configuration) throws IOException {
+    if (isClosed) {
+      throw new IOException("It is leaving.");
+    }
     configured.apply(requireNonNullElse(configuration.sources(), List.of()));
     reloadRefused = false;
   }
@@ -130,6 +134,7 @@ final class PeerLogs implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    isClosed = true;
     closer.close();
   }
 
