@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.jline.utils.Signals;
 import org.muster.core.identity.Signatures;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -46,13 +45,14 @@ public class PeerCommand implements Callable<Integer> {
     for (Path path : paths) {
       files.addAll(ConfigurationFile.within(path));
     }
+    // A signal before this is ignored, since the files are read after it. A later one waits for the
+    // end of the start.
+    CompletableFuture<PeerProcess> started = new CompletableFuture<>();
+    HangUps.handle(() -> reload(started.join(), files));
     List<SiteConfiguration> sites = read(files);
     if (sites.isEmpty()) {
       throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
     }
-    // A signal that comes during the start waits for its end.
-    CompletableFuture<PeerProcess> started = new CompletableFuture<>();
-    var _ = Signals.register("HUP", () -> reload(started.join(), files));
     PeerProcess process = PeerProcess.start(sites, hooks(files));
     started.complete(process);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
