@@ -77,6 +77,95 @@ class ReloadIT {
     }
   }
 
+  @Test
+  void aReloadAmidEveryStepOfAStartLeavesThePeerRunningAndReloading() throws Exception {
+    try (LoneSite peer = new LoneSite(folder, "")) {
+      peer.site().process().stop();
+      Path log = folder.resolve("launched.log");
+      Path configuration = LoneSite.configurationOf(peer.site());
+      Process launched =
+          new ProcessBuilder("./muster", "peer", configuration.toString())
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
+      try {
+        // By its first child, the launcher has run its first line.
+        await()
+            .pollInterval(Duration.ofMillis(1))
+            .until(() -> launched.children().findAny().isPresent());
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .pollInterval(Duration.ofMillis(20))
+            .failFast(() -> !launched.isAlive())
+            .until(
+                () -> {
+                  SiteProcess.signal("HUP", List.of(launched.toHandle()));
+                  return Files.readString(log).contains(RELOADED);
+                });
+      } finally {
+        launched.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void aRenewedCertificateIsServedAfterAReloadAndHalfARenewalChangesNothing() throws Exception {
+    try (LoneSite peer = new LoneSite(folder, "")) {
+      SiteProcess process = peer.site().process();
+      process.stop();
+      Path file = LoneSite.configurationOf(peer.site());
+      String configuration =
+          Files.readString(file)
+              .replace(
+                  "[api]",
+                  "[api]\ntls_certificate = '%s/api.pem'\ntls_key = '%<s/api.key'"
+                      .formatted(folder));
+      Files.writeString(file, configuration);
+      certify("first", "api.key");
+      process.start();
+      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertServes(peer, "first"));
+
+      certify("half", "other.key");
+      reload(peer, configuration, "the key is not that of the certificate");
+      certify("second", "api.key");
+      reload(
+          peer,
+          configuration
+              + SOURCE
+                  .formatted(peer.site().url().getPort())
+                  .replace("127.0.0.1", peer.site().url().getHost()),
+          "Cannot listen");
+      assertServes(peer, "first");
+
+      reload(peer, configuration, RELOADED);
+      assertServes(peer, "second");
+    }
+  }
+
+  private void certify(String name, String key) throws IOException {
+    shell(
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%s -out api.pem -keyout %s"
+            .formatted(name, key));
+  }
+
+  private void assertServes(LoneSite peer, String name) throws IOException {
+    for (String port :
+        List.of(
+            peer.site().url().getAuthority(), peer.site().sqlAddress() + " -starttls postgres")) {
+      assertThat(shell("openssl s_client -connect " + port + " </dev/null"))
+          .containsPattern("CN ?= ?" + name);
+    }
+  }
+
+  private String shell(String command) throws IOException {
+    Process shell =
+        new ProcessBuilder("sh", "-c", command)
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+    return new String(shell.getInputStream().readAllBytes(), UTF_8);
+  }
+
   private static void send(DatagramSocket exporter, int port, AtomicInteger sent) {
     byte[] bytes = PACKET.getBytes(UTF_8);
     try {

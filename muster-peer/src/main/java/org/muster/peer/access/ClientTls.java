@@ -5,10 +5,23 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +30,8 @@ import org.muster.peer.configuration.SiteConfiguration;
 /** TLS for the servers that a site's own clients talk to. */
 public final class ClientTls {
   private static final String STATELESS_TICKETS = "jdk.tls.server.enableSessionTicketExtension";
+  private static final Map<String, String> SIGNATURES =
+      Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
 
   private ClientTls() {}
 
@@ -53,7 +68,7 @@ public final class ClientTls {
     // The JDK reads this as it makes a context. Without it, TLS 1.2 would promise a ticket.
     System.setProperty(STATELESS_TICKETS, "false");
     try {
-      SSLContext context = ((JdkSslContext) context(certificate, key, clientAuthority)).context();
+      SSLContext context = forPlainSockets(context(certificate, key, clientAuthority));
       // A session that outlives any ticket gets none.
       context.getServerSessionContext().setSessionTimeout(Integer.MAX_VALUE);
       context.getServerSessionContext().setSessionCacheSize(1);
@@ -69,9 +84,10 @@ public final class ClientTls {
       SslContextBuilder builder =
           SslContextBuilder.forServer(certificate.toFile(), key.toFile())
               .sslProvider(SslProvider.JDK);
+      checkPair(certificate, key);
       return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile()))
           .build();
-    } catch (IllegalArgumentException | SSLException e) {
+    } catch (IllegalArgumentException | SSLException | GeneralSecurityException e) {
       throw new IOException(
           "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
               .formatted(certificate, key, e.getMessage()),
@@ -79,9 +95,43 @@ public final class ClientTls {
     }
   }
 
-  /** Works like {@link #forServer}, for a server that is not built on Netty. */
-  public static Optional<SSLContext> forPlainSockets(HostAndPort listen, SiteConfiguration.Api api)
-      throws IOException {
-    return forServer(listen, api).map(context -> ((JdkSslContext) context).context());
+  /** Converts a context, for a server that is not built on Netty. */
+  public static SSLContext forPlainSockets(SslContext context) {
+    return ((JdkSslContext) context).context();
+  }
+
+  /** Amid a renewal the two can be of different pairs, with which every handshake would fail. */
+  private static void checkPair(Path certificate, Path key)
+      throws IOException, GeneralSecurityException {
+    Optional<byte[]> own = firstBlock(certificate, "CERTIFICATE");
+    Optional<byte[]> secret = firstBlock(key, "PRIVATE KEY");
+    if (own.isEmpty() || secret.isEmpty()) {
+      return;
+    }
+    PublicKey certified =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(own.get()))
+            .getPublicKey();
+    String scheme = SIGNATURES.get(certified.getAlgorithm());
+    if (scheme == null) {
+      return;
+    }
+    Signature signature = Signature.getInstance(scheme);
+    signature.initSign(
+        KeyFactory.getInstance(certified.getAlgorithm())
+            .generatePrivate(new PKCS8EncodedKeySpec(secret.get())));
+    byte[] signed = signature.sign();
+    signature.initVerify(certified);
+    if (!signature.verify(signed)) {
+      throw new InvalidKeyException("the key is not that of the certificate");
+    }
+  }
+
+  private static Optional<byte[]> firstBlock(Path pem, String label) throws IOException {
+    return Pattern.compile("-----BEGIN " + label + "-----([^-]++)")
+        .matcher(Files.readString(pem, StandardCharsets.ISO_8859_1))
+        .results()
+        .findFirst()
+        .map(block -> Base64.getMimeDecoder().decode(block.group(1)));
   }
 }

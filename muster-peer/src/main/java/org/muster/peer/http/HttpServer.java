@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.clients.ConnectionLimit;
 
@@ -36,7 +37,7 @@ public final class HttpServer implements AutoCloseable {
    */
   public record Settings(
       InetSocketAddress address,
-      Optional<SslContext> tls,
+      Optional<Supplier<SslContext>> tls,
       Path spoolFolder,
       Duration patience,
       ClientMemory memory) {}
@@ -84,7 +85,9 @@ public final class HttpServer implements AutoCloseable {
     }
     var _ = channel.closeFuture().addListener(_ -> place.get().leave());
     connections.add(channel);
-    settings.tls().ifPresent(tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+    settings
+        .tls()
+        .ifPresent(tls -> channel.pipeline().addLast(tls.get().newHandler(channel.alloc())));
     serve(channel, settings, router, place.get());
   }
 

@@ -120,7 +120,7 @@ final class PostgresConnection {
         channel.shutdownOutput();
         return;
       } else if (code == TLS_REQUEST && !encrypted && services.tls().isPresent()) {
-        encrypt(services.tls().get());
+        encrypt(services.tls().get().get());
         encrypted = true;
       } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
         channel.getOutputStream().write('N');

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
@@ -34,7 +35,7 @@ public final class PostgresServer implements Closeable {
       LocalPlans local,
       SiteBudgets budgets,
       Caller.Directory callers,
-      Optional<SSLContext> tls,
+      Optional<Supplier<SSLContext>> tls,
       ClientMemory memory) {}
 
   private final ServerSocket listener;

@@ -2,12 +2,14 @@ package org.muster.peer.process;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
@@ -68,6 +70,7 @@ final class ClientServices {
   private final Routes routes;
   private final Questions logged;
   private final StandingQuestions standing;
+  private volatile Optional<SslContext> renewedTls = Optional.empty();
 
   /**
    * Reads the grants and the kept questions, and opens no port yet.
@@ -117,6 +120,18 @@ final class ClientServices {
     serveHttp(transport, monitor);
     serveSql();
     standing.start();
+  }
+
+  /** Reads the certificate's files again, and returns what gives them to new connections. */
+  Runnable renewCertificate() throws IOException {
+    Optional<SslContext> read =
+        ClientTls.forServer(configuration.api().listen(), configuration.api());
+    return () -> renewedTls = read;
+  }
+
+  private Optional<Supplier<SslContext>> tlsAt(HostAndPort listen) throws IOException {
+    return ClientTls.forServer(listen, configuration.api())
+        .map(first -> () -> renewedTls.orElse(first));
   }
 
   private LocalInquiry.Site ownLogs() {
@@ -183,7 +198,7 @@ final class ClientServices {
     HttpServer.Settings settings =
         new HttpServer.Settings(
             SiteConfiguration.socket(configuration.api().listen()),
-            ClientTls.forServer(configuration.api().listen(), configuration.api()),
+            tlsAt(configuration.api().listen()),
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
             CLIENT_PATIENCE,
             resources.clientMemory);
@@ -206,7 +221,8 @@ final class ClientServices {
 
   private void serveSql() throws IOException {
     if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
-      Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
+      Optional<Supplier<SSLContext>> tls =
+          tlsAt(listen).map(latest -> () -> ClientTls.forPlainSockets(latest.get()));
       closer.register(
           PostgresServer.listen(
               SiteConfiguration.socket(listen),

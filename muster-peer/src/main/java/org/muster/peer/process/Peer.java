@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.audit.AuditFiles;
@@ -65,6 +66,7 @@ final class Peer implements Closeable {
   private final AuditFiles audit;
   private final PolicyLedger ledger;
   private final WarmUp warmUp;
+  private volatile @Nullable ClientServices served;
   private Supplier<CompletableFuture<?>> windDown = () -> CompletableFuture.completedFuture(null);
 
   /** Does the work that needs no other member. After a failure, nothing of it is left running. */
@@ -189,6 +191,7 @@ final class Peer implements Closeable {
         return;
       }
       clients.serve(transport, monitor);
+      served = clients;
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -326,7 +329,7 @@ final class Peer implements Closeable {
     }
   }
 
-  /** Takes this site's sources and policy from its new configuration, or logs why it does not. */
+  /** Takes this site's sources, policy and certificate anew, or logs why it does not. */
   void reload(List<SiteConfiguration> sites) {
     String site = configuration.site();
     try {
@@ -340,7 +343,9 @@ final class Peer implements Closeable {
         throw new IOException("Only a restart can change " + String.join(", ", fixed) + ".");
       }
       Policy policy = SiteRules.policy(wanted);
+      Runnable renewal = served == null ? () -> {} : served.renewCertificate();
       logs.runSourcesOf(wanted);
+      renewal.run();
       loop.execute(
           () -> {
             ledger.enforce(policy);

@@ -1063,8 +1063,9 @@ class PostgresServerTest {
     server.close();
     server =
         listen(
-            ClientTls.forPlainSockets(
-                address, new SiteConfiguration.Api(address, "", certificate, key, null, null)));
+            ClientTls.forServer(
+                    address, new SiteConfiguration.Api(address, "", certificate, key, null, null))
+                .map(ClientTls::forPlainSockets));
 
     assertThat(psql("sslmode=verify-full&sslrootcert=" + certificate).run("SELECT * FROM flows"))
         .contains("(3 rows)");
@@ -1085,7 +1086,7 @@ class PostgresServerTest {
             site.engine(0)::computeAlone,
             _ -> new CompletableFuture<>(),
             token -> Optional.ofNullable(callers.get(token)),
-            tls,
+            tls.map(context -> () -> context),
             memory));
   }
 
