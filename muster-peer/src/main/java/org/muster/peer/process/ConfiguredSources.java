@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
-import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
@@ -48,8 +47,6 @@ final class ConfiguredSources {
   private final Path stateFolder;
   private final Map<Port, Sources.Listener> listeners = new HashMap<>();
   private List<FollowedPath> followed = List.of();
-  private List<LogSource> blocklists = List.of();
-  private Closer blocklistThreads = Closer.create();
 
   ConfiguredSources(Sources sources, Path stateFolder) {
     this.sources = sources;
@@ -64,12 +61,17 @@ final class ConfiguredSources {
       for (LogSource source : configured) {
         prepare(source, wanted, changes);
       }
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       closeAllBut(listeners.keySet(), wanted);
       sources.follow(followed);
       throw failure;
     }
     changes.forEach(Runnable::run);
+    switchTo(configured, wanted);
+  }
+
+  /** Nothing here may fail, since it cannot be undone. */
+  private void switchTo(List<LogSource> configured, Map<Port, Sources.Listener> wanted) {
     listeners.putAll(wanted);
     followed =
         configured.stream()
@@ -97,12 +99,9 @@ final class ConfiguredSources {
     }
   }
 
-  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all)
-      throws IOException {
-    try (Closer closer = Closer.create()) {
-      for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
-        closer.register(all.remove(port));
-      }
+  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all) {
+    for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
+      requireNonNull(all.remove(port)).close();
     }
   }
 
@@ -115,13 +114,8 @@ final class ConfiguredSources {
     };
   }
 
-  private void loadBlocklists(List<LogSource> lists) throws IOException {
-    if (lists.equals(blocklists)) {
-      return;
-    }
-    blocklistThreads.close();
-    blocklistThreads = Closer.create();
-    blocklists = List.of();
+  private void loadBlocklists(List<LogSource> lists) {
+    List<BlocklistFeed> feeds = new ArrayList<>();
     List<Path> files = new ArrayList<>();
     for (LogSource list : lists) {
       if (list.url() == null) {
@@ -131,16 +125,11 @@ final class ConfiguredSources {
             Duration.ofMinutes(requireNonNullElse(list.refreshMinutes(), REFRESH_MINUTES));
         BlocklistFeed feed =
             new BlocklistFeed(URI.create(list.url()), refresh, stateFolder.resolve("feeds"));
-        blocklistThreads.register(sources.fetch(feed));
+        feeds.add(feed);
         files.add(feed.copy());
       }
     }
-    if (!files.isEmpty()) {
-      blocklistThreads.register(
-          sources.loadBlocklists(
-              files, new LineOptions(Clock.system(ZoneId.systemDefault()), null)));
-    }
-    blocklists = lists;
+    sources.loadBlocklists(files, feeds);
   }
 
   private static boolean isBlocklist(LogSource source) {
