@@ -288,7 +288,14 @@ public final class NetflowDecoder {
   private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
     boolean ipfix = header.exporter().isIpfix();
     List<DataSet> data = new ArrayList<>();
-    runs.note(header);
+    if (runs.note(header)) {
+      for (int id : waiting.awaitedOf(header.exporter())) {
+        Template valid = templates.find(header.sender(), id);
+        if (valid != null) {
+          learnt.add(new Learnt(valid, true));
+        }
+      }
+    }
     try {
       // A version 9 message has no length field, and exporters get its count wrong. No set has the
       // number 9, so that value begins the next message.

@@ -21,9 +21,14 @@ final class Runs {
   private static final int LONGEST_STEP = 1_000;
 
   /**
-   * @param former the run before it, which comes back if the restart proves to be none
+   * @param former where the numbers last broke off. It comes back if they go on from there
+   * @param wasLeftBehind they broke off by skipping ahead, as they also do after a loss
    */
-  private record Run(long since, Header last, @Nullable Run former) {}
+  private record Run(long since, Header last, @Nullable Run former, boolean wasLeftBehind) {
+    Run(long since, Header last, @Nullable Run former) {
+      this(since, last, former, false);
+    }
+  }
 
   private final boolean isLive;
   private final Cache<Sender, Run> runs = Numbering.bounded();
@@ -48,8 +53,12 @@ final class Runs {
     return run != null && learned < run.since();
   }
 
-  /** Call it before anything of the message is read. A new port goes on from the latest one. */
-  void note(Header header) {
+  /**
+   * Call it before anything of the message is read. A new port goes on from the latest one.
+   *
+   * @return whether the sender's last restart has proved to be none
+   */
+  boolean note(Header header) {
     Run own = runs.getIfPresent(header.sender());
     Run before = own != null ? own : latest.getIfPresent(header.exporter());
     Run run = before == null ? new Run(0, header, null) : after(before, header);
@@ -57,17 +66,44 @@ final class Runs {
       changes++;
     }
     remember(run);
+    return before != null && run.since() < before.since();
   }
 
   private Run after(Run run, Header header) {
     Run former = run.former();
-    if (former != null && goesOn(former.last(), header) && !goesOn(run.last(), header)) {
-      // Two numberings take turns, as where options are numbered apart from flows.
+    if (former != null && returnsTo(former, run.last(), header)) {
+      // Two numberings take turns, as where options or each direction's flows are numbered apart.
       return new Run(former.since(), header, new Run(former.since(), run.last(), null));
     }
-    return hasBooted(run.last(), header) || countsAnew(run.last(), header)
-        ? new Run(++era, header, new Run(run.since(), run.last(), null))
-        : new Run(run.since(), header, former);
+    if (hasBooted(run.last(), header) || countsAnew(run.last(), header)) {
+      return new Run(++era, header, new Run(run.since(), run.last(), null));
+    }
+    if (former != null && goesOn(former.last(), header)) {
+      // The numbers have passed it, so a later restart would look like a return to it.
+      former = null;
+    }
+    if (!isNext(run.last(), header) && (former == null || former.wasLeftBehind())) {
+      former = new Run(run.since(), run.last(), null, true);
+    }
+    return new Run(run.since(), header, former);
+  }
+
+  private static boolean returnsTo(Run former, Header last, Header next) {
+    return isNext(former.last(), next)
+        ? !isNext(last, next)
+        : !former.wasLeftBehind() && goesOn(former.last(), next) && !goesOn(last, next);
+  }
+
+  /** Only version 9 numbers messages, so that their headers alone can show this. */
+  private static boolean isNext(Header last, Header next) {
+    return !next.exporter().isIpfix()
+        && next.sequence() == last.sequence() + 1
+        && haveOneBoot(last, next);
+  }
+
+  private static boolean haveOneBoot(Header last, Header next) {
+    long moved = (int) (next.bootMillis() - last.bootMillis());
+    return Math.abs(moved) <= JITTER_MILLIS;
   }
 
   private static boolean goesOn(Header last, Header next) {
@@ -77,8 +113,7 @@ final class Runs {
 
   /** A clock that is set moves the boot time too, but neither the uptime nor the numbers. */
   private static boolean hasBooted(Header last, Header next) {
-    long moved = (int) (next.bootMillis() - last.bootMillis());
-    if (Math.abs(moved) <= JITTER_MILLIS || next.sequence() == last.sequence() + 1) {
+    if (haveOneBoot(last, next) || next.sequence() == last.sequence() + 1) {
       return false;
     }
     return next.uptimeMillis() < last.uptimeMillis()

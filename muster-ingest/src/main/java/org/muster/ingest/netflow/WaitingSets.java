@@ -40,6 +40,14 @@ final class WaitingSets {
     giveUpBefore(Long.MIN_VALUE);
   }
 
+  /** Returns the numbers of the templates that the exporter's sets await. */
+  List<Integer> awaitedOf(Exporter exporter) {
+    return sets.keySet().stream()
+        .filter(key -> key.exporter().equals(exporter))
+        .map(ExporterTemplates.Key::id)
+        .toList();
+  }
+
   List<Waiting> take(ExporterTemplates.Key key) {
     List<Waiting> taken = sets.removeAll(key);
     taken.forEach(waiting -> bytes -= weight(waiting));

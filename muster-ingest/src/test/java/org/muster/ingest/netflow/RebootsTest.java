@@ -74,6 +74,29 @@ class RebootsTest {
     assertThat(found.rows).hasSize(3);
   }
 
+  /** An EdgeRouter numbers the flows that come in apart from those that go out. */
+  @ParameterizedTest
+  @CsvSource({"163, 1", "163, -38", "-163, 1", "5000, 1", "-5000, 1"})
+  void twoNumberingsOfFlowsLoseNothingHoweverCloseTheyAre(int ahead, int secondsLater) {
+    decode(1, message(9, 0, 9_000, 31_663, template(0, NEW)));
+    for (int i = 1; i <= 3; i++) {
+      int other = 2 * i - 2 + secondsLater;
+      decode(1, message(9, other, 9_000 + other, 31_663 + ahead + i, data(256, NEW)));
+      decode(1, message(9, 2 * i, 9_000 + 2 * i, 31_663 + i, data(256, NEW)));
+      assertThat(found.rows).hasSize(2 * i);
+    }
+  }
+
+  @Test
+  void aSecondRebootIsNoReturnToTheNumbersBeforeTheFirst() {
+    decode(1, ipfix(NOON, 20, 0, template(2, OLD)));
+    for (int i = 0; i < 5; i++) {
+      decode(1, ipfix(NOON + 60 + i, 500 * i, 0, template(2, OLD)));
+    }
+    decode(1, ipfix(NOON + 600, 30, 0, data(256, NEW)));
+    assertThat(found.rows).isEmpty();
+  }
+
   @Test
   void dataFromBeforeARebootIsNotReadByALaterTemplate() {
     decode(1, ipfix(NOON, 5_000, 0, data(256, OLD)));
