@@ -41,6 +41,10 @@ final class StoreFormat {
             .toList();
     if (format == CURRENT
         && withoutDirectory.isEmpty()
+        && Database.number(
+                database.writer(),
+                "SELECT 1 FROM duckdb_columns() WHERE table_name = 'running_totals' AND column_name = 'heard_at'")
+            .isPresent()
         && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;
     }
@@ -97,6 +101,10 @@ final class StoreFormat {
     for (SideTable table : SideTables.ALL) {
       database.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
+    }
+    for (String column : TotalsTable.LATER_COLUMNS) {
+      database.execute(
+          "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s".formatted(TotalsTable.NAME, column));
     }
   }
 }

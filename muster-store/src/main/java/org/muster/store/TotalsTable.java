@@ -1,5 +1,8 @@
 package org.muster.store;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
@@ -25,10 +28,17 @@ import org.muster.store.HeldArea.Filter;
  * it gave, and is withdrawn with them, so a flow's entries always add up to what is counted of it.
  */
 public final class TotalsTable {
-  private static final String NAME = "running_totals";
+  static final String NAME = "running_totals";
 
   /** No datagram is delayed for longer, so a collector's older entries need not be told apart. */
   private static final Duration FOLDED_AFTER = Duration.ofMinutes(10);
+
+  /** Of a pause in an exporter's reports, or a jump of the site's clock, only this much counts. */
+  private static final Duration LONGEST_HEARD_PAUSE = Duration.ofMinutes(10);
+
+  /** Release 0.2.0 lacked these. Only a collector's entries have the second. */
+  static final ImmutableList<String> LATER_COLUMNS =
+      ImmutableList.of("exporter BIGINT", "heard_at BIGINT");
 
   private static final String RANK = "(size::HUGEINT << 63) + last_moment";
   private static final String SUMS = sumsOf("packets", "bytes", "packets_back", "bytes_back");
@@ -41,7 +51,7 @@ public final class TotalsTable {
    *
    * @param bucket by which flows are looked up
    */
-  public record Key(long bucket, long flow, long record) {}
+  public record Key(long exporter, long bucket, long flow, long record) {}
 
   /** Orders a flow's reports. Neither number is negative. */
   public record Rank(long size, long moment) {}
@@ -50,7 +60,8 @@ public final class TotalsTable {
    * A report that has been counted.
    *
    * @param datedMillis a flow is forgotten once retention has passed this in all its entries
-   * @param awaitedFor a collector's flow is forgotten if it is silent for so long after this
+   * @param awaitedFor a collector's flow is forgotten once its exporter has been heard for so long
+   *     without it
    * @param added packets and bytes, and then those of the reply
    */
   public record Entry(
@@ -143,8 +154,14 @@ public final class TotalsTable {
    * @param live they are a collector's
    */
   public void add(Iterable<Entry> entries, boolean live) throws SQLException {
-    long now = System.currentTimeMillis();
-    fold(now);
+    add(entries, live, System.currentTimeMillis());
+  }
+
+  void add(Iterable<Entry> entries, boolean live, long now) throws SQLException {
+    if (live && !Iterables.isEmpty(entries)) {
+      discountPauses(
+          ImmutableSet.copyOf(Iterables.transform(entries, entry -> entry.key().exporter())), now);
+    }
     // This is rounded up to the minute, so that most batches find nothing to fold.
     Long foldAt = Math.ceilDiv(now + FOLDED_AFTER.toMillis(), 60_000) * 60_000;
     try (DuckDBAppender appender = connection.createAppender(NAME)) {
@@ -165,10 +182,24 @@ public final class TotalsTable {
         for (long count : entry.added()) {
           appender.append(count);
         }
-        appender.endRow();
+        appender.append(entry.key().exporter()).append(live ? (Long) now : null).endRow();
       }
       appender.flush();
     }
+    // The new entries go on from sums that must not be forgotten first.
+    fold(now);
+  }
+
+  /** An exporter that was not heard may have reported any of its flows meanwhile. */
+  private void discountPauses(Collection<Long> exporters, long nowMillis) throws SQLException {
+    Database.execute(
+        connection,
+        """
+        UPDATE running_totals SET forget_at = forget_at + unheard
+        FROM (SELECT exporter AS paused, %d - max(heard_at) AS unheard FROM running_totals
+          WHERE exporter IN %s GROUP BY exporter HAVING unheard > 0)
+        WHERE exporter = paused AND heard_at IS NOT NULL"""
+            .formatted(nowMillis - LONGEST_HEARD_PAUSE.toMillis(), Sql.numbers(exporters)));
   }
 
   /**
@@ -176,7 +207,7 @@ public final class TotalsTable {
    * Otherwise every look-up would read a week's reports. A joined entry gets a negative batch, so
    * no withdrawal removes it.
    */
-  void fold(long nowMillis) throws SQLException {
+  private void fold(long nowMillis) throws SQLException {
     String due = "SELECT flow FROM running_totals WHERE fold_at < " + nowMillis;
     if (Database.number(connection, due + " LIMIT 1").isEmpty()) {
       return;
@@ -190,9 +221,11 @@ public final class TotalsTable {
         """
         INSERT INTO running_totals
         SELECT %d, bucket, flow, flow, max(size), min(first_moment), max(last_moment), max(dated),
-          NULL, arg_max(forget_at, %s), arg_max(state, %<s), %s %s GROUP BY bucket, flow;
+          NULL, arg_max(forget_at, %s), arg_max(state, %<s), %s, max(exporter), max(heard_at)
+          %s GROUP BY bucket, flow;
         DELETE %<s;
-        DELETE FROM running_totals WHERE batch < 0 AND forget_at < %d
+        DELETE FROM running_totals AS old WHERE batch < 0
+          AND forget_at < least(%d, (SELECT coalesce(max(heard_at), 0) FROM running_totals WHERE exporter = old.exporter))
           AND flow NOT IN (SELECT flow FROM running_totals WHERE batch > 0)"""
             .formatted(batch, RANK, SUMS, older, nowMillis));
   }
@@ -309,7 +342,8 @@ public final class TotalsTable {
       return """
           batch BIGINT, bucket BIGINT, flow BIGINT, record BIGINT, size BIGINT,
           first_moment BIGINT, last_moment BIGINT, dated BIGINT, fold_at BIGINT, forget_at BIGINT, state BLOB,
-          packets BIGINT, bytes BIGINT, packets_back BIGINT, bytes_back BIGINT""";
+          packets BIGINT, bytes BIGINT, packets_back BIGINT, bytes_back BIGINT,"""
+          + String.join(", ", LATER_COLUMNS);
     }
 
     @Override

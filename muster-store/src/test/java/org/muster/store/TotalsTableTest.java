@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.store.TotalsTable.Entry;
@@ -19,9 +21,11 @@ import org.muster.store.TotalsTable.Sum;
 
 class TotalsTableTest {
   private static final long BUCKET = 7;
+  private static final long ROUTER = 1;
 
   @TempDir Path folder;
   private SiteStore store;
+  private long now = System.currentTimeMillis();
 
   @BeforeEach
   void open() throws StoreException {
@@ -56,14 +60,16 @@ class TotalsTableTest {
     add(true, entry(1, 10, 4), entry(2, 10, 4));
     add(true, entry(1, 20, 4), entry(2, 20, 0));
     add(false, entry(3, 90, 0));
-    foldAfterHours(1);
+    hear(ROUTER, 1);
     add(true, entry(1, 30, 4));
-    foldAfterHours(2);
+    hear(ROUTER, 1);
     assertThat(sums()).containsExactly(sum(1, 10, 30, 3), sum(3, 90, 90, 1));
     assertThat(
             store.<Long>onWriter(
                 connection ->
-                    Database.number(connection, "SELECT count(*) FROM running_totals")
+                    Database.number(
+                            connection,
+                            "SELECT count(*) FROM running_totals WHERE bucket = " + BUCKET)
                         .orElseThrow()))
         .isEqualTo(2);
 
@@ -72,8 +78,40 @@ class TotalsTableTest {
     assertThat(sums()).contains(sum(1, 10, 30, 3));
 
     add(true, entry(4, 10, 0));
-    foldAfterHours(5);
+    hear(ROUTER, 4);
     assertThat(sums()).containsExactly(sum(3, 90, 90, 1));
+  }
+
+  @ParameterizedTest(name = "another exporter is heard meanwhile: {0}")
+  @ValueSource(booleans = {false, true})
+  void noFlowIsForgottenWhileItsExporterIsNotHeard(boolean anotherIsHeard) throws StoreException {
+    add(true, entry(1, 10, 4), entry(2, 10, 4));
+    if (anotherIsHeard) {
+      hear(ROUTER + 1, 5);
+    } else {
+      now += Duration.ofHours(5).toMillis();
+    }
+    add(true, entry(1, 20, 4));
+    hear(ROUTER, 1);
+    assertThat(sums()).containsExactly(sum(2, 10, 10, 1), sum(1, 10, 20, 2));
+  }
+
+  @Test
+  void theLastReleasesEntriesGoOnAfterALongStop() throws Exception {
+    add(true, entry(1, 10, 4), entry(2, 10, 4));
+    store.onWriter(
+        connection -> {
+          Database.execute(
+              connection,
+              "ALTER TABLE running_totals DROP exporter; ALTER TABLE running_totals DROP heard_at");
+          return true;
+        });
+    close();
+    open();
+    now += Duration.ofHours(5).toMillis();
+    add(true, entry(1, 20, 4));
+    hear(ROUTER, 1);
+    assertThat(sums()).containsExactly(sum(2, 10, 10, 1), sum(1, 10, 20, 2));
   }
 
   @Test
@@ -85,7 +123,7 @@ class TotalsTableTest {
 
   private static Entry entry(long flow, long moment, int awaitedHours) {
     return new Entry(
-        new TotalsTable.Key(BUCKET, flow, 100 * flow + moment),
+        new TotalsTable.Key(ROUTER, BUCKET, flow, 100 * flow + moment),
         new Rank(moment, moment),
         moment,
         Duration.ofHours(awaitedHours),
@@ -104,14 +142,19 @@ class TotalsTableTest {
   }
 
   private void add(boolean live, Entry... entries) throws StoreException {
-    inABatch(transaction -> new TotalsTable(transaction).add(List.of(entries), live));
+    inABatch(transaction -> new TotalsTable(transaction).add(List.of(entries), live, now));
   }
 
-  private void foldAfterHours(int hours) throws StoreException {
-    inABatch(
-        transaction ->
-            new TotalsTable(transaction)
-                .fold(System.currentTimeMillis() + Duration.ofHours(hours).toMillis()));
+  /** The exporter reports a flow of another bucket every ten minutes. */
+  private void hear(long exporter, int hours) throws StoreException {
+    for (int i = 0; i < 6 * hours; i++) {
+      now += Duration.ofMinutes(10).toMillis();
+      TotalsTable.Key key = new TotalsTable.Key(exporter, BUCKET + 1, now, now);
+      add(
+          true,
+          new Entry(
+              key, new Rank(0, 0), now, Duration.ZERO, List.of(0L, 0L, 0L, 0L), ByteString.EMPTY));
+    }
   }
 
   private void inABatch(Transaction.Change change) throws StoreException {

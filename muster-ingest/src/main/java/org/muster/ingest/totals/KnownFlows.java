@@ -84,7 +84,8 @@ final class KnownFlows {
       FlowState state = flow.state().toBuilder().setLast(report).build();
       added.add(
           new TotalsTable.Entry(
-              new TotalsTable.Key(state.getBucket(), flow.id(), report.getRecord()),
+              new TotalsTable.Key(
+                  report.getExporter(), state.getBucket(), flow.id(), report.getRecord()),
               new TotalsTable.Rank(Relation.totalsOf(report).size(), Relation.momentOf(report)),
               Math.max(state.getStartMillis(), report.getExportMillis()),
               awaitedAfter(report),

@@ -165,7 +165,7 @@ public final class TotalsBatch {
     long id =
         ((span.getFirstExportMillis() / 1_000) << 32) | Integer.toUnsignedLong(span.getFirst());
     return new TotalsTable.Entry(
-        new TotalsTable.Key(span.getExporter(), id, id),
+        new TotalsTable.Key(span.getExporter(), span.getExporter(), id, id),
         new TotalsTable.Rank(
             Integer.toUnsignedLong(span.getNext() - span.getFirst()), span.getFirstExportMillis()),
         span.getFirstExportMillis(),
