@@ -22,8 +22,9 @@ enum Relation {
 
   /**
    * @param oneSender the two are known to have come from one device
+   * @param isVague that device is one of the {@link VagueExporters}
    */
-  static Relation of(Report known, Report next, boolean oneSender) {
+  static Relation of(Report known, Report next, boolean oneSender, boolean isVague) {
     boolean overtaken = isBefore(next, known);
     Report older = overtaken ? next : known;
     Report newer = overtaken ? known : next;
@@ -38,16 +39,24 @@ enum Relation {
       return afterTheEnd(older, newer);
     }
     if (!newer.hasOwnStart()) {
-      return withoutAStart(older, newer);
+      return withoutAStart(older, newer, isVague);
     }
     if (!haveOneStart(older, newer)) {
-      return withAMovedStart(older, newer);
+      return withAMovedStart(older, newer, isVague);
     }
     boolean twins =
         newer.getReason() == Reason.UNSTATED
             && areSentTogether(older, newer)
             && isQuiet(older, newer);
     return twins && !newer.getNamed() ? IN_DOUBT : SAME;
+  }
+
+  /** Of two reports that may be one flow's, returns whether they show a vague exporter. */
+  static boolean areVague(Report one, Report other) {
+    return haveOneSetOfLabels(one, other)
+        && (one.hasOwnStart()
+            ? !haveOneStart(one, other)
+            : lasts(one) && isQuiet(one, other) && !areSentTogether(one, other));
   }
 
   static Volume totalsOf(Report report) {
@@ -108,7 +117,7 @@ enum Relation {
     return (older.getReason() == Reason.GOES_ON
             || !older.hasFlowId()
             || older.getFlowId() == newer.getFlowId())
-        && withoutAStart(older, newer) != OTHER;
+        && withoutAStart(older, newer, false) != OTHER;
   }
 
   /** Some exporters repeat a flow's last report, or go on counting one that they found idle. */
@@ -126,7 +135,7 @@ enum Relation {
    * Some exporters work a flow's start out anew for each report. One place cannot have two such
    * flows at once, but two places that the records do not name can.
    */
-  private static Relation withAMovedStart(Report older, Report newer) {
+  private static Relation withAMovedStart(Report older, Report newer, boolean isVague) {
     if (newer.getNamed()) {
       return SAME;
     }
@@ -134,8 +143,11 @@ enum Relation {
     boolean atOnce =
         (goesOn && older.getExportMillis() - newer.getStartMillis() > 2 * JITTER_MILLIS)
             || (overlap(older, newer) && (goesOn || lasts(older) || newer.getPlaced()));
-    if (!atOnce || areSentTogether(older, newer)) {
+    if (areSentTogether(older, newer)) {
       return OTHER;
+    }
+    if (!atOnce) {
+      return isVague ? IN_DOUBT : OTHER;
     }
     boolean oneRound =
         newer.getExportMillis() - older.getExportMillis() <= JITTER_MILLIS
@@ -144,7 +156,7 @@ enum Relation {
   }
 
   /** The next flow on the same ports looks like the last one, if the end of that was not heard. */
-  private static Relation withoutAStart(Report older, Report newer) {
+  private static Relation withoutAStart(Report older, Report newer, boolean isVague) {
     if (newer.getDurationMillis() < older.getDurationMillis()) {
       return OTHER;
     }
@@ -169,7 +181,7 @@ enum Relation {
     boolean mayBeIdle =
         isQuiet(older, newer)
             && older.getDurationMillis() == newer.getDurationMillis()
-            && (goesOn || lasts(older));
+            && (goesOn || lasts(older) || isVague);
     return !beganLater || mayBeIdle ? IN_DOUBT : OTHER;
   }
 

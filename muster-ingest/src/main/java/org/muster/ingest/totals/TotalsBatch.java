@@ -104,11 +104,13 @@ public final class TotalsBatch {
   public void commit(Transaction transaction, Origin origin, Appender appender)
       throws SQLException, StoreException {
     TotalsTable table = new TotalsTable(transaction);
+    VagueExporters vague = new VagueExporters(table, reports());
     KnownFlows known;
     TotalsCounter counter;
     try {
       known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
-      counter = new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)));
+      counter =
+          new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)), vague);
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
     }
@@ -126,7 +128,8 @@ public final class TotalsBatch {
     }
     // A file may be imported again at any time, whereas a datagram's copy follows it closely.
     table.add(
-        Iterables.concat(known.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
+        Iterables.concat(
+            known.newEntries(), vague.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
         origin.importId() == null);
     LogBatch batch =
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);

@@ -28,13 +28,15 @@ final class TotalsCounter {
 
   private final KnownFlows known;
   private final Senders senders;
+  private final VagueExporters vague;
   private final List<Flow> rows = new ArrayList<>();
   private final List<HeldRecord> held = new ArrayList<>();
   private final Set<Settlement> settlements = new LinkedHashSet<>();
 
-  TotalsCounter(KnownFlows known, Senders senders) {
+  TotalsCounter(KnownFlows known, Senders senders, VagueExporters vague) {
     this.known = known;
     this.senders = senders;
+    this.vague = vague;
   }
 
   /** Takes note of totals whose rows are stored already. */
@@ -85,6 +87,9 @@ final class TotalsCounter {
     }
     Match best = Collections.min(matches, Match.BEST_FIRST);
     CountedFlow flow = best.flow();
+    if (senders.areOne(flow.last(), report) && Relation.areVague(flow.last(), report)) {
+      vague.addSenderOf(report);
+    }
     if (best.relation() == Relation.SAME) {
       return flow;
     }
@@ -163,7 +168,7 @@ final class TotalsCounter {
   }
 
   private Relation relation(Report earlier, Report next) {
-    return Relation.of(earlier, next, senders.areOne(earlier, next));
+    return Relation.of(earlier, next, senders.areOne(earlier, next), vague.haveSent(next));
   }
 
   private void hold(

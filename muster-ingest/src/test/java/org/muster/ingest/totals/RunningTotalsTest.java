@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.netflow.NetflowDecoder;
@@ -480,11 +481,47 @@ class RunningTotalsTest {
 
   @ParameterizedTest(name = "the second report ends after {0} seconds, with {1} bytes")
   @CsvSource({"1, 60", "80, 1000"})
-  void aShortFlowWhoseStartMayHaveMovedCountsInFull(int end, int total) {
+  void aRetryCountsInFullWhereStartsDoNotMove(int end, int total) {
     report(0, 0, 60, Map.of(INTERFACE, 1));
     exportSeconds += 60;
     report(1, end, total, Map.of(INTERFACE, 1));
     assertExact(60 + total);
+  }
+
+  @ParameterizedTest(name = "the second report ends after {0} seconds, with {1} bytes")
+  @CsvSource({"1, 60", "80, 1000"})
+  void aShortFlowWhoseStartMayHaveMovedIsHeld(int end, int total) {
+    reportALongFlowWhoseStartMoves();
+    restartFrom(decoder.saveTemplates());
+    report(0, 0, 60, Map.of(INTERFACE, 1));
+    exportSeconds += 60;
+    report(1, end, total, Map.of(INTERFACE, 1));
+    assertHeld(200 + total, 60);
+  }
+
+  @Test
+  @ExpectedFailure("flow-of-no-duration-counted-again")
+  void aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove() {
+    report(0, 0, 60, Map.of(INTERFACE, 1));
+    exportSeconds += 60;
+    report(1, 80, 1000, Map.of(INTERFACE, 1));
+    reportALongFlowWhoseStartMoves();
+    assertThat(sum()).isEqualTo(200 + 1000);
+  }
+
+  private void reportALongFlowWhoseStartMoves() {
+    report(0, 50, 100, Map.of(INTERFACE, 1, SOURCE, 9));
+    exportSeconds += 60;
+    report(1, 110, 200, Map.of(INTERFACE, 1, SOURCE, 9));
+  }
+
+  @Test
+  void equalFlowsThatHaveOnlyADurationAreHeldWhereIdleFlowsAreRepeated() {
+    for (int duration : new int[] {10_000, 10_000, 0, 0}) {
+      flow(Map.of(START_SECONDS, 0, SOURCE, 1 + duration, DURATION, duration, TOTAL_BYTES, 76));
+      exportSeconds += 64;
+    }
+    assertHeld(152, 152);
   }
 
   @Test
