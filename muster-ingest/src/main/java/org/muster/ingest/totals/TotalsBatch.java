@@ -104,11 +104,13 @@ public final class TotalsBatch {
   public void commit(Transaction transaction, Origin origin, Appender appender)
       throws SQLException, StoreException {
     TotalsTable table = new TotalsTable(transaction);
+    VagueExporters vague = new VagueExporters(table, reports());
     KnownFlows known;
     TotalsCounter counter;
     try {
       known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
-      counter = new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)));
+      counter =
+          new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)), vague);
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
     }
@@ -126,7 +128,8 @@ public final class TotalsBatch {
     }
     // A file may be imported again at any time, whereas a datagram's copy follows it closely.
     table.add(
-        Iterables.concat(known.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
+        Iterables.concat(
+            known.newEntries(), vague.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
         origin.importId() == null);
     LogBatch batch =
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);
@@ -165,7 +168,7 @@ public final class TotalsBatch {
     long id =
         ((span.getFirstExportMillis() / 1_000) << 32) | Integer.toUnsignedLong(span.getFirst());
     return new TotalsTable.Entry(
-        new TotalsTable.Key(span.getExporter(), id, id),
+        new TotalsTable.Key(span.getExporter(), span.getExporter(), id, id),
         new TotalsTable.Rank(
             Integer.toUnsignedLong(span.getNext() - span.getFirst()), span.getFirstExportMillis()),
         span.getFirstExportMillis(),
