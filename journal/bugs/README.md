@@ -10,6 +10,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Withdrawing held copies barred their originals](withdrawn-copies-barred-their-originals.md)
+- [An exporter with two rows of sequence numbers was taken to reboot](two-numberings-taken-for-reboots.md)
+- [Removals that 0.2.0 made did not keep their rows out after the upgrade](removals-of-0-2-0-left-no-bars.md)
+- [On a full disk, a refused reload was half applied](refused-reload-was-half-applied.md)
+- [A moved site's old machine stopped the real one](old-machine-stopped-the-moved-site.md)
+- [The guards for lost withdrawals ignored files that are read again](lost-withdrawals-ignored-files-read-again.md)
+- [An erasure dropped records that the site had never had, and let some erased ones back](erasure-dropped-similar-records.md)
 - [Withdrawing a batch took another source's lines](withdrawn-batch-took-shared-lines.md)
 - [A Latin-1 letter in an unread field dropped an imported record](unread-latin-1-dropped-a-json-record.md)
 - [A sender over TLS 1.3 lost its last messages](tls-sender-lost-its-last-messages.md)
@@ -106,6 +113,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Running totals counted twice after five hours down](totals-counted-twice-after-a-long-stop.md)
+- [Restoring the same backup again wiped the gap of an accepted loss](second-restore-wiped-the-gap.md)
+- [After a restore, a running total brought an erased address's bytes back](running-total-undid-an-erasure-after-a-restore.md)
+- [A reload put half a blocklist in force, or brought a removed one back](retired-blocklist-threads-ran-on.md)
+- [A blocklist outlived its last source](last-blocklist-outlived-its-source.md)
+- [A feed's empty reply emptied the blocklist](empty-reply-emptied-the-blocklist.md)
 - [A withdrawn blocklist stayed in force](withdrawn-blocklist-stayed-in-force.md)
 - [A window far beyond the logs got no warning](window-beyond-the-logs-got-no-warning.md)
 - [Records that waited in a collector outlasted an erasure](waiting-records-outlasted-an-erasure.md)
@@ -274,6 +287,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Crashes and hangs
 
+- [A reload just after a start ended the peer](early-reload-ended-the-peer.md)
 - [One grouping with many measures ended every site](wide-grouping-ended-every-site.md)
 - [Questions that waited kept their lists in no account](waiting-questions-kept-uncounted-lists.md)
 - [Exports that waited filled the heap](waiting-exports-filled-the-heap.md)
@@ -347,6 +361,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [An asker could keep sites from replaying what they sent](pruned-list-prevented-a-replay.md)
+- [Own addresses stayed unmasked in some spellings](own-addresses-in-other-spellings-stayed-unmasked.md)
+- [`LIMIT` on a blocklist showed the real order of masked hosts](limit-ranked-a-blocklists-own-hosts.md)
+- [A feed's subscriber key became a reason](feeds-key-became-a-reason.md)
+- [Estimates read what the policy withholds](estimates-read-what-the-policy-withholds.md)
+- [Addresses in free text left as statistics](addresses-in-free-text-left-as-statistics.md)
 - [`SET mustr.local = on` was accepted, and the question went to every site](misspelt-scope-went-to-every-site.md)
 - [A long local question lost its end in the audit log](long-local-question-cut-in-the-audit-log.md)
 - [Local questions went unlogged on a full disk](local-questions-unlogged-on-a-full-disk.md)
@@ -381,6 +401,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A reload kept the API's old certificate](reload-kept-the-old-certificate.md)
 - [An earlier answer that was out of reach was blamed on the data](unreachable-earlier-answer-blamed-on-the-data.md)
 - [Scoped questions called a site unreachable after its cut had healed](scoped-question-lacked-a-site-after-a-cut.md)
 - [Scoped questions called a healthy site unreachable, behind NAT](scoped-question-lacked-a-relayed-site.md)

@@ -9,14 +9,16 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
-/** This run's erasures, which must reach the records that wait in a collector's memory. */
+/**
+ * Keeps an erased address's earlier traffic from a collector, whose memory or exporters still have
+ * it.
+ */
 public final class RecentErasures {
   private final Map<IpAddress, Long> erasedAtMillis = new ConcurrentHashMap<>();
 
-  void note(SavedWithdrawal committed) {
+  void note(SavedWithdrawal committed, long atMillis) {
     if (!committed.getAddress().isEmpty()) {
-      erasedAtMillis.put(
-          IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
+      erasedAtMillis.put(IpAddress.of(committed.getAddress().toByteArray()), atMillis);
     }
   }
 

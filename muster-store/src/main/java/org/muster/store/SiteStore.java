@@ -198,7 +198,9 @@ public final class SiteStore implements Closeable {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
-          transaction.withdrawals().forEach(recentErasures::note);
+          transaction
+              .withdrawals()
+              .forEach(saved -> recentErasures.note(saved, System.currentTimeMillis()));
           try {
             withdrawals.settle(open.database().writer());
           } finally {

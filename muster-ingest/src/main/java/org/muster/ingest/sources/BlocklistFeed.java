@@ -11,12 +11,11 @@ import java.time.Duration;
  * @param folder where the copies of all feeds are
  */
 public record BlocklistFeed(URI url, Duration refresh, Path folder) {
-  /** The copy has the name that the URL ends in, because that becomes the name of its list. */
+  /** The copy's name becomes a reason, which other members read, so it is only the URL's host. */
   public Path copy() {
-    String name = url.getPath().replaceFirst("(?s).*/", "");
     return folder
         .resolve(Hashing.farmHashFingerprint64().hashUnencodedChars(url.toString()).toString())
-        .resolve(name.matches("\\w[\\w.-]{0,99}") ? name : url.getHost());
+        .resolve(url.getHost());
   }
 
   /** The rest of the URL is left out, since it may hold a subscriber's key. */

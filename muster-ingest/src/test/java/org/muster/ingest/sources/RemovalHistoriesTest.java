@@ -151,6 +151,18 @@ class RemovalHistoriesTest {
   }
 
   @Test
+  void anErasureReachesACollectorAfterARestore() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    long start = System.currentTimeMillis() - 1_000;
+    erase();
+    take(Step.RESTORE);
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+      queue.row(new Flow(start, 5, address, address, 1, 2, 6, 1, 1, null));
+    }
+    assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
+  }
+
+  @Test
   void anErasureOutlastsTheLimitOnSize() throws Exception {
     take(Step.ERASE);
     store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));

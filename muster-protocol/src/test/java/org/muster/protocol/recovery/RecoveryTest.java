@@ -25,6 +25,7 @@ import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.Statement;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
@@ -1548,16 +1549,24 @@ class RecoveryTest {
 
   @Test
   void theFilesOfAMoveAreNoCopyButTheirBackupIs() {
+    SeededPact pact = SeededPact.of(4);
+    roster = pact.roster();
     Site site = startPact();
+    var move =
+        Statement.Move.newBuilder()
+            .setGeneration(roster.generationOf(site.name))
+            .setSequence(1)
+            .setPlacement(1)
+            .setAddress("192.0.2.9:7400")
+            .build();
     site.restoreOnANewMachine(site.backUp());
     roster =
         roster.with(
             List.of(
-                Records.declare(
-                    roster,
-                    roster.find(site.name).orElseThrow(),
-                    move -> move.setPlacement(1),
-                    ModelNotary.of(roster, site.name))));
+                roster.recordsOf(site.name).orElseThrow().toBuilder()
+                    .addRecords(
+                        new Records(pact.charter()).move(site.name, move, pact.key(site.name)))
+                    .build()));
     site.restart();
     assertThat(site.recovery.timesCopied()).isZero();
     site.restoreOnANewMachine(site.backUp());
