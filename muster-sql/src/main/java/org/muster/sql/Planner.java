@@ -130,7 +130,7 @@ public final class Planner {
             (statement, kind) ->
                 firstPass(
                     bind(statement, asOf, attachments, reader),
-                    kind,
+                    checkLocal(kind),
                     asOf,
                     estimator,
                     PassPlanner.NEVER,
@@ -150,6 +150,14 @@ public final class Planner {
       String sql, Attachments attachments, Instant asOf, Map<Integer, Optional<String>> values) {
     return read(
         sql, (statement, _) -> QueryBinder.parameterTypes(statement, asOf, attachments, values));
+  }
+
+  private static Request.Kind checkLocal(Request.Kind kind) {
+    if (kind == Request.Kind.EXPLAIN_ANALYZE) {
+      throw new Rejection(
+          "EXPLAIN ANALYZE measures the stages of a pact's question; use EXPLAIN, or ask this site by name");
+    }
+    return kind;
   }
 
   private <T> T read(String sql, BiFunction<Syntax, Request.Kind, T> reader) {

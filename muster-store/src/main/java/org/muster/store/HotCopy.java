@@ -39,6 +39,8 @@ public final class HotCopy {
         var _ = channel.lock()) {
       byte[] headers = OpenFiles.headersOf(database);
       ConfirmedBatches owed = ConfirmedBatches.read(folder);
+      // The copy can be copied in turn, before any store has opened it.
+      target.add(StoreFolder.CHECKPOINT_LOCK, InputStream.nullInputStream());
       target.add(ConfirmedBatches.FILE, new ByteArrayInputStream(owed.encoded()));
       for (String name :
           List.of(

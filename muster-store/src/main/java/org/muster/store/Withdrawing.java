@@ -108,6 +108,7 @@ final class Withdrawing {
     identify(named.stream().map(SavedWithdrawal.Batch::getSequence).toList()).stream()
         .filter(named::contains)
         .forEach(batch -> here.add(batch.getSequence()));
+    here.addAll(WithdrawnLines.batchesWithin(connection, other.getBarsList()));
     return here.isEmpty() ? Optional.empty() : Optional.of(line(batches(here)));
   }
 

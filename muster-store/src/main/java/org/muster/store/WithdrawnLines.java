@@ -1,11 +1,13 @@
 package org.muster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -95,6 +97,32 @@ public final class WithdrawnLines {
             + listed;
     List<String> versions = Sql.list(connection, lists, line -> line.getString(1));
     return bar.addAllHashes(Iterables.transform(versions, WithdrawnLines::ofList)).build();
+  }
+
+  /** Returns the followers' batches that have nothing but lines which these bars name. */
+  static List<Long> batchesWithin(Connection connection, List<Bar> bars) throws SQLException {
+    Set<Long> barred = bars.stream().flatMap(bar -> bar.getHashesList().stream()).collect(toSet());
+    if (barred.isEmpty()) {
+      return List.of();
+    }
+    Predicate<RecordHash> isBarred = line -> barred.contains(byValues(line));
+    String lines =
+        "FROM record_hashes WHERE source <> 0 AND fate <> "
+            + RecordHashes.code(RecordHash.Fate.SKIPPED);
+    List<Long> batches = new ArrayList<>();
+    for (RecordHash first :
+        Sql.list(
+            connection,
+            "%s AND rowid IN (SELECT min(rowid) %<s GROUP BY batch)".formatted(lines),
+            RecordHashes::record)) {
+      if (isBarred.test(first)
+          && Sql.list(connection, lines + " AND batch = " + first.batch(), RecordHashes::record)
+              .stream()
+              .allMatch(isBarred)) {
+        batches.add(first.batch());
+      }
+    }
+    return batches;
   }
 
   private static long byPlace(RecordHash line) {

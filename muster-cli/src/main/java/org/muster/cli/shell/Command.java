@@ -53,6 +53,13 @@ enum Command {
     };
   }
 
+  /** A switch that ignored its "on" could turn off. */
+  void check(String given) {
+    if (argument.isEmpty() && !given.isEmpty()) {
+      throw new IllegalArgumentException(spelling + " takes nothing after it.");
+    }
+  }
+
   static String help() {
     return "End a SELECT with a semicolon. Tab completes, Ctrl-R searches what you asked before,\n"
         + "and Ctrl-C cancels a query across the pact.\n\n"

@@ -81,6 +81,7 @@ final class Session {
   }
 
   void obey(Command command, String argument) throws IOException {
+    command.check(argument);
     switch (command) {
       case TABLES -> out.print(catalogue.describe(argument));
       case SITES -> pager.show(members(), "");

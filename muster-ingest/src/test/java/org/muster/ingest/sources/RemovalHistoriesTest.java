@@ -163,6 +163,27 @@ class RemovalHistoriesTest {
   }
 
   @Test
+  void aWithdrawalReachesItsLinesInAnotherBackupsBatch() throws Exception {
+    take(Step.WRITE);
+    Path newer = copy(folder);
+    take(Step.RESTORE);
+    take(Step.WITHDRAW);
+    goBackTo(newer, Set.of());
+    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected)).hasSize(6);
+  }
+
+  @Test
+  @ExpectedFailure("withdrawal-missed-another-backups-batch")
+  void andInABatchThatHasOtherLinesToo() throws Exception {
+    take(Step.LOSE_DISK);
+    Path withOneBatch = copy(folder);
+    take(Step.RESTORE);
+    take(Step.WITHDRAW);
+    goBackTo(withOneBatch, Set.of());
+    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
+  @Test
   void anErasureOutlastsTheLimitOnSize() throws Exception {
     take(Step.ERASE);
     store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
@@ -205,10 +226,7 @@ class RemovalHistoriesTest {
         backedUp.clear();
         backedUp.addAll(expected);
       }
-      case RESTORE -> {
-        SiteStore.open(backup, "site").close();
-        goBackTo(copy(backup), backedUp);
-      }
+      case RESTORE -> goBackTo(copy(backup), backedUp);
       case LOSE_DISK -> goBackTo(Files.createTempDirectory(top, "empty"), Set.of());
       case CRASH -> goBackTo(copy(folder), Set.copyOf(expected));
       case ERASE_WITHOUT_JOURNAL -> {

@@ -100,6 +100,8 @@ class ShellIT {
     see("Cancelled.");
     await().atMost(PATIENCE).until(() -> RunningPact.total(living, "roots_held") == 0);
 
+    type("\\local on", "Enter");
+    see("takes nothing after it");
     type("\\coverage 0.6", "Enter");
     type("SELECT count(*) FROM flows;", "Enter");
     see("unreachable: site-0002");

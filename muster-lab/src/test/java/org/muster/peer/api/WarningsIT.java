@@ -66,6 +66,7 @@ class WarningsIT {
           """
       true                                                             | withheld       | lack those of site-0001
       direction = 'in'                                                 | never_matches  | external, inbound
+      coalesce(direction, 'inbound') = 'incoming'                      | never_matches  | external, inbound
       ts BETWEEN now() - INTERVAL '90 days' AND now() - INTERVAL '30 days' | partial_window | those of 2 none
       proto = 6 AND ts > now() - INTERVAL '1 day'                      | partial_window | those of 1 a part
       proto = 6 AND ts > now() - INTERVAL '30 minutes'                 | partial_window | logs of 1 of 2

@@ -5,6 +5,7 @@ import static org.muster.peer.api.Replies.whenDone;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import com.google.common.io.ByteSource;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -93,9 +94,16 @@ public final class TableCalls {
     }
 
     LogBatch batch =
-        ImportCalls.withNotes(LogBatch.ofCsv(table, body), exchange)
+        ImportCalls.withNotes(batchOf(exchange, table, body), exchange)
             .withRequestKey(key.isEmpty() ? null : RequestKey.of(key.get(), table, body));
     whenDone(exchange, intake.append(batch), outcome -> acknowledge(exchange, outcome));
+  }
+
+  private static LogBatch batchOf(Exchange exchange, Table table, ByteSource body) {
+    return Ascii.toLowerCase(exchange.header("Content-Type").orElse(""))
+            .startsWith(JsonLineRows.MEDIA_TYPE)
+        ? LogBatch.of(table, () -> new JsonLineRows(table, body))
+        : LogBatch.ofCsv(table, body);
   }
 
   /** The store may read the body twice, so only the exchange closes it. */

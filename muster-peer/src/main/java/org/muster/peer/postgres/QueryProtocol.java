@@ -42,7 +42,7 @@ final class QueryProtocol {
   private final ClientMemory.Account memory;
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
-  private final Cursors cursors = new Cursors();
+  private final Cursors cursors;
 
   /**
    * True after an error in the extended protocol, when all messages are ignored until the next
@@ -52,6 +52,7 @@ final class QueryProtocol {
 
   QueryProtocol(Interpreter interpreter, Outgoing output, ClientMemory.Account memory) {
     this.interpreter = interpreter;
+    this.cursors = interpreter.cursors();
     this.output = output;
     this.memory = memory;
   }

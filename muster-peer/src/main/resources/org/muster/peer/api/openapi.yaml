@@ -995,6 +995,8 @@ components:
       required: true
       description: RFC 4180 with a header line, up to 64 MB. An empty field is NULL; times are ISO 8601.
       content:
+        application/x-ndjson:
+          schema: {type: string}
         text/csv:
           schema: {type: string}
 

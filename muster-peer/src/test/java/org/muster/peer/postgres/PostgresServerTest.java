@@ -900,6 +900,28 @@ class PostgresServerTest {
   }
 
   @Test
+  void theCatalogueListsJustTheOpenCursors() throws IOException {
+    String listing = "SELECT name FROM pg_catalog.pg_cursors";
+    assertThat(
+            psql("").run("BEGIN", listing, "DECLARE mine CURSOR FOR SELECT * FROM flows", listing))
+        .containsSubsequence("(0 rows)", "mine\n(1 row)")
+        .doesNotContain("ERROR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "'1'", "'on'", "'TRUE'"})
+  void aLocalSetConfigEndsWithItsTransaction(String isLocal) throws IOException {
+    assertThat(
+            psql("")
+                .run(
+                    "BEGIN",
+                    "SELECT set_config('muster.min_coverage', '0.25', " + isLocal + ")",
+                    "COMMIT",
+                    "SHOW muster.min_coverage"))
+        .endsWith("0.9\n(1 row)\n");
+  }
+
+  @Test
   void aCursorStepsThroughOneAnswerAndEndsWithItsTransaction() throws IOException {
     assertThat(
             psql("")

@@ -144,6 +144,10 @@ public final class Recovery {
       forgetWitnessesIfAlone();
     }
     countCopy();
+    if (incarnation.get().getRecovering() && lostUntilMillis == 0) {
+      // Release 0.2.0 found the loss, and saved no time.
+      storeHasLostRows(_ -> {});
+    }
     witness.start();
   }
 

@@ -1557,21 +1557,32 @@ class RecoveryTest {
             .setGeneration(roster.generationOf(site.name))
             .setSequence(1)
             .setPlacement(1)
+            .setLinkMegabits(100)
             .setAddress("192.0.2.9:7400")
             .build();
     site.restoreOnANewMachine(site.backUp());
     roster =
         roster.with(
             List.of(
-                roster.recordsOf(site.name).orElseThrow().toBuilder()
-                    .addRecords(
-                        new Records(pact.charter()).move(site.name, move, pact.key(site.name)))
-                    .build()));
+                Records.alone(
+                    new Records(pact.charter()).move(site.name, move, pact.key(site.name)))));
     site.restart();
     assertThat(site.recovery.timesCopied()).isZero();
     site.restoreOnANewMachine(site.backUp());
     site.restart();
     assertThat(site.recovery.timesCopied()).isOne();
+  }
+
+  @Test
+  void aLossThatTheLastReleaseFoundIsAGap() throws Exception {
+    Site site = startPact();
+    site.host
+        .disk()
+        .write(
+            "incarnation",
+            Incarnation.newBuilder().setNumber(1).setRecovering(true).build().toByteString());
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.recovery.lostUntilMillis()).isPositive();
   }
 
   @Test

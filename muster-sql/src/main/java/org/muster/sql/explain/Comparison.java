@@ -41,7 +41,7 @@ record Comparison(Operator operator, List<Term> subjects, List<Object> constants
     }
   }
 
-  private static Comparison of(Apply test) {
+  static Comparison of(Apply test) {
     List<Term> subjects = new ArrayList<>();
     List<Object> constants = new ArrayList<>();
     for (Term argument : test.arguments()) {

@@ -19,6 +19,8 @@ import org.muster.core.schema.Direction;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpNetwork;
 import org.muster.sql.lists.AttachedList;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
@@ -75,6 +77,11 @@ public final class DoubtfulTests {
     masking.inspect(node, comparisons);
     brought.inspect(node, comparisons);
     for (Comparison test : comparisons) {
+      if (test.isEquality()
+          && test.subjects().stream().anyMatch(DoubtfulTests::isWideSubnet)
+          && test.subjects().stream().anyMatch(this::isStoredAddress)) {
+        note("An address never equals a subnet. Write <<= to test whether it lies in it.");
+      }
       if (test.isEquality() && test.subjects().size() == 1) {
         test.constants()
             .forEach(each -> checkPossible(test.subjects().getFirst(), each, test.operator()));
@@ -83,6 +90,13 @@ public final class DoubtfulTests {
   }
 
   private void checkPossible(Term subject, Object constant, Operator test) {
+    if (subject.is(Operator.COALESCE)) {
+      Comparison choices = Comparison.of((Apply) subject);
+      if (choices.subjects().size() == 1 && !choices.constants().contains(constant)) {
+        checkPossible(choices.subjects().getFirst(), constant, test);
+        return;
+      }
+    }
     String column = origins.nameOf(subject);
     Set<String> domain = domains.computeIfAbsent(column, this::domainOf);
     if (constant instanceof IpNetwork network
@@ -103,6 +117,17 @@ public final class DoubtfulTests {
         && test != Operator.NOT_EQUAL) {
       namedSites.add(site);
     }
+  }
+
+  private static boolean isWideSubnet(Term term) {
+    return term.is(Operator.SUBNET)
+        && term.argumentsOf(Operator.SUBNET).get(1) instanceof Constant bits
+        && bits.value() instanceof Number length
+        && length.intValue() < Integer.SIZE;
+  }
+
+  private boolean isStoredAddress(Term term) {
+    return term.type().equals(SqlType.INET) && origins.originOf(term).isPresent();
   }
 
   private void note(String mistake) {

@@ -1,6 +1,7 @@
 package org.muster.sql.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
@@ -137,6 +138,21 @@ class DoubtfulTestsTest {
     assertThat(cautionsOf(sql, List.of(found), isLocal).getWarningsList())
         .hasSize(warnings)
         .allMatch(warning -> warning.getCode().equals("masked"));
+  }
+
+  @Test
+  void aLocalQuestionCannotBeAnalyzed() {
+    assertThatThrownBy(() -> cautionsOf("EXPLAIN ANALYZE SELECT count(*) FROM flows"))
+        .hasMessageContaining("ask this site by name");
+  }
+
+  @Test
+  void anAddressIsNeverASubnet() {
+    assertThat(
+            cautionsOf("FROM flows WHERE src_ip = subnet('203.0.113.7', 24)")
+                .getWarnings(0)
+                .getMessage())
+        .contains("never equals");
   }
 
   private static Cautions cautionsOf(String sql) {

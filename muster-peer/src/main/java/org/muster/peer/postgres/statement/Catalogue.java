@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import static java.util.stream.Collectors.joining;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
@@ -61,10 +62,13 @@ final class Catalogue {
 
   private final PactQuestions questions;
   private final Settings settings;
+  private final Cursors cursors;
   private final String user;
   private final String database;
 
-  Catalogue(PactQuestions questions, Settings settings, String user, String database) {
+  Catalogue(
+      PactQuestions questions, Settings settings, Cursors cursors, String user, String database) {
+    this.cursors = cursors;
     this.questions = questions;
     this.settings = settings;
     this.user = user;
@@ -119,6 +123,14 @@ final class Catalogue {
     return statement;
   }
 
+  private String cursorsFor(SqlText statement) {
+    return names(statement).noneMatch(index -> statement.value(index).equals("pg_cursors"))
+        ? ""
+        : cursors.names().stream()
+            .map(name -> "\nINSERT INTO pg_cursors (name) VALUES (%s);".formatted(quote(name)))
+            .collect(joining());
+  }
+
   Result query(SqlText statement) throws SqlError {
     if (statement.size() == 4 && statement.has(0, "select", UNLOCK, "(", ")")) {
       // A pool sends this after each use of a connection, so it must not wait for the child
@@ -137,7 +149,9 @@ final class Catalogue {
         questions
             .await(
                 CatalogueProcess.query(
-                        CatalogueContents.script(database, user, shown, statement), sql)
+                        CatalogueContents.script(database, user, shown, statement)
+                            + cursorsFor(statement),
+                        sql)
                     .completeOnTimeout(
                         Optional.empty(),
                         settings.terms().getDeadlineMillis(),

@@ -70,7 +70,7 @@ final class CatalogueContents {
             .formatted(quote(database), quote(user), values, types(), fields())
         + tables
         + SCRIPT
-        + "SET lock_configuration = true";
+        + "SET lock_configuration = true;";
   }
 
   static boolean hasMacro(String name) {

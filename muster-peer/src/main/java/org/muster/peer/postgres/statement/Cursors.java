@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.wire.ResultColumn;
@@ -114,6 +115,10 @@ public final class Cursors {
   /** The columns of the cursor with this name, if there is one. */
   public Optional<List<ResultColumn>> fieldsOf(String name) {
     return Optional.ofNullable(open.get(name)).map(cursor -> cursor.result.fields());
+  }
+
+  Set<String> names() {
+    return open.keySet();
   }
 
   /** About how much memory the cursors take. */

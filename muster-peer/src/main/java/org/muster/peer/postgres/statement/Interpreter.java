@@ -25,6 +25,7 @@ public final class Interpreter {
   private final PactQuestions pact;
   private final SiteBudgets budgets;
   private final Catalogue catalogue;
+  private final Cursors cursors = new Cursors();
 
   /** The analyst is the token's holder; the database is whatever the client called it. */
   public Interpreter(
@@ -37,7 +38,11 @@ public final class Interpreter {
     this.budgets = budgets;
     this.session = new SessionCommands(settings);
     this.pact = new PactQuestions(questions, local, settings, analyst);
-    this.catalogue = new Catalogue(pact, settings, analyst.name(), database);
+    this.catalogue = new Catalogue(pact, settings, cursors, analyst.name(), database);
+  }
+
+  public Cursors cursors() {
+    return cursors;
   }
 
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {

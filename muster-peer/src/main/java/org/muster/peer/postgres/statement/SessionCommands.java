@@ -194,12 +194,21 @@ final class SessionCommands {
         }
         String value = statement.has(index + 4, "null") ? null : statement.value(index + 4);
         if (takesEffect) {
-          change(statement.value(index + 2), value, statement.value(index + 6).startsWith("t"));
+          change(statement.value(index + 2), value, isLocal(statement.value(index + 6)));
         }
         edit.replace(index + 2, index + 7, SqlText.quote(Objects.requireNonNullElse(value, "")));
       }
     }
     return edit.result();
+  }
+
+  private static boolean isLocal(String flag) throws SqlError {
+    try {
+      return !flag.equals("null") && Settings.isOn(flag);
+    } catch (IllegalArgumentException other) {
+      throw new SqlError(
+          State.INVALID_VALUE, "The last argument of set_config must be true or false.");
+    }
   }
 
   private Result show(SqlText statement) throws SqlError {

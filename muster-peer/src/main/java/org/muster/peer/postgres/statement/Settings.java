@@ -274,10 +274,10 @@ public final class Settings {
     return ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(names));
   }
 
-  private static boolean isOn(String text) {
+  static boolean isOn(String text) {
     return switch (key(text)) {
-      case "on", "true", "yes", "1" -> true;
-      case "off", "false", "no", "0" -> false;
+      case "on", "true", "t", "yes", "y", "1" -> true;
+      case "off", "false", "f", "no", "n", "0" -> false;
       default -> throw new IllegalArgumentException(text);
     };
   }
