@@ -2,6 +2,7 @@ package org.muster.peer.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
@@ -197,8 +200,76 @@ class SavedWorkIT {
     assertThat(call("GET", "standing", "").path("analyst").asText()).isEqualTo("alice");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'sql': 'SELECT 2', 'local': true", "'sql': 'SELECT $1'"})
+  void whatNoTickCouldAskIsNeitherWatchedNorSavedOverAWatch(String fields) throws IOException {
+    String unfit = "{'question': {%s}}".formatted(fields);
+    call("PUT", "saved", unfit);
+    assertThatThrownBy(() -> call("PUT", "standing", "{'every_ms': 60000}"))
+        .hasMessageContaining("standing");
+
+    JsonNode before =
+        call("PUT", "saved", "{'question': {'sql': 'SELECT $1', 'parameters': ['$2']}}");
+    call("PUT", "standing", "{'every_ms': 60000}");
+
+    assertThatThrownBy(() -> call("PUT", "saved", unfit)).hasMessageContaining("standing");
+    assertThat(call("GET", "saved", "")).isEqualTo(before);
+  }
+
   @Test
-  void aWebhookThatIsTypedAgainIsStillSigned() throws IOException {
+  void aSilentPeersWatchIsNotShownAsAnswering() throws IOException {
+    call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    call("PUT", "standing", "{'every_ms': 60000}");
+    browser.click("#tab-standing");
+    browser.see("#library-items", "answering");
+    browser.click("#library-items", "kept");
+    browser.see("#dialog", "Asked for");
+    pact.site(0).process().pause();
+    try {
+      browser.see("#library-items", "has not replied");
+      browser.see("#dialog", "timed out");
+    } finally {
+      pact.site(0).process().resume();
+    }
+  }
+
+  @Test
+  void aBlankParameterIsNotWatched() throws IOException {
+    call("PUT", "saved", "{'question': {'sql': 'SELECT $1'}}");
+    open("SELECT $1");
+    browser.click("#watch");
+    browser.click("#confirm");
+
+    assertThat(browser.count("#parameter-1:invalid")).isOne();
+  }
+
+  @Test
+  void aCopyHasItsListAfterAReloadButNeitherItsDescriptionNorItsWatch() throws IOException {
+    call(
+        "PUT",
+        "saved",
+        """
+        {'description': 'theirs', 'question': {'sql': 'SELECT ip FROM iocs', 'tables': {'iocs':
+          {'columns': [{'name': 'ip', 'type': 'inet'}], 'rows': [['192.0.2.99']]}}}}
+        """);
+    call("PUT", "standing", "{'every_ms': 60000}");
+    open("FROM iocs");
+    browser.reload();
+    browser.see("#lists", "iocs: 1 row");
+    browser.click("#watch");
+    browser.fill("#saved-name", "kept too");
+    browser.see("#dialog", "This is a second watch");
+    confirm();
+
+    String copy = "/v1/saved-questions/kept%20too";
+    String saved = pact.site(0).client().get(copy).toString();
+    pact.site(0).client().call("DELETE", copy, BodyPublishers.noBody());
+    assertThat(saved).contains("192.0.2.99").doesNotContain("theirs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/moved"})
+  void aWebhookThatIsTypedAgainIsStillSigned(String change) throws IOException {
     List<Boolean> signed = new CopyOnWriteArrayList<>();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -223,7 +294,7 @@ class SavedWorkIT {
       browser.type("SELECT '987654321'");
       browser.click("#watch");
       browser.fill("#saved-name", "kept");
-      browser.fill("#watch-webhook", url);
+      browser.fill("#watch-webhook", url + change);
       confirm();
 
       Browser.eventually(() -> assertThat(signed).containsOnly(true));

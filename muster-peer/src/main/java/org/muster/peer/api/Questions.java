@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -14,15 +15,15 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
 import org.muster.core.transport.Messages;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
+import org.muster.sql.syntax.Lexeme;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
 public interface Questions {
   double DEFAULT_MIN_COVERAGE = 0.9;
   long DEFAULT_DEADLINE_MILLIS = 20_000;
   long MAX_DEADLINE_MILLIS = 600_000;
-  String LOCAL_CANNOT_STAND =
-      "A local question cannot be a standing one, since its rows are never stored or sent on.";
 
   /**
    * An analyst's question. The deadline in {@code terms} counts from the call to {@link #ask}, and
@@ -51,6 +52,21 @@ public interface Questions {
 
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
       this(analyst, sql, asOfMillis, terms, List.of(), false);
+    }
+
+    /** Says why it can never be asked as a standing question, if that is so. */
+    public Optional<String> whyItCannotStand() {
+      if (isLocal) {
+        return Optional.of(
+            "A local question cannot be a standing one, since its rows are never stored or sent on.");
+      } else if (!AnswerReferences.idsIn(sql).isEmpty()) {
+        return Optional.of(
+            "A standing question cannot read an earlier answer. Export that, and attach the file.");
+      } else if (Streams.stream(Lexeme.iterate(sql))
+          .anyMatch(each -> each.kind() == Lexeme.Kind.PARAMETER)) {
+        return Optional.of("A standing question needs a value for each of its parameters.");
+      }
+      return Optional.empty();
     }
 
     /** About what its text and terms take on the heap. */

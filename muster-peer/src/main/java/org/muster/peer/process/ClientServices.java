@@ -158,7 +158,7 @@ final class ClientServices {
                 pact,
                 saved,
                 permissions));
-    SavedQuestionCalls.addTo(routes, saved, standing::delete, resources.recordsThread);
+    SavedQuestionCalls.addTo(routes, saved, standing, resources.recordsThread);
     StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
     return standing;
   }

@@ -13,7 +13,6 @@ import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.lists.AnswerReferences;
 
 /** Keeps a local question at this site, and sends any other to the pact. */
 record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers earlier)
@@ -30,12 +29,10 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers ea
 
   @Override
   public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
-    if (question.isLocal() || !AnswerReferences.idsIn(question.sql()).isEmpty()) {
-      String why =
-          question.isLocal()
-              ? LOCAL_CANNOT_STAND
-              : "A standing question cannot read an earlier answer. Export that, and attach the file.";
-      return CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(why)));
+    Optional<String> why = question.whyItCannotStand();
+    if (why.isPresent()) {
+      return CompletableFuture.completedFuture(
+          new Verdict.Invalid(new InvalidQueryException(why.get())));
     }
     return inRoom(question, whole -> pact.askAndStoreIf(whole, test));
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Optional;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.QuestionReader;
@@ -44,6 +45,14 @@ public record SavedQuestion(
           "forbidden",
           "'%s' belongs to %s. Save a copy under another name, or ask an administrator."
               .formatted(name, savedBy));
+    }
+  }
+
+  /** Throws if a standing question could never ask it. */
+  public void checkCanStand() throws HttpException, IOException {
+    Optional<String> why = withoutTables().askedBy(savedBy).whyItCannotStand();
+    if (why.isPresent()) {
+      throw HttpException.badRequest(why.get());
     }
   }
 

@@ -27,8 +27,10 @@ public final class SavedQuestionCalls {
       @Nullable String description,
       @JsonDeserialize(using = QuestionBodyReader.class) @Nullable ObjectNode question) {}
 
-  /** What must be deleted together with a saved question. */
+  /** What asks saved questions at an interval, and must be deleted together with them. */
   public interface Dependants {
+    boolean asks(String name);
+
     void delete(String name) throws IOException;
   }
 
@@ -76,6 +78,9 @@ public final class SavedQuestionCalls {
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
     // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
     entry.askedBy(analyst);
+    if (dependants.asks(call.name())) {
+      entry.checkCanStand();
+    }
     return JSON.valueToTree(saved.save(call.caller(), entry).withoutTables());
   }
 

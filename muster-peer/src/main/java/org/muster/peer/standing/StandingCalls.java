@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.api.BlockingCalls;
-import org.muster.peer.api.Questions;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -65,10 +64,8 @@ public final class StandingCalls {
     List<String> keyColumns = requireNonNullElse(request.keyColumns(), List.of());
     Webhook webhook = webhook(request);
     Webhook former = standing.settingsOf(call.name()).map(Settings::webhook).orElse(null);
-    if (request.keepWebhook()
-        && former != null
-        && (webhook == null || webhook.equals(new Webhook(former.url(), null)))) {
-      webhook = former;
+    if (request.keepWebhook() && former != null && (webhook == null || webhook.secret() == null)) {
+      webhook = new Webhook(requireNonNullElse(webhook, former).url(), former.secret());
     }
     Settings settings =
         new Settings(
@@ -89,9 +86,7 @@ public final class StandingCalls {
     }
     SavedQuestion entry = saved.brief(call.name());
     entry.checkMayChange(call.caller());
-    if (entry.question().path("local").asBoolean()) {
-      throw HttpException.badRequest(Questions.LOCAL_CANNOT_STAND);
-    }
+    entry.checkCanStand();
     standing.put(settings);
     return standing.describe(call.name());
   }

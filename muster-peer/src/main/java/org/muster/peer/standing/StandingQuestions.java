@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
+import org.muster.peer.saved.SavedQuestionCalls.Dependants;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Runs a site's standing questions. One thread looks for work that is due, and gives each tick and
  * each call of a webhook a virtual thread of its own. Thread-safe.
  */
-public final class StandingQuestions implements Closeable {
+public final class StandingQuestions implements Closeable, Dependants {
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestions.class);
   private static final int MOST_QUESTIONS = 50;
   private static final long REVIEW_EVERY_MILLIS = 200;
@@ -123,7 +124,13 @@ public final class StandingQuestions implements Closeable {
     question.renew(question.settings());
   }
 
+  @Override
+  public boolean asks(String name) {
+    return settingsOf(name).isPresent();
+  }
+
   /** Stops the standing question with this name, if there is one, and drops its events. */
+  @Override
   public synchronized void delete(String name) throws IOException {
     StandingQuestion question = questions.get(name);
     if (question != null) {

@@ -39,7 +39,8 @@ class SavedRecordsTest {
     assertThat(listed(saved).required(0).required("question").has("tables")).isFalse();
 
     saved.save(new Caller("root", Set.of(Right.ADMINISTER)), question("root", "SELECT 3"));
-    assertThat(listed(saved).findValuesAsText("saved_by")).containsExactly("root");
+    assertThat(listed(saved).findValuesAsText("saved_by")).containsExactly("alice");
+    assertThat(saved.read("../scans")).isEqualTo(question("alice", "SELECT 3"));
   }
 
   @Test

@@ -20,7 +20,7 @@ const ROWS_IN_EVENT = 5;
 const pathOf = (name) => `/v1/standing-questions/${encodeURIComponent(name)}`;
 
 export function startWatching() {
-  byId("watch").onclick = () => byId("question").reportValidity() && withParameters(readForm(), openForm);
+  byId("watch").onclick = () => byId("question").reportValidity() && withParameters(readForm(), openForm, true);
 }
 
 function openForm(question) {
@@ -67,7 +67,7 @@ function openForm(question) {
     const isSecond = former && former !== wanted && (await getIfAny(pathOf(former)));
     second.textContent = isSecond ? `This is a second watch. “${former}” goes on, and keeps its webhook.` : "";
     keeping.replaceChildren(
-      ...(present?.webhook ? [keep, ` Unless another is given, keep the webhook at ${present.webhook}`] : []),
+      ...(present?.webhook ? [keep, ` Unless another is given, keep the webhook at ${present.webhook}. Keep any secret either way.`] : []),
     );
     return present;
   }

@@ -16,13 +16,15 @@ export function countParameters(sql) {
  * @template {{sql: string, parameters?: unknown[]}} Q
  * @param {Q} question
  * @param {(question: Q) => unknown} proceed is not called if the analyst closes the dialog
+ * @param {boolean} isForWatch nobody will see a watch's answer, so a blank field is not taken for an empty text
  */
-export function withParameters(question, proceed) {
+export function withParameters(question, proceed, isForWatch = false) {
   const known = question.parameters ?? [];
   const inputs = Array.from({ length: countParameters(question.sql) }, (_, index) =>
     element("input", {
       id: `parameter-${index + 1}`,
       autofocus: index === 0,
+      required: isForWatch && known[index] !== "",
       value: index < known.length ? String(known[index]) : "",
     }),
   );
