@@ -54,7 +54,10 @@ public final class HistoryCommand implements Callable<Integer> {
                 entry.path("answered_at").asText(),
                 entry.path("analyst").asText(),
                 entry.path("rows").asText(),
-                entry.path("covered") + "/" + entry.path("members"),
+                entry.path("covered")
+                    + "/"
+                    + entry.path("members")
+                    + (entry.has("scope") ? " asked" : ""),
                 entry.path("id").asText(),
                 Listing.brief(entry.path("sql").asText())));
     return ExitCode.OK;

@@ -21,6 +21,7 @@ import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -61,13 +62,28 @@ final class Browser implements AutoCloseable {
 
   /** Loads the site's console afresh, and signs in. */
   void signIn(PactSite site) {
+    signIn(site, site.token());
+  }
+
+  void signIn(PactSite site, String token) {
     open("about:blank");
-    open(site.url() + "/#token=" + site.token());
+    open(site.url() + "/#token=" + token);
     see("#health-button", site.site() + " is ready");
   }
 
   void open(String url) {
     driver.get(url);
+  }
+
+  void inAnotherTab(Runnable steps) {
+    String first = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB);
+    try {
+      steps.run();
+    } finally {
+      driver.close();
+      driver.switchTo().window(first);
+    }
   }
 
   void resize(int width, int height) {

@@ -197,8 +197,63 @@ class MishapsIT {
     browser.see("#verdict", "LIMIT of 120,000 was reached");
     assertThat(browser.count("#view th button")).isZero();
     assertThat(browser.find("#view input").isDisplayed()).isFalse();
+    assertThat(browser.count("#view figure, #tab-compare")).isZero();
     browser.click("#export");
     browser.see("#menu", "cannot export several pages");
+  }
+
+  @Test
+  void signingOutClearsTheOtherTabs() {
+    browser.click("#whom option[value=local]");
+    browser.ask(NUMBERS);
+    browser.see("#verdict", "30 rows");
+    assertThat(browser.run("return document.title")).isEqualTo("Our own logs · Muster");
+    browser.inAnotherTab(
+        () -> {
+          browser.signIn(pact.site(0));
+          browser.click("#sign-out");
+          browser.see("#sign-in", "Use a token");
+        });
+
+    browser.see("#sign-in", "Use a token");
+    assertThat(browser.count("#view td")).isZero();
+    assertThat(browser.run("return sessionStorage.length")).isEqualTo(0L);
+  }
+
+  @Test
+  void anotherTokenFindsNoneOfTheFormersWork() throws Exception {
+    browser.click("#whom option[value=local]");
+    browser.ask(NUMBERS);
+    browser.see("#verdict", "30 rows");
+
+    console.become("next", "ask");
+
+    assertThat(String.valueOf(browser.run("return JSON.stringify(sessionStorage)")))
+        .doesNotContain(NUMBERS);
+  }
+
+  @Test
+  void cancellingALocalQuestionDoesNotSpeakOfThePact() throws IOException {
+    browser.click("#whom option[value=local]");
+    pact.site(0).process().pause();
+    browser.ask(NUMBERS);
+    browser.click("#cancel");
+
+    assertThat(browser.text("#verdict")).isEqualTo("Cancelled");
+  }
+
+  @Test
+  void anEmojiDoesNotShiftTheUnderline() {
+    browser.ask("SELECT '😀😀😀😀😀😀', nonesuch FROM flows");
+    browser.seeInEditor(".mistake", "nonesuch");
+  }
+
+  @Test
+  void aBlocklistIsNotOfferedOfColumnsThatShareAName() {
+    browser.ask("SELECT src_ip AS ip, dst_ip AS ip FROM flows");
+    browser.click("#export");
+    browser.see("#menu", "Rename one with AS");
+    assertThat(browser.text("#menu")).doesNotContain("Blocklist of");
   }
 
   @Test

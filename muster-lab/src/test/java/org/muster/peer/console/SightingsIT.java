@@ -121,7 +121,7 @@ class SightingsIT {
     browser.see("#dialog", "Since ");
     assertThat(browser.text("#dialog")).doesNotContain("<b>curious");
     browser.click("#tab-sources");
-    browser.see("#dialog", "Records held in doubt: 0");
+    browser.see("#dialog", "Records held in doubt: 0. The last hour has no gap.");
     browser.screenshot("sources");
     browser.click("#tab-grants");
     browser.see("#dialog", "Times the usual limits");

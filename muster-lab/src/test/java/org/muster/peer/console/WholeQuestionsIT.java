@@ -97,6 +97,45 @@ class WholeQuestionsIT {
   }
 
   @Test
+  void theScopeOfAnAnswerIsInItsHistoryAndItsPivots() throws IOException {
+    pact.site(0)
+        .client()
+        .ask(
+            Question.of(PRIVATE)
+                .addressedTo(Addressees.Sites.named(List.of("site-0001", "site-0004"))));
+    browser.click("#tab-history");
+    browser.click("#library-items", "Only the names site-0001, site-0004");
+    browser.see("#verdict", "Covers 2 of 2");
+    browser.click("#whom option[value=all]");
+    pivot(CALLED);
+
+    browser.see("#view thead", "first_seen");
+    browser.see("#verdict", "Covers 2 of 2");
+    assertThat(browser.value("#site-names")).isEqualTo("site-0001, site-0004");
+  }
+
+  @Test
+  void theMenuOfALocalAnswerDoesNotSpeakOfOtherSites() {
+    browser.click("#whom option[value=local]");
+    browser.ask(PRIVATE);
+    browser.click("#view tbody", CALLED);
+    assertThat(browser.text("#menu"))
+        .contains("in our own logs")
+        .doesNotContainIgnoringCase("sites");
+
+    browser.click("#menu", "Our blocklist");
+    browser.see("#verdict", "0 rows");
+  }
+
+  @Test
+  void aSearchReachesAsFarBackAsTheQuestionBeforeIt() {
+    browser.ask(PRIVATE + " AND ts >= '2020-01-01T00:00:00Z'");
+    browser.see("#verdict", "6 rows");
+    browser.attach("192.0.2.3");
+    browser.see("#view tbody", "192.0.2.3");
+  }
+
+  @Test
   void anAnswerIsFollowedUpWithItsOwnListOrNotAtAll() {
     browser.attach(CALLED);
     browser.see("#view tbody", CALLED);

@@ -2,6 +2,7 @@ package org.muster.peer.saved;
 
 import static org.muster.peer.saved.JsonFiles.JSON;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
@@ -41,9 +44,13 @@ public final class AnswerHistory {
   private static final Logger LOG = LoggerFactory.getLogger(AnswerHistory.class);
   private static final int PAGE_ENTRIES = 20;
   private static final int MOST_SQL_CHARACTERS = 2_000;
+  private static final int MOST_SCOPE_CHARACTERS = 200;
   private static final int USUAL_LIMIT = 50;
 
-  /** One answer. Times are in ISO 8601, and long SQL is cut short. */
+  /**
+   * One answer. Times are in ISO 8601, and long texts are cut short. One for all sites has no
+   * scope.
+   */
   record Entry(
       String id,
       String sql,
@@ -52,7 +59,8 @@ public final class AnswerHistory {
       String answeredAt,
       int rows,
       int covered,
-      int members) {}
+      int members,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String scope) {}
 
   /** One file of the history. Pages are numbered from 0, and entries are oldest first. */
   record Page(long number, List<Entry> entries) {}
@@ -104,7 +112,8 @@ public final class AnswerHistory {
         Timestamps.format(now),
         answer.rows(),
         answer.covered(),
-        answer.members());
+        answer.members(),
+        Ascii.truncate(Audience.of(question.terms()).toString(), MOST_SCOPE_CHARACTERS, "..."));
   }
 
   private void append(Entry entry) {

@@ -221,7 +221,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/sources:
     get:
-      summary: What has become of each log source's records since the peer started.
+      summary: What has become of each log source's records since the peer started. For those who may ingest or administer.
       responses:
         "200":
           description: One entry for each source in the configuration; all blocklists share one.
@@ -817,6 +817,7 @@ paths:
                         analyst: {type: string}
                         as_of: {type: string, format: date-time}
                         answered_at: {type: string, format: date-time}
+                        scope: {type: string, description: "Which sites were asked, in words. Absent if all were."}
                         rows: {type: integer}
                         covered: {type: integer}
                         members: {type: integer}
@@ -859,7 +860,7 @@ paths:
         "200": {$ref: "#/components/responses/SavedQuestion"}
         default: {$ref: "#/components/responses/Error"}
     put:
-      summary: Save a question. Only the analyst who saved it, or an administrator, may replace it.
+      summary: Save a question. Only the analyst who saved it, or an administrator, may replace it, and it stays that analyst's.
       parameters: [{$ref: "#/components/parameters/Name"}]
       requestBody:
         required: true
@@ -919,7 +920,7 @@ paths:
                 webhook_secret: {type: string, description: The key for the header Muster-Signature.}
                 key_columns: {type: array, items: {type: string}, description: What identifies a row.}
                 only_new: {type: boolean, default: false, description: Do not report changed values.}
-                keep_webhook: {type: boolean, default: false, description: "Without a webhook, keep the present one and its secret."}
+                keep_webhook: {type: boolean, default: false, description: "Keep the present webhook unless one is given, and likewise its secret."}
                 dry_run: {type: boolean, default: false, description: Only check the settings. The question need not be saved yet.}
       responses:
         "200":

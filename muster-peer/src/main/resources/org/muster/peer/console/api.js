@@ -1,5 +1,7 @@
 // Calls to the peer that served this page.
 
+import { forgetAll } from "./kept.js";
+
 /** An error that the peer has replied with. `details` is the error object of its reply. */
 class PeerError extends Error {
   constructor(details) {
@@ -25,13 +27,18 @@ export class Numeral {
   }
 }
 
+/** The work in a tab goes with the token under which it was done. */
 export const token = {
   get: () => sessionStorage.getItem("token") ?? localStorage.getItem("token"),
   set(value, remember) {
+    if (value !== token.get()) forgetAll();
     sessionStorage.removeItem("token");
     (remember ? localStorage : sessionStorage).setItem("token", value);
   },
-  forget: () => [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token")),
+  forget() {
+    localStorage.removeItem("token");
+    forgetAll();
+  },
 };
 
 /** Makes a call with the token, and returns its response. Any status but a success throws a PeerError. */

@@ -11,7 +11,6 @@ import { answerId, get, token } from "./api.js";
 import { byId, element, emit } from "./dom.js";
 import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
-import { forgetAll } from "./kept.js";
 import { firstRecipe, loadCookbook } from "./library/cookbook.js";
 import { startSaving } from "./library/saved.js";
 import { startLibrary } from "./library/sidebar.js";
@@ -89,7 +88,6 @@ byId("sign-in").onsubmit = (event) => {
 
 function signOut() {
   token.forget();
-  forgetAll();
   document.body.hidden = true;
   history.replaceState(null, "", "/");
   location.reload();

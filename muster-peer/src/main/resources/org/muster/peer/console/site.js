@@ -36,10 +36,22 @@ const RECENT_RECORDS = ["flows", "firewall"]
     FROM ${log} WHERE ts > now() - INTERVAL '1 hour'`)
   .join(" UNION ALL ");
 
-export async function sources() {
-  const [all, recent] = await Promise.all([get("/v1/sources"), ask({ sql: RECENT_RECORDS, local: true })]);
+async function lastHour() {
+  const recent = await ask({ sql: RECENT_RECORDS, local: true });
   const { held_records = 0, gaps = [] } = recent.manifest.covered[0];
   const lacking = gaps.length ? "The last hour has these gaps, some perhaps joined." : "The last hour has no gap.";
+  return [
+    table(recent.columns, recent.rows),
+    paragraph("", `Records held in doubt: ${count(held_records)}. ${lacking}`),
+    listing(gaps, "from to cause records"),
+  ];
+}
+
+export async function sources() {
+  const [all, recent] = await Promise.all([
+    get("/v1/sources"),
+    lastHour().catch((error) => [paragraph("notice", `The last hour's records and gaps are not shown. ${error.message}`)]),
+  ]);
   const totals = all.sources.map((/** @type {{malformed: Record<string, number>}} */ source) => ({
     ...source,
     malformed: Object.values(source.malformed).reduce((sum, lines) => sum + lines, 0),
@@ -48,9 +60,7 @@ export async function sources() {
     (exporters ?? []).map((exporter) => ({ name, ...exporter })),
   );
   return [
-    table(recent.columns, recent.rows),
-    paragraph("", `Records held in doubt: ${count(held_records)}. ${lacking}`),
-    listing(gaps, "from to cause records"),
+    ...recent,
     listing(totals, "name stored skipped malformed trouble latest_problems"),
     listing(exporters, "name address records_in_last_minute seconds_since_last_record lost_records lost_datagrams"),
   ];

@@ -54,7 +54,7 @@ export function dialogForm(submitLabel, submit, ...fields) {
       confirm.disabled = false;
     }
   };
-  return element("form", { className: "fields", onsubmit }, ...fields, problem, confirm);
+  return element("form", { className: "fields", autocomplete: "off", onsubmit }, ...fields, problem, confirm);
 }
 
 export const field = (label, input, hint = "") =>

@@ -58,7 +58,7 @@ export function showAnswer(answer, timing = "") {
   const views = {
     Rows: () => rowsAndChart(answer),
     Manifest: () => manifestTable(answer.manifest),
-    Compare: () => comparison(answer, shownIds),
+    ...(isWhole(answer) && { Compare: () => comparison(answer, shownIds) }),
   };
   tabs(byId("tabs"), Object.keys(views), (name) => byId("view").replaceChildren(views[name]()))("Rows");
 
@@ -72,7 +72,8 @@ export function showAnswer(answer, timing = "") {
       ? showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer))
       : showMenu(byId("export"), paragraph("notice", TOO_MANY_TO_EXPORT));
   byId("answer").hidden = false;
-  document.title = `${answer.columns.map(({ name }) => name).join(", ")} · Muster`;
+  // The browser's history keeps titles after signing out.
+  document.title = `${answer.local ? "Our own logs" : answer.columns.map(({ name }) => name).join(", ")} · Muster`;
   if (!answer.local) shownIds.push(answer.id);
   redraw = () => keepingPlace(() => showAnswer(answer, timing));
 }
@@ -170,7 +171,7 @@ function sitesInRows({ columns, rows }) {
 function rowsAndChart(answer) {
   const rows = table(answer.columns, answer.rows, pivotingFrom(answer), isWhole(answer));
   const none = answer.rows.length ? "" : paragraph("faint", "No covered site has a row that matches.");
-  return element("div", {}, element("div", { className: "rows-and-chart" }, rows, chart(answer) ?? ""), none);
+  return element("div", {}, element("div", { className: "rows-and-chart" }, rows, (isWhole(answer) && chart(answer)) || ""), none);
 }
 
 function manifestTable({ covered, missing }) {

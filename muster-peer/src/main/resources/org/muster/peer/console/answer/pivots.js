@@ -40,12 +40,14 @@ const follow = (changes) => emit("follow-up", changes);
 function openMenu(anchor, address, answer) {
   const range = rangeToFollow(answer, Date.now());
   const { logs } = reachOf(answer.sql, 0);
+  const questions = pivots(address, range, logs, answer.local);
+  const scope = answer.sites ? ", at the sites that this answer asked" : "";
   showMenu(
     anchor,
     element("h3", {}, element("code", {}, address)),
     isPseudonym(address) ? realAddress(address, range, logs) : paragraph("", contextLabel(address)),
-    paragraph("faint", describeRange(range)),
-    ...Object.entries(pivots(address, range, logs)).map(([label, sql]) => menuItem(label, () => follow({ sql }))),
+    paragraph("faint", describeRange(range), answer.local ? ", in our own logs" : scope),
+    ...Object.entries(questions).map(([label, sql]) => menuItem(label, () => follow({ sql }))),
     navigator.clipboard ? menuItem("Copy", () => navigator.clipboard.writeText(address)) : "",
   );
 }
@@ -57,7 +59,7 @@ function realAddress(pseudonym, range, logs) {
     ({ address }) => {
       line.replaceChildren("This site's own host ", element("code", {}, address));
       const sql = recordsOf(address, range, logs);
-      line.after(menuItem("Its records in our own logs", () => follow({ sql, local: true, sites: undefined })));
+      line.after(menuItem("Its records in our own logs", () => follow({ sql, local: true, sites: undefined, require_sites: undefined })));
     },
     (error) =>
       error.details?.code === "not_found" && line.replaceChildren("A masked host. Only its own site can resolve it."),
@@ -91,7 +93,7 @@ FROM ${records(logs, `${condition("ts", range)} AND (src_ip = '${host}' OR dst_i
 ORDER BY ts DESC`;
 
 /** Returns the SQL of each follow-up question, by its label. */
-export function pivots(address, range, logs = ["flows"]) {
+export function pivots(address, range, logs = ["flows"], isLocal = false) {
   const isNetwork = address.includes("/");
   const text = `'${address.replaceAll("'", "''")}'`;
   const matches = `${isNetwork ? "<<=" : "="} ${text}`;
@@ -107,7 +109,7 @@ export function pivots(address, range, logs = ["flows"]) {
   const nearby = (end) =>
     `SELECT ${end} AS ip, site FROM ${where(`${end} <<= ${isNetwork ? text : `subnet(${text}, 24)`}`)}`;
   return {
-    "Which sites saw it": `SELECT site, kind, region, min(ts) AS first_seen, max(ts) AS last_seen,
+    [isLocal ? "When we saw it" : "Which sites saw it"]: `SELECT site, kind, region, min(ts) AS first_seen, max(ts) AS last_seen,
   ${hasFlows ? "sum(bytes) AS total_bytes, " : ""}count(*) AS ${counted}
 FROM ${atEitherEnd}
 GROUP BY site, kind, region ORDER BY ${counted} DESC, site`,
@@ -137,9 +139,10 @@ FROM (
   ${nearby("dst_ip")}) seen
 GROUP BY ip ORDER BY ${counted} DESC, ip LIMIT 100`,
 
+    ...(isLocal ? { "Our blocklist's entries for it": `SELECT * FROM blocklist WHERE network >>= ${text}` } : {
     "Sites that have not blocked it": `SELECT site, kind, region FROM sites s
 WHERE NOT EXISTS (
   SELECT 1 FROM blocklist b WHERE b.site = s.site AND b.network >>= ${text})
-ORDER BY site`,
+ORDER BY site`}),
   };
 }

@@ -8,7 +8,7 @@ import { item } from "./item.js";
 
 export async function historyItems(search) {
   const { answers } = await get(`/v1/answers?${new URLSearchParams({ limit: 100, contains: search })}`);
-  return answers.map(({ id, sql, analyst, answered_at, rows, covered, members }) => {
+  return answers.map(({ id, sql, analyst, answered_at, rows, covered, members, scope }) => {
     const coverage = element(
       "span",
       { className: covered < members ? "incomplete" : "" },
@@ -18,6 +18,7 @@ export async function historyItems(search) {
       { href: answerLink(id), title: sql },
       element("code", { className: "excerpt" }, sql),
       element("span", {}, `${plural(rows, "row")} · `, coverage),
+      scope && `Only the ${scope}`,
       `${time(answered_at)} · ${analyst}`,
     );
   });

@@ -1,6 +1,7 @@
 // The analyst's own lists, which a question reads as tables. The peer parses a file, and the page keeps the rows.
 
 import { isAddress } from "../answer/columns.js";
+import { rangeToFollow } from "../answer/pivots.js";
 import { table } from "../answer/table.js";
 import { call, send } from "../api.js";
 import { byId, element, emit, paragraph } from "../dom.js";
@@ -10,7 +11,8 @@ import { chip, dialogForm, field, showDialog } from "../widgets.js";
 import { currentAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { tables } from "./sql.js";
-import { condition, readRange } from "./time-range.js";
+import { describeRange } from "./time-picker.js";
+import { condition } from "./time-range.js";
 
 const VISIBILITY = "Every member of the pact can see a list, if it is asked a question that reads it.";
 const ROWS_IN_PREVIEW = 5;
@@ -156,6 +158,8 @@ function openDialog() {
   });
   const search = element("input", { type: "checkbox", checked: true });
   const whose = currentAddressees().sites ? "chosen sites'" : "pact's";
+  const bounds = rangeToFollow({ sql: editor.text(), as_of: new Date().toISOString() }, Date.now());
+  const range = Object.values(bounds).some(isFinite) ? bounds : { last: HOUR };
   const preview = element("div", { id: "list-preview" });
 
   const parse = async () => (await call("/v1/lists", { method: "POST", body: file.files[0] ?? pasted.value })).json();
@@ -180,7 +184,7 @@ function openDialog() {
     if (search.checked && !list.columns.some(isAddress)) throw new Error("The list has no addresses to search for.");
     attachLists(keepLists({ [name.value]: list }));
     emit("edited");
-    if (search.checked) emit("search-pact", sightingsOf(name.value, list));
+    if (search.checked) emit("search-pact", sightingsOf(name.value, list, range));
     else emit("attached");
   }
 
@@ -194,7 +198,7 @@ function openDialog() {
       field("Or paste them", pasted),
       preview,
       field("Its name as a table", name, "Lower-case letters, digits and underscores."),
-      element("label", {}, search, ` Search the ${whose} flows for them now`),
+      element("label", {}, search, ` Search the ${whose} flows for them now. ${describeRange(range)}.`),
     ),
   );
 }
@@ -208,8 +212,7 @@ function describe({ columns, rows, skipped, notes }) {
 }
 
 /** It has no LIMIT, since its rows may become a blocklist. An answer with too many rows fails, and says so. */
-function sightingsOf(name, { columns }) {
-  const range = readRange(editor.text()) ?? { last: HOUR };
+function sightingsOf(name, { columns }, range) {
   const isListed = (end) =>
     columns
       .filter(isAddress)
