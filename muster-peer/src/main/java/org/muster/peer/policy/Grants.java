@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Grants {
   private static final int MOST_GRANTS = 100;
   private static final int MOST_TIMES = 1_000;
+  private static final long SWEEP_EVERY_MILLIS = 10_000;
   private static final Duration LONGEST = Duration.ofDays(30);
   private static final String NAME_THE_SITES =
       "Name the sites, kinds or regions that the grant is for.";
@@ -47,20 +48,37 @@ public final class Grants {
   private record InForce(Grant grant, Audience audience, long untilMillis, long untilOnLoop) {}
 
   private final Loop loop;
+  private final Executor thread;
   private final Supplier<Roster> roster;
   private final JsonFiles<Grant> files;
   private final List<InForce> grants = new CopyOnWriteArrayList<>();
 
-  /** Blocks. */
-  public Grants(Loop loop, Supplier<Roster> roster, Disk disk) throws IOException {
+  /** Blocks. The executor must run one task at a time. */
+  public Grants(Loop loop, Executor thread, Supplier<Roster> roster, Disk disk) throws IOException {
+    this.thread = thread;
     this.loop = loop;
     this.roster = roster;
     this.files = new JsonFiles<>(disk, Grant.class);
     files.forEach(this::enforce);
+    loop.execute(this::sweep);
   }
 
-  /** The executor must run one task at a time. */
-  public void addTo(Routes routes, Executor thread) {
+  /** A file that outlasted its grant would revive it at a start under a clock that was set back. */
+  private void sweep() {
+    if (grants.stream().anyMatch(this::hasExpired)) {
+      thread.execute(
+          () -> {
+            try {
+              remove(this::hasExpired);
+            } catch (IOException e) {
+              LoggerFactory.getLogger(Grants.class).warn("Cannot delete a grant: {}", e.toString());
+            }
+          });
+    }
+    loop.schedule(SWEEP_EVERY_MILLIS, this::sweep);
+  }
+
+  public void addTo(Routes routes) {
     BlockingCalls calls = new BlockingCalls(routes, thread);
     calls.addForAdministrators("GET /v1/grants", _ -> list());
     calls.addForAdministrators("POST /v1/grants", this::add);

@@ -136,9 +136,12 @@ final class ClientServices {
     // Beside the key, so that a restored state folder does not revive one that was revoked.
     Grants grants =
         new Grants(
-            parts.loop(), stack.overlay()::roster, new FileDisk(parts.marks().resolve("grants")));
+            parts.loop(),
+            resources.recordsThread,
+            stack.overlay()::roster,
+            new FileDisk(parts.marks().resolve("grants")));
     parts.ledger().honour(grants);
-    grants.addTo(routes, resources.recordsThread);
+    grants.addTo(routes);
     BudgetCalls.addTo(routes, stack.overlay(), parts.ledger());
     AuditCalls.addTo(routes, parts.audit(), resources.replayThreads);
     questions.foreseeDeclinesBy(new DeclineForecast(configuration.site(), parts.ledger())::of);
