@@ -9,6 +9,8 @@ with questions for that site alone, and asked again. The site declined. The diff
 With that and no scope, 3acf31bf gave the same 200 totals, all exact, in 58 questions and 13 s. So a scope releases nothing here that the policy would not otherwise, and to charge scoped questions
 to a budget of their own would close nothing.
 
+A later model tester needed only two questions: a `max_lag_ms` that one site failed gave 20,000 of its totals.
+
 **Cause.** Answers are exact, missing sites are named, and totals for widespread addresses are cheap. Any absence then allows the subtraction: another budget, a short deadline, or a restart.
 
 **What cannot be told.** When the site decides whether to give its rows, these two histories are the same:
@@ -20,11 +22,14 @@ By the time they differ the first answer has left, and the second is made withou
 
 | option | verdict |
 | --- | --- |
-| Charge all such totals in full | It ends the subtraction, by declining the first history too. Each site would pay for the whole of each flagship's result |
-| Give them a budget of their own | A site that has run out of any other budget is missing all the same |
+| Charge all such totals in full | It declines most of a busy analyst's hour |
+| Give them a budget of their own | Chosen. A site can be missing all the same, but few totals leave |
 | Refuse them if a site has declined | One strict site would end the flagship for everyone, and a site that is down or late gives as much |
 | Add noise | Answers would not be exact |
 
-These were argued, and not built. The yield is bounded by `statistics_bytes`, which a site can lower, and is only of addresses that ten sites saw.
+**Fix.** The first two were [measured](../widespread-totals.md). `widespread_bytes` now holds an asker to 4,000 totals with their addresses in a question and 25,000 in an hour, where it could have 1,333,000.
+The subtraction itself remains, within the bound that security.md gives.
 
-**Test.** `AuditedPolicyTest.anAskerCanHaveASiteInOneAnswerOfWidespreadTotalsAndMissingFromTheNext` pins the site's part, with no scope.
+**Test.** `AuditedPolicyTest.fewOfASitesOwnTotalsLeaveAmongThoseForWidespreadAddresses` and `aBusyHoursTotalsForWidespreadAddressesLeaveRoomForItsRankings`.
+
+**What it cost.** A site needs a grant for more than 200 flagships an hour, or to list more than 21,000 widespread addresses. A peer of 0.2.0 reports such a decline without its rule.

@@ -25,7 +25,12 @@ import picocli.CommandLine.Spec;
 public final class BudgetCommand implements Callable<Integer> {
   private static final ImmutableList<String> COLUMNS =
       ImmutableList.of(
-          "site", "disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses");
+          "site",
+          "disclosed_rows",
+          "disclosed_bytes",
+          "statistics_bytes",
+          "listed_addresses",
+          "widespread_bytes");
 
   @Spec private CommandSpec spec;
   @Mixin private PeerOptions peer;

@@ -68,7 +68,11 @@ public final class DeclineText {
 
   private static String advice(String rule) {
     return switch (rule) {
-      case "disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses" ->
+      case "disclosed_rows",
+          "disclosed_bytes",
+          "statistics_bytes",
+          "listed_addresses",
+          "widespread_bytes" ->
           "Filter more, or add or lower a LIMIT: EXPLAIN says which fits. That site's operator can allow more, with `muster grant`.";
       case "transit_bytes", "work_millis" -> "Shorten the window, or filter more.";
       case "columns" -> "The question uses a column more finely than is allowed there.";

@@ -81,7 +81,9 @@ class IncidentIT {
         assertThat(rows.getLong("remaining")).isBetween(1L, rows.getLong("per_hour"));
         found.add(rows.getString("site") + " " + rows.getString("rule") + " " + rows.getLong(5));
       }
-      assertThat(found).hasSize(4).contains("site-0003 disclosed_rows 12000");
+      assertThat(found)
+          .hasSize(5)
+          .contains("site-0003 disclosed_rows 12000", "site-0003 widespread_bytes 300000");
 
       budgets.setString(1, "site-9");
       assertThatThrownBy(budgets::executeQuery).hasMessageContaining("names of up to 64 members");

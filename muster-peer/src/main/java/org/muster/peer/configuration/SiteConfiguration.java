@@ -120,7 +120,7 @@ public record SiteConfiguration(
       @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
           @Nullable Boolean mask,
       @Comment(
-              "Any of disclosed_rows, listed_addresses, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
+              "Any of disclosed_rows, listed_addresses, disclosed_bytes, statistics_bytes, widespread_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
       @Comment("Those, or audit_bytes, for each asking site in an hour: { disclosed_rows = 500 }.")
           @Nullable Map<String, Long> perHour,

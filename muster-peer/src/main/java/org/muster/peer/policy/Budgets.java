@@ -32,7 +32,8 @@ final class Budgets {
           Resource.DISCLOSED_ROWS,
           Resource.LISTED_ADDRESSES,
           Resource.DISCLOSED_BYTES,
-          Resource.STATISTICS_BYTES);
+          Resource.STATISTICS_BYTES,
+          Resource.WIDESPREAD_BYTES);
 
   private static final int RESOURCES = Resource.values().length;
 

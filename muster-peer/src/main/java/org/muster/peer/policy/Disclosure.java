@@ -15,7 +15,7 @@ import org.muster.core.query.Query;
  *
  * <p>All of it passes through the site's contribution, and all of it passes through the result. So
  * the site is charged for whichever of the two can carry less. Statistics, and totals for {@link
- * WidespreadKeys widespread addresses}, are charged to a larger budget than everything else.
+ * WidespreadKeys widespread addresses}, are charged to larger budgets than everything else.
  */
 final class Disclosure {
   /** A disclosed row is as much as two addresses, or an address and an exact time. */
@@ -45,10 +45,16 @@ final class Disclosure {
     }
   }
 
+  private enum Kind {
+    STATISTICS,
+    WIDESPREAD_TOTALS,
+    RECORDS
+  }
+
   private final PlanBounds bounds;
   private final Size result;
   private final Size outcome;
-  private final boolean showsNoRecords;
+  private final Kind shown;
 
   Disclosure(Query query) throws Declined {
     bounds = new PlanBounds(query.getPlan());
@@ -61,12 +67,19 @@ final class Disclosure {
         query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.burden()
             ? byBytes
             : byRows;
-    // An asker that picks the sites can subtract two answers, and so has one site's own totals.
-    showsNoRecords =
-        bounds.isStatistics()
-            || (!query.getTerms().hasSites() && WidespreadKeys.areAllThatShow(query.getPlan()));
+    shown = kindOf(query, bounds);
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
+  }
+
+  private static Kind kindOf(Query query, PlanBounds bounds) {
+    if (bounds.isStatistics()) {
+      return Kind.STATISTICS;
+    }
+    // An asker that picks the sites can subtract two answers, and so has one site's own totals.
+    return !query.getTerms().hasSites() && WidespreadKeys.areAllThatShow(query.getPlan())
+        ? Kind.WIDESPREAD_TOTALS
+        : Kind.RECORDS;
   }
 
   /** Whether the result is nothing but a column of addresses. */
@@ -77,12 +90,12 @@ final class Disclosure {
   /** What a question costs that has run, whether or not any rows leave. */
   Map<Resource, Long> ofRunning() {
     // A question about widespread addresses can still be made to fail on a rare one.
-    return charge(outcome, bounds.isStatistics());
+    return charge(outcome, bounds.isStatistics() ? Kind.STATISTICS : Kind.RECORDS);
   }
 
   /** The most that the question can cost a site, whatever its logs hold. */
   Map<Resource, Long> atMost() {
-    return charge(result.plus(outcome), showsNoRecords);
+    return charge(result.plus(outcome), shown);
   }
 
   /** What the question costs beyond that, if this contribution leaves. */
@@ -90,7 +103,7 @@ final class Disclosure {
     Size sent = sizeOf(contribution);
     // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
     // many counts, gather them into few values, and pay for neither.
-    return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
+    return charge(sent.burden() < result.burden() ? sent : result, shown);
   }
 
   /**
@@ -104,7 +117,7 @@ final class Disclosure {
 
   /** What a copy costs that goes to the asker itself, which need not run the rest of the plan. */
   Map<Resource, Long> ofShowing(Bundle contribution) throws Declined {
-    return charge(sizeOf(contribution), false);
+    return charge(sizeOf(contribution), Kind.RECORDS);
   }
 
   private Size sizeOf(Bundle contribution) throws Declined {
@@ -164,10 +177,13 @@ final class Disclosure {
     return row;
   }
 
-  private static Map<Resource, Long> charge(Size size, boolean asStatistics) {
+  private static Map<Resource, Long> charge(Size size, Kind kind) {
     Map<Resource, Long> amounts = new EnumMap<>(Resource.class);
     long bytes = (long) Math.ceil(size.bits() / Byte.SIZE);
-    if (asStatistics) {
+    if (kind == Kind.WIDESPREAD_TOTALS) {
+      amounts.put(Resource.WIDESPREAD_BYTES, bytes);
+    }
+    if (kind != Kind.RECORDS) {
       amounts.put(Resource.STATISTICS_BYTES, bytes);
     } else {
       amounts.put(Resource.DISCLOSED_BYTES, bytes);

@@ -27,6 +27,13 @@ public enum Resource {
    */
   STATISTICS_BYTES(Rule.STATISTICS_BYTES, 2_000_000, 16_000_000),
 
+  /**
+   * The part of those bytes that is totals for widespread addresses. Two answers of which one lacks
+   * this site give its own totals. The hourly limit is 200 flagships: see
+   * journal/widespread-totals.md.
+   */
+  WIDESPREAD_BYTES(Rule.WIDESPREAD_BYTES, 48_000, 300_000, 84_000),
+
   /** What leaves for aggregators, as it is encoded. Each copy counts. */
   TRANSIT_BYTES(Rule.TRANSIT_BYTES, 48L << 20, 4L << 30),
 

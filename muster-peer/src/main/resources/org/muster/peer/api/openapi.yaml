@@ -1246,7 +1246,7 @@ components:
           reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed, outdated]}
           rule:
             description: For a site that has declined. The amounts below are in this rule's unit, to two digits.
-            enum: [disclosed_rows, listed_addresses, disclosed_bytes, statistics_bytes, transit_bytes, work_millis, audit_bytes,
+            enum: [disclosed_rows, listed_addresses, disclosed_bytes, statistics_bytes, widespread_bytes, transit_bytes, work_millis, audit_bytes,
                    questions, columns, replay, malformed]
           needed: {type: integer, description: What the question would have taken.}
           left: {type: integer, description: What is left of the asking site's budget for the hour.}

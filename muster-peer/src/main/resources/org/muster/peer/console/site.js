@@ -12,7 +12,7 @@ import { field } from "./widgets.js";
  *   release?: {rows: number, bytes: number, columns?: string[]}, recipients?: string[]}} AuditEntry
  */
 
-const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses"];
+const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses", "widespread_bytes"];
 
 export async function budgets() {
   const { sites } = await get("/v1/budgets");

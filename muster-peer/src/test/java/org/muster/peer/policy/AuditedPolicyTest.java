@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -144,26 +146,37 @@ class AuditedPolicyTest {
     assertThat(scans).isEqualTo(10);
   }
 
-  /** See journal/bugs/absence-gives-a-sites-totals.md. No question here has a scope. */
-  @Test
-  void anAskerCanHaveASiteInOneAnswerOfWidespreadTotalsAndMissingFromTheNext() {
+  /** Whoever also gets an answer without this site can subtract the two. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 3_000, 20_000})
+  void fewOfASitesOwnTotalsLeaveAmongThoseForWidespreadAddresses(int page) {
     Plan totals =
         SampleQuestions.plan(
-            "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 20000");
-    Plan statistics =
-        SampleQuestions.plan(
-            "SELECT dst_port, count(*), sum(bytes) FROM flows WHERE site = 'hospital' GROUP BY 1");
+            "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT "
+                + page);
     scanned = rows(20_000);
-    assertThat(ask(question("isp").toBuilder().setPlan(totals).build())).isEqualTo(scanned);
+    long learned = page * answered(totals, 100);
 
-    scanned = rows(10_000);
-    for (int i = 0; i < 200; i++) {
-      ask(question("isp").toBuilder().setPlan(statistics).build());
-    }
+    assertThat(learned).isLessThanOrEqualTo(page > 3_000 ? 0 : 25_000);
+  }
 
+  /** An analyst in an attack asks 320 questions an hour, of which up to 128 are flagships. */
+  @Test
+  void aBusyHoursTotalsForWidespreadAddressesLeaveRoomForItsRankings() {
+    String top =
+        "SELECT src_ip, count(*), sum(bytes) FROM flows GROUP BY 1 %s ORDER BY 3 DESC LIMIT %d";
+    Plan totals = SampleQuestions.plan(top.formatted("HAVING count(DISTINCT site) >= 10", 100));
     scanned = rows(20_000);
-    assertThat(rule(ask(question("isp").toBuilder().setPlan(totals).build())))
-        .isEqualTo(Rule.STATISTICS_BYTES);
+
+    assertThat(answered(totals, 128)).isEqualTo(128);
+    assertThat(answered(SampleQuestions.plan(top.formatted("", 20)), 192)).isEqualTo(192);
+  }
+
+  private long answered(Plan plan, int times) {
+    return Stream.generate(() -> ask(question("isp").toBuilder().setPlan(plan).build()))
+        .limit(times)
+        .filter(Contribution::hasRows)
+        .count();
   }
 
   @Test

@@ -301,7 +301,8 @@ class DisclosureTest {
   void totalsForWidespreadAddressesCostOnlyTheirOutcomeInDisclosure() throws Declined {
     Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10");
 
-    assertThat(cost(plan, MANY)).containsOnlyKeys(Resource.STATISTICS_BYTES);
+    assertThat(cost(plan, MANY))
+        .containsOnlyKeys(Resource.STATISTICS_BYTES, Resource.WIDESPREAD_BYTES);
     assertThat(new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning())
         .containsEntry(Resource.DISCLOSED_ROWS, 2L);
   }
@@ -358,7 +359,8 @@ class DisclosureTest {
                 "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 1000",
                 SampleQuestions.NOW);
     Query.Builder query = Query.newBuilder().setPlan(plan);
-    assertThat(new Disclosure(query.build()).atMost()).containsOnlyKeys(Resource.STATISTICS_BYTES);
+    assertThat(new Disclosure(query.build()).atMost())
+        .containsOnlyKeys(Resource.STATISTICS_BYTES, Resource.WIDESPREAD_BYTES);
     query.getTermsBuilder().getSitesBuilder().addKinds("hospital");
     assertThat(new Disclosure(query.build()).atMost().get(Resource.DISCLOSED_ROWS))
         .isGreaterThan(500);

@@ -37,6 +37,7 @@ final class AnswerWarnings {
           Decline.Rule.LISTED_ADDRESSES,
           Decline.Rule.DISCLOSED_BYTES,
           Decline.Rule.STATISTICS_BYTES,
+          Decline.Rule.WIDESPREAD_BYTES,
           Decline.Rule.TRANSIT_BYTES);
 
   private AnswerWarnings() {}
