@@ -62,11 +62,15 @@ public final class LocalEngine implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     Task.Calculation<Contribution> scan =
         workspace -> {
-          started.run();
-          return contributions.ofCurrent(query, leastSequence, computation(query, workspace));
+          attempts.started();
+          try {
+            return contributions.ofCurrent(query, leastSequence, computation(query, workspace));
+          } finally {
+            attempts.stopped();
+          }
         };
     Computed<Contribution> ifShed =
         new Computed.Value<>(Contributions.absent(MissingSite.Reason.OVERLOADED));

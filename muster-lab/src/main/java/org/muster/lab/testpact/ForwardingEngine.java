@@ -26,8 +26,8 @@ public abstract class ForwardingEngine implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
-    return engine.contribute(query, leastSequence, started, done);
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
+    return engine.contribute(query, leastSequence, attempts, done);
   }
 
   @Override

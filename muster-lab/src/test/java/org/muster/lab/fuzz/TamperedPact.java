@@ -171,7 +171,7 @@ public final class TamperedPact {
 
     @Override
     public Cancellable contribute(
-        Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+        Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
       Contribution.Builder contribution = Contribution.newBuilder();
       contribution.getRowsBuilder().setBundle(bundle()).getSnapshotBuilder().setSite(site);
       return loop.schedule(0, () -> done.accept(contribution.build()));

@@ -127,11 +127,11 @@ class LyingSiteIT {
 
     @Override
     public Cancellable contribute(
-        Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+        Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
       return engine.contribute(
           query,
           leastSequence,
-          started,
+          attempts,
           honest -> {
             Contribution.Builder forged = honest.toBuilder();
             if (honest.hasRows()) {

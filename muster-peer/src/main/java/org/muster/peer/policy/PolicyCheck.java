@@ -19,17 +19,18 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditEntry.Release;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 
 /** Holds one query to the policy: its plan first, then its running time, then its rows. */
 final class PolicyCheck implements SitePolicy.Check {
-  private static final long NOT_STARTED = Long.MIN_VALUE;
   private static final Contribution UNRECORDED =
       Contribution.newBuilder().setAbsent(Reason.DECLINED).build();
 
   private final AuditedPolicy site;
   private final Loop loop;
   private final PolicyLedger ledger;
+  private final WorkClock work;
   private final Query query;
   private final Runnable admitted;
   private final Consumer<Contribution> declined;
@@ -41,7 +42,6 @@ final class PolicyCheck implements SitePolicy.Check {
   private @Nullable Disclosure disclosure;
   private Cancellable timer = Cancellable.NOTHING;
   private long begunAt;
-  private volatile long workStartedAt = NOT_STARTED;
   private boolean isWorking;
   private boolean over;
 
@@ -49,6 +49,7 @@ final class PolicyCheck implements SitePolicy.Check {
     this.site = site;
     this.loop = site.loop();
     this.ledger = site.ledger();
+    this.work = new WorkClock(loop);
     this.query = query;
     this.admitted = admitted;
     this.declined = declined;
@@ -97,7 +98,7 @@ final class PolicyCheck implements SitePolicy.Check {
   }
 
   private void watchRunningTime(long limit) {
-    long left = limit - workMillis();
+    long left = limit - work.millis();
     if (left > 0) {
       timer = loop.schedule(left, () -> watchRunningTime(limit));
     } else {
@@ -106,8 +107,8 @@ final class PolicyCheck implements SitePolicy.Check {
   }
 
   @Override
-  public void workStarted() {
-    workStartedAt = loop.now();
+  public Engine.Attempts attempts() {
+    return work;
   }
 
   @Override
@@ -115,7 +116,7 @@ final class PolicyCheck implements SitePolicy.Check {
     timer.cancel();
     if (isWorking) {
       isWorking = false;
-      charge(Map.of(Resource.WORK_MILLIS, workMillis()));
+      charge(Map.of(Resource.WORK_MILLIS, work.millis()));
     }
   }
 
@@ -211,11 +212,6 @@ final class PolicyCheck implements SitePolicy.Check {
 
   private String asker() {
     return query.getAskingSite();
-  }
-
-  private long workMillis() {
-    long start = workStartedAt;
-    return start == NOT_STARTED ? 0 : loop.now() - start;
   }
 
   private static Contribution explained(Declined no) {

@@ -190,6 +190,21 @@ class AuditedPolicyTest {
   }
 
   @Test
+  void everyAttemptAtAJobIsChargedButNotTheWaitsBetweenThem() {
+    SitePolicy.Check check = site().check(question("isp"), () -> {}, _ -> {});
+    check.begin();
+    for (long millis : List.of(200L, 2_000L, 10L)) {
+      world.runFor(1_000);
+      check.attempts().started();
+      world.runFor(millis);
+      check.attempts().stopped();
+    }
+    check.cancel();
+
+    assertThat(audit().getLast().charged()).containsEntry("work_millis", 2_210L);
+  }
+
+  @Test
   void aFloodOfQuestionsFromOneSiteStopsNoOtherSite() {
     RecentQuestions recent = new RecentQuestions(host.loop(), Floors.getDefaultInstance());
     assertThatThrownBy(
@@ -609,7 +624,7 @@ class AuditedPolicyTest {
         admitted.thenRun(
             () -> {
               scans++;
-              scope.add(host.loop().schedule(queueMillis, check::workStarted));
+              scope.add(host.loop().schedule(queueMillis, check.attempts()::started));
               scope.add(host.loop().schedule(queueMillis + scanMillis, finish));
             });
     scope.add(check);

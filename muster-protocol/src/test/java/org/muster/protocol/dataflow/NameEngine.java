@@ -29,8 +29,8 @@ import org.muster.protocol.dataflow.engine.Submission;
  * gets all the letters, so an exact answer has each covered site's letter once for each partition.
  */
 final class NameEngine implements Engine {
-  /** What a site claims to send. Six such sites make two partitions. */
-  private static final int ROWS = 10_000;
+  /** What a site claims to send. At first, six such sites make two partitions. */
+  private int rowsOfASite = 10_000;
 
   private final String site;
   private final Loop loop;
@@ -43,6 +43,7 @@ final class NameEngine implements Engine {
   private int results;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
+  private String invented = "";
 
   NameEngine(String site, Loop loop) {
     this.site = site;
@@ -133,6 +134,15 @@ final class NameEngine implements Engine {
     resultPadding = bytes;
   }
 
+  void claimRows(int rows) {
+    rowsOfASite = rows;
+  }
+
+  /** Has each merge add these letters. */
+  void invent(String letters) {
+    invented = letters;
+  }
+
   /** How often it has run a last stage. */
   int results() {
     return results;
@@ -140,12 +150,12 @@ final class NameEngine implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     lastIssuedAt = query.getIssuedAtMillis();
     Contribution.Builder contribution = Contribution.newBuilder();
     contribution
         .getRowsBuilder()
-        .setBundle(bundle(0, ROWS, site + " ".repeat(padding)))
+        .setBundle(bundle(0, rowsOfASite, site + " ".repeat(padding)))
         .getSnapshotBuilder()
         .setSite(site);
     if (isStarting) {
@@ -158,7 +168,10 @@ final class NameEngine implements Engine {
   public Cancellable merge(
       Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
     String letters = lettersOf(submissions.stream().map(Submission::rows).toList());
-    return give(new Merged(bundle(0, ROWS * submissions.size(), letters), ImmutableMap.of()), done);
+    return give(
+        new Merged(
+            bundle(0, rowsOfASite * submissions.size(), letters + invented), ImmutableMap.of()),
+        done);
   }
 
   @Override

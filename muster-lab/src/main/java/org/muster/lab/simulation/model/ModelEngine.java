@@ -57,13 +57,13 @@ public final class ModelEngine implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     Shape shape = Shape.of(query.getSql());
     double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.scannedSize());
     return work.submit(
         query,
         millis + site.scanDelayMillis(),
-        started,
+        attempts::started,
         () -> done.accept(contribution(query, shape)));
   }
 

@@ -33,8 +33,8 @@ record SteppedEngine(Engine real, Loop loop) implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
-    return step(result -> real.contribute(query, leastSequence, started, result), done);
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
+    return step(result -> real.contribute(query, leastSequence, attempts, result), done);
   }
 
   @Override

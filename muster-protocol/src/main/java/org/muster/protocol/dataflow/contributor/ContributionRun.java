@@ -88,7 +88,7 @@ final class ContributionRun implements Cancellable {
     scope.add(
         context
             .engine()
-            .contribute(withLists, witnesses.confirmedSequence(), check::workStarted, this::hold));
+            .contribute(withLists, witnesses.confirmedSequence(), check.attempts(), this::hold));
     withLists = query;
   }
 

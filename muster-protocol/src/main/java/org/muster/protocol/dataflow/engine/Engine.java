@@ -36,19 +36,25 @@ public interface Engine {
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
 
+  /** Hears, on any thread, of each attempt at some work. It may wait in a queue between two. */
+  interface Attempts {
+    void started();
+
+    default void stopped() {}
+  }
+
   /**
    * Runs stage 0 on one snapshot.
    *
    * @param leastSequence the last batch that the snapshot must hold. Later ones may be left out if
    *     they were committed within the last second, and no earlier contribution has read them
-   * @param started called on any thread, each time that the work leaves a queue
    */
   Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done);
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done);
 
   /** The same, on the newest snapshot. */
-  default Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
-    return contribute(query, Long.MAX_VALUE, started, done);
+  default Cancellable contribute(Query query, Attempts attempts, Consumer<Contribution> done) {
+    return contribute(query, Long.MAX_VALUE, attempts, done);
   }
 
   /**

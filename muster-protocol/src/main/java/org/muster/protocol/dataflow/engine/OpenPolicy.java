@@ -22,7 +22,9 @@ public record OpenPolicy(SitePolicy.Permit permit) implements SitePolicy {
       }
 
       @Override
-      public void workStarted() {}
+      public Engine.Attempts attempts() {
+        return () -> {};
+      }
 
       @Override
       public void workEnded() {}

@@ -35,8 +35,8 @@ public interface SitePolicy {
     /** Judges the plan, and logs that it is to run. */
     void begin();
 
-    /** The engine has begun, so the asker pays for the time from now on. For any thread. */
-    void workStarted();
+    /** What the engine tells of its work. */
+    Engine.Attempts attempts();
 
     void workEnded();
 

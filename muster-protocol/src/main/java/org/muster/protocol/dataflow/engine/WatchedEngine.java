@@ -52,14 +52,22 @@ public final class WatchedEngine implements Engine {
 
   @Override
   public Cancellable contribute(
-      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     AtomicLong since = new AtomicLong(loop.now());
     return engine.contribute(
         query,
         leastSequence,
-        () -> {
-          since.set(loop.now());
-          started.run();
+        new Attempts() {
+          @Override
+          public void started() {
+            since.set(loop.now());
+            attempts.started();
+          }
+
+          @Override
+          public void stopped() {
+            attempts.stopped();
+          }
         },
         moving(
             contribution -> {
