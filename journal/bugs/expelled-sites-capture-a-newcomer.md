@@ -1,6 +1,6 @@
 # Expelled sites captured a newcomer whose contacts were all silent
 
-**Known limit.** Security. It was K3 in the review of f9e5d496.
+**Partly fixed.** Security. It was K3 in the review of f9e5d496.
 
 **How it showed.** A newcomer started while its one contact was restarting. It became ready among three expelled sites, stayed there, and gave them its rows.
 
@@ -14,7 +14,7 @@ so that it cannot spread an expulsion that was signed but never published. The r
 The contract lets a site join while others are down, but not without its contacts, so no promise is given up.
 
 **Test.** `BootstrapTest.expelledSitesDoNotOutvoteAContact`, the three tests after it, and `BootstrapTest.aContactThatExpelledSitesOutvotedIsHeardWhenItReturns`. `JoiningIT.aContactThatTheStewardsHadExpelledDoesNotCaptureANewcomer` tests the names. `BootstrapTest.butNotFromOneThatStartsWithAnExportedRoster` and `JoiningIT.anAdmissionBringsTheStewardsExportAndTheNewcomerStartsFromIt` test the export.
-`BootstrapTest.aContactCanHideAnExpulsionThatIsNewerThanAllThatTheNewcomerWasGiven` pins what is left.
+`BootstrapTest.aContactCannotHideAnExpulsionThatIsNewerThanAllThatTheNewcomerWasGiven` shows what is left, and is expected to fail.
 
 The names are not signed. No roster holds them and no peer takes them from another (`MembershipTest.noRosterHoldsTheHintsOfAStewardsFile`), so a member cannot plant any. Whoever carries the file from the stewards to the newcomer can change them,
 as they could the charter and the addresses of the contacts, which go the same way.
@@ -30,3 +30,6 @@ The open part could be narrowed, which gave the names in the request.
 
 **Another attempt**, by an independent tester, on a7edb4e0. A newcomer's only running contact was a founder that had been expelled, unknown to itself, before
 the request was signed. The newcomer stayed unready, also after it had signed a move, and joined once the true members returned.
+
+**Letting an admission's roster expire** was considered, and not built. The two histories would stay the same until it expires, and that is when nearly every site joins.
+An admission from 0.2.0 has no date, so its site could no longer start from its key and admission alone, or else would stay as exposed as now.

@@ -1,6 +1,6 @@
 # Former stewards, with any one member, could admit and expel for ever
 
-**Known limit.** Security. It was K18 in the review of f9e5d496.
+**Partly fixed.** Security. It was K18 in the review of f9e5d496.
 
 **How it showed.** After an amendment had replaced all the stewards, a member published an expulsion and an admission that the former ones had signed. The other members took both.
 
@@ -11,7 +11,7 @@ The list travels with the latest amendment alone, and the chains in other record
 Former stewards can also sign a longer rival chain, so a peer leaves its chain only for one that its present stewards have signed. A new site starts from the stewards' last export, and so from the amendment in it.
 
 **Test.** `MembershipTest.aMemberCannotSpreadWhatFormerStewardsSignAfterTheirTime`, `MembershipTest.aPeerThatMissedAnAmendmentDropsWhatItVoidsAndRegainsWhatThatDisplaced` and `StewardsTest`.
-`MembershipTest.aPeerThatWasShownARivalAmendmentFirstKeepsToIt` pins what is left.
+`MembershipTest.aPeerThatWasShownARivalAmendmentFirstComesRoundToThePacts` shows what is left, and is expected to fail.
 
 **Cost.** An amendment grows by 32 bytes for each record that it keeps. A site that joins while it is being published may have to be admitted again. Two rival amendments that are published at once
 no longer settle by themselves, unless the stewards of the one have signed the other. An amendment from f9e5d496 voids nothing until another follows it. A peer of that build ignores the list,
@@ -22,3 +22,13 @@ Either the first is true and the second is the former stewards' revenge, or the 
 
 **Attempt to break it.** [An amendment that was published at a member that was behind](amendment-at-a-stale-member-voided-records.md) voided records in force, and is mended. It was not true that a wiped site cannot tell: [its marks now keep the amendment](wiped-site-forgot-who-had-lost-power.md).
 Holding a new site to the chain in its own admission was considered, and not built. Stewards may sign an admission under an amendment that is then refused and written anew, and to the site the true one would look just like a rival.
+
+**A vote of the members** was considered next: an amendment would replace its rival if a majority holds it. It was argued, and not built, because former stewards also sign who the members are.
+
+| who votes | why it fails |
+| --- | --- |
+| The roster before both, as the misled peer knew it | Former stewards can first show it admissions of their own, or expulsions, which it must take |
+| The sites that both amendments keep | The rival's authors choose what it keeps. They could then outvote the true amendment at peers that are safe today |
+| The peer's present roster | That is safe, but frees a peer only from a rival whose authors left the true members a majority |
+
+To release no rows while two rivals are known would let former stewards and one member stop the whole pact.

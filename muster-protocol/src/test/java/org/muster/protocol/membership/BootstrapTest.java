@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.testkit.SeededPact;
 
@@ -140,16 +141,19 @@ class BootstrapTest {
     assertThat(pact.world.runUntil(60_000, newcomer::isReady)).isFalse();
   }
 
-  /** A known limit: all that the newcomer holds and hears is as if nobody else had ever joined. */
+  /** All that the newcomer holds and hears is as if nobody else had ever joined. */
   @Test
-  void aContactCanHideAnExpulsionThatIsNewerThanAllThatTheNewcomerWasGiven() {
+  @ExpectedFailure("expelled-sites-capture-a-newcomer")
+  void aContactCannotHideAnExpulsionThatIsNewerThanAllThatTheNewcomerWasGiven() {
     grow(1);
     expelFoundersAndRestartThemEmpty();
 
     Replica newcomer = pact.join(founders.getFirst());
 
-    assertJoinsInTime(newcomer);
-    assertThat(members).noneMatch(newcomer::knows);
+    assertThat(
+            pact.world.runUntil(
+                60_000, () -> newcomer.isReady() && members.stream().noneMatch(newcomer::knows)))
+        .isFalse();
   }
 
   @ParameterizedTest

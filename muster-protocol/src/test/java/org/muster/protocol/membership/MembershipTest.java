@@ -22,6 +22,7 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Statement;
 import org.muster.core.roster.Steward;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Cells;
@@ -872,9 +873,10 @@ class MembershipTest {
     assertThat(pact.world.runUntil(60_000, admitted::isReady)).isTrue();
   }
 
-  /** A known limit: the same keys have signed both, and the peer keeps to the first that it saw. */
+  /** The same keys have signed both. */
   @Test
-  void aPeerThatWasShownARivalAmendmentFirstKeepsToIt() {
+  @ExpectedFailure("former-stewards-keep-their-power")
+  void aPeerThatWasShownARivalAmendmentFirstComesRoundToThePacts() {
     RosterPeers pact = RosterPeers.founded(8, 5);
     Replica behind = pact.get(4);
     SiteRecords rival = amendment(pact, "eve");
@@ -886,7 +888,7 @@ class MembershipTest {
 
     assertThat(behind.directory.get().stewards().members())
         .extracting(Steward::getName)
-        .containsExactly("eve");
+        .containsExactly("dan");
   }
 
   @Test
