@@ -10,6 +10,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Retyping a webhook's URL dropped its secret](retyped-webhook-lost-its-secret.md)
+- [A refused Watch overwrote the saved question](refused-watch-overwrote-its-question.md)
+- [The console's lists and drafts vanished](lists-and-drafts-vanished.md)
+- [Editing a standing question erased its terms](edit-erased-a-watchs-terms.md)
+- [An administrator's edit took a question from its owner](administrators-edit-took-a-question.md)
 - [Withdrawing held copies barred their originals](withdrawn-copies-barred-their-originals.md)
 - [An exporter with two rows of sequence numbers was taken to reboot](two-numberings-taken-for-reboots.md)
 - [Removals that 0.2.0 made did not keep their rows out after the upgrade](removals-of-0-2-0-left-no-bars.md)
@@ -113,6 +118,24 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Withdrawn lines came back with a backup that had them in another batch](withdrawal-missed-another-backups-batch.md)
+- [Two switches misread their arguments](switches-misread-their-arguments.md)
+- [The console's sources hid malformed lines](sources-hid-malformed-lines.md)
+- [The console ignored a saved question's parameters](saved-parameters-were-ignored.md)
+- [A recipe hid an attached list](recipe-hid-an-attached-list.md)
+- [Pivots from a firewall's answer searched only flows](pivots-ignored-the-firewall.md)
+- [Pivots followed the dropdown, and not their answer](pivots-followed-the-dropdown.md)
+- [Pivots fell back to the last hour](pivots-fell-back-to-the-last-hour.md)
+- [The console took one page for a whole local answer](page-passed-for-a-whole-answer.md)
+- [A misspelt direction inside `coalesce` got no warning](misspelt-direction-in-coalesce.md)
+- [The missing sites were asked with another list](missing-sites-asked-with-another-list.md)
+- [A loss that 0.2.0 had found left no gap after the upgrade](loss-found-by-0-2-0-left-no-gap.md)
+- [A local `EXPLAIN ANALYZE` gave a bare number](local-explain-analyze-gave-a-number.md)
+- [The console's health stayed "ready" after its peer had died](health-stayed-ready.md)
+- [The dropdown disagreed with the answer](dropdown-disagreed-with-the-answer.md)
+- [A chart drew 8 of 62 records](chart-drew-eight-records.md)
+- [The audit's filter searched only the newest 500 entries](audit-filter-searched-500-entries.md)
+- [Accepting a refusal in the console asked another question](accepted-refusal-asked-another-question.md)
 - [Running totals counted twice after five hours down](totals-counted-twice-after-a-long-stop.md)
 - [Restoring the same backup again wiped the gap of an accepted loss](second-restore-wiped-the-gap.md)
 - [After a restore, a running total brought an erased address's bytes back](running-total-undid-an-erasure-after-a-restore.md)
@@ -361,6 +384,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [Signing out left the last analyst's questions and rows](signing-out-left-questions-behind.md)
+- [A private draft came back addressed to the pact](private-draft-went-to-the-pact.md)
+- [An expired grant came back under a clock that was set back](expired-grant-came-back-under-a-slow-clock.md)
+- [A double click made two grants](double-click-made-two-grants.md)
 - [An asker could keep sites from replaying what they sent](pruned-list-prevented-a-replay.md)
 - [Own addresses stayed unmasked in some spellings](own-addresses-in-other-spellings-stayed-unmasked.md)
 - [`LIMIT` on a blocklist showed the real order of masked hosts](limit-ranked-a-blocklists-own-hosts.md)
@@ -401,6 +428,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [`POST /v1/tables/…` took no JSON lines](tables-took-no-json-lines.md)
+- [Ten small faults of the console](small-faults-of-the-console.md)
+- [A restored folder could not be backed up before its first start](restored-folder-could-not-be-backed-up.md)
+- [A job that started again was charged only for its last attempt](restarted-job-was-charged-for-one-attempt.md)
+- [A named cursor hid a refusal](named-cursor-hid-a-refusal.md)
 - [A reload kept the API's old certificate](reload-kept-the-old-certificate.md)
 - [An earlier answer that was out of reach was blamed on the data](unreachable-earlier-answer-blamed-on-the-data.md)
 - [Scoped questions called a site unreachable after its cut had healed](scoped-question-lacked-a-site-after-a-cut.md)

@@ -13,7 +13,7 @@ import { field, live } from "./widgets.js";
  */
 
 const MOST_AUDIT_ENTRIES = 500;
-const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses"];
+const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses", "widespread_bytes"];
 
 export async function budgets() {
   const { sites } = await get("/v1/budgets");
