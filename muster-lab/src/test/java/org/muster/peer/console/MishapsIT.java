@@ -1,17 +1,20 @@
 package org.muster.peer.console;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.client.Question;
+import org.muster.core.plan.ListEncoding;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
@@ -240,6 +243,26 @@ class MishapsIT {
     browser.click("#cancel");
 
     assertThat(browser.text("#verdict")).isEqualTo("Cancelled");
+  }
+
+  @Test
+  void aListOfTheMostRowsOutlastsAReloadAndItsSightingsBecomeStix() throws IOException {
+    browser.attach(
+        IntStream.range(1, ListEncoding.MOST_ROWS)
+            .mapToObj(n -> "11.%d.%d.%d\n".formatted(n >> 16, (n >> 8) & 255, n & 255))
+            .collect(joining("", "203.0.113.5\n", "")));
+    browser.see("#verdict", "1 row in");
+    browser.reload();
+    browser.see("#verdict", "1 row, exact");
+    browser.click("#ask");
+    browser.see("#verdict", "1 row in");
+    browser.click("#export");
+    browser.click("#menu", "STIX");
+
+    assertThat(
+            browser.downloaded(
+                "muster-2-of-2-sites-" + browser.text("#answer-link") + ".stix.json"))
+        .contains("203.0.113.5");
   }
 
   @Test

@@ -234,6 +234,15 @@ class SavedWorkIT {
   }
 
   @Test
+  void aWatchThatExpiresIsShownSo() throws IOException {
+    call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    call("PUT", "standing", "{'every_ms': 1000, 'expires_in_ms': 2000}");
+    browser.click("#tab-standing");
+
+    browser.see("#library-items .state", "expired");
+  }
+
+  @Test
   void aBlankParameterIsNotWatched() throws IOException {
     call("PUT", "saved", "{'question': {'sql': 'SELECT $1'}}");
     open("SELECT $1");
