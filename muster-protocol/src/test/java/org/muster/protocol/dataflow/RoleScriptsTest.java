@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
@@ -46,6 +48,8 @@ import org.muster.protocol.dataflow.engine.OpenPolicy;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -88,6 +92,7 @@ class RoleScriptsTest {
   private final List<String> transcript = new ArrayList<>();
   private final Set<List<String>> routesThatLoseBlocks = new HashSet<>();
   private boolean isShown = true;
+  private Consumer<Assignment.Builder> rootsEdit = _ -> {};
 
   static List<String> scripts() throws IOException {
     try (Stream<Path> files = Files.list(SCRIPTS)) {
@@ -134,6 +139,52 @@ class RoleScriptsTest {
     } else {
       assertThat(String.join("\n", transcript)).isEqualTo(String.join("\n", script));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aRootThatNamesItselfForEveryPartitionGetsNoLargeSeal(int partitions) {
+    peers.values().forEach(peer -> peer.engine().claimRows(5_000_000));
+    rootsEdit =
+        assignment -> {
+          var itself = Collections.nCopies(partitions, assignment.getReducers(0));
+          assignment
+              .clearReducers()
+              .addAllReducers(itself)
+              .getLayoutBuilder()
+              .setPartitions(partitions);
+        };
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(1_000);
+
+    assertThat(transcript)
+        .anyMatch(line -> line.contains("push to h"))
+        .noneMatch(line -> line.contains("-> h: block"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 5_000})
+  void aLateSealThatOutgrowsTheLayoutGetsMoreReducers(int lateMillis) {
+    List<NameEngine> engines = peers.values().stream().map(Peer::engine).toList();
+    engines.forEach(engine -> engine.claimRows(1));
+    play("hold-engine", List.of("b"));
+    ask(KEY, "c", "h", 1);
+    world.runFor(100 + lateMillis);
+    engines.forEach(engine -> engine.claimRows(5_000_000));
+    play("release-engine", List.of("b"));
+    world.runFor(2_000);
+
+    assertThat(transcript).anyMatch(line -> line.matches(".*ANSWER aaaab.*covers abcdefgh"));
+  }
+
+  @Test
+  @ExpectedFailure("role-holder-can-falsify-an-answer")
+  void noAnswerHasRowsThatAnAggregatorInvented() {
+    requireNonNull(peers.get("a")).engine().invent("z");
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(DEADLINE_MILLIS);
+
+    assertThat(transcript).noneMatch(line -> line.matches(" *ANSWER \\w*z.*"));
   }
 
   /** Neither of the two is behind the other, so neither would be given a backup. */
@@ -343,7 +394,22 @@ class RoleScriptsTest {
                     && routesThatLoseBlocks.contains(List.of(host.site(), (String) arguments[0]))
                     && ((Frame) arguments[1]).getRequest().getProcedure().equals("chunk")
                 ? Cancellable.NOTHING
-                : method.invoke(host.transport(), arguments));
+                : method.invoke(
+                    host.transport(),
+                    method.getName().equals("send") ? edited(arguments) : arguments));
+  }
+
+  private Object[] edited(Object[] ofSend) throws IOException {
+    Frame.Builder frame = ((Frame) ofSend[1]).toBuilder();
+    if (frame.getRequest().getProcedure().equals("aggregate")) {
+      var request = AggregateRequest.parseFrom(frame.getRequest().getBody()).toBuilder();
+      if (request.getAssignment().hasLayout()) {
+        rootsEdit.accept(request.getAssignmentBuilder());
+        frame.getRequestBuilder().setBody(request.build().toByteString());
+        ofSend[1] = frame.build();
+      }
+    }
+    return ofSend;
   }
 
   private void write(String line) {

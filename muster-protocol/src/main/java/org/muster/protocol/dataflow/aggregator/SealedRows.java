@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.aggregator;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +12,18 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Receipt;
+import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.role.Output;
+import org.muster.protocol.dataflow.root.Layouts;
 import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Step;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.overlay.FailureDetector;
 
 /** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */
 final class SealedRows {
@@ -75,7 +80,7 @@ final class SealedRows {
       return;
     }
     Layout layout = assignment.getLayout();
-    if (!assignment.hasLayout()) {
+    if (!assignment.hasLayout() || !accepts(assignment)) {
       // The root needs the sizes in order to choose the layout.
       published = true;
     } else if (output != null && seal.getLayout().equals(layout)) {
@@ -92,6 +97,19 @@ final class SealedRows {
                 blocks -> partitioned(layout, blocks));
       }
     }
+  }
+
+  private boolean accepts(Assignment assignment) {
+    List<String> reducers = Lists.transform(assignment.getReducersList(), Destination::getSite);
+    return Layouts.spreadsFairly(job.query(), seal.getSizes(), reducers, this::availableReducers);
+  }
+
+  private long availableReducers() {
+    FailureDetector detector = job.context().overlay().detector();
+    return job.context().addressed(job.query()).stream()
+        .map(Member::site)
+        .filter(site -> detector.isReachable(site) && !site.equals(job.query().getAskingSite()))
+        .count();
   }
 
   boolean isDelivered(Assignment assignment) {

@@ -1,21 +1,28 @@
 package org.muster.protocol.dataflow.root;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.HeavyKey;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
 
 /**
  * Decides how many reducers a query gets, and which keys are spread over all of them. It goes by
  * the seals of some sites, and takes the others to be like those.
  */
-final class Layouts {
+public final class Layouts {
+  /** A sample that proves too small by this factor has the layout chosen again. */
+  static final int MOST_UNDERESTIMATE = 4;
+
   /** The fewest rows worth a partition. With fewer, a reducer's fixed costs outweigh its work. */
   private static final long ROWS_PER_PARTITION = 16_000;
 
@@ -67,7 +74,7 @@ final class Layouts {
    */
   static Layout choose(Plan plan, List<Bundle> sizes, double share, int cells, int members) {
     Layouts layouts = new Layouts(plan, sizes);
-    var layout = Layout.newBuilder().setPartitions(layouts.partitions(share, cells, members));
+    var layout = Layout.newBuilder().setPartitions(partitions(plan, sizes, share, cells, members));
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
       if (layout.getPartitions() > 1 && plan.getExchanges(exchange).hasSpreadAgainst()) {
         layouts.addHotKeys(exchange, layout);
@@ -76,17 +83,48 @@ final class Layouts {
     return layout.build();
   }
 
+  /** The fewest that a root may keep once it knows of one seal with these sizes. */
+  static int fewestPartitions(Query query, Bundle sizes) {
+    return 2
+        * partitions(query.getPlan(), List.of(sizes), 1, 1 << query.getCellBits(), 0)
+        / MOST_UNDERESTIMATE;
+  }
+
+  /**
+   * Whether a root that keeps to the rules could have a seal of these sizes pushed to these
+   * reducers. Another could name itself for all the keys, and so pool the pact's rows.
+   *
+   * @param available how many members the seal's aggregator knows to be able to take the role
+   */
+  public static boolean spreadsFairly(
+      Query query, Bundle sizes, List<String> reducers, LongSupplier available) {
+    int fewest = fewestPartitions(query, sizes);
+    if (fewest <= 1) {
+      return true;
+    }
+    Multiset<String> held = HashMultiset.create(reducers);
+    return reducers.size() >= fewest
+        && reducers.size() <= Math.max(2 << query.getCellBits(), PARTITIONS_OF_A_SMALL_PACT)
+        && (reducers.stream().allMatch(site -> held.count(site) * fewest <= reducers.size())
+            || 2L * held.elementSet().size() >= available.getAsLong());
+  }
+
   /**
    * The number of partitions. It is a power of two, so that each is made of whole buckets of a
    * large merge.
    */
-  private int partitions(double share, int cells, int members) {
-    double rehashed = 0;
-    for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
-      if (isHashed(plan.getExchanges(exchange))) {
-        rehashed += rows.getOrDefault(exchange, 0L) / share;
-      }
-    }
+  private static int partitions(
+      Plan plan, List<Bundle> sizes, double share, int cells, int members) {
+    double rehashed =
+        sizes.stream()
+                .flatMap(bundle -> bundle.getBatchesList().stream())
+                .filter(
+                    batch ->
+                        batch.getExchange() >= 0 && batch.getExchange() < plan.getExchangesCount())
+                .filter(batch -> isHashed(plan.getExchanges(batch.getExchange())))
+                .mapToLong(Batch::getRows)
+                .sum()
+            / share;
     double surely = rehashed * (1 - SAMPLING_ERROR * (1 - share));
     double oneInACell =
         Math.min(cells, surely / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK * cells));

@@ -61,9 +61,6 @@ final class Root implements Cancellable {
   /** The layout is fixed once this share of the members is sealed. */
   private static final double SAMPLE = 1 / 8.0;
 
-  /** A sample that proves too small by this factor has the layout chosen again. */
-  private static final int MOST_UNDERESTIMATE = 4;
-
   /**
    * How long a split group's old aggregator is kept, so that its sites go on computing until the
    * new aggregators have asked.
@@ -213,6 +210,10 @@ final class Root implements Cancellable {
     if (state == State.SAMPLING && shareOf(offers()) >= SAMPLE) {
       useLayout(layoutFor(offers()));
     }
+    List<Choice.Offer> widest = offers(GroupTracker::widest);
+    if (outgrowLayout(widest)) {
+      useLayout(layoutFor(widest));
+    }
     if (shuffle != null) {
       assignment = shuffle.review();
       state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
@@ -259,8 +260,10 @@ final class Root implements Cancellable {
     } else {
       Layout wanted = layoutFor(choice.offers());
       if (shuffle == null
+          || outgrowLayout(choice.offers())
           || (!shuffle.hasBegun()
-              && wanted.getPartitions() >= MOST_UNDERESTIMATE * shuffle.layout().getPartitions())) {
+              && wanted.getPartitions()
+                  >= Layouts.MOST_UNDERESTIMATE * shuffle.layout().getPartitions())) {
         useLayout(wanted);
         job.reviewSoon();
       } else {
@@ -280,6 +283,14 @@ final class Root implements Cancellable {
         group.parts().forEach(part -> groups.add(new GroupTracker(rootContext, part)));
       }
     }
+  }
+
+  /** Whether an aggregator will keep a seal back until there are more reducers. */
+  private boolean outgrowLayout(List<Choice.Offer> offers) {
+    int partitions = shuffle == null ? Integer.MAX_VALUE : shuffle.layout().getPartitions();
+    return offers.stream()
+        .flatMap(offer -> offer.report().getSealsList().stream())
+        .anyMatch(seal -> Layouts.fewestPartitions(query, seal.getSizes()) > partitions);
   }
 
   private void useLayout(Layout layout) {
