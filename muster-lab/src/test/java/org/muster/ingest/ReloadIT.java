@@ -12,6 +12,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -139,6 +140,24 @@ class ReloadIT {
 
       reload(peer, configuration, RELOADED);
       assertServes(peer, "second");
+    }
+  }
+
+  @Test
+  void aBlocklistThatIsTooLargeForTheHeapIsRefusedAndTheNextIsLoaded() throws Exception {
+    Path list = Files.writeString(folder.resolve("list.txt"), "192.0.2.1\n");
+    String source = "\n[[sources]]\nformat = 'blocklist'\npath = '%s'\n".formatted(list);
+    try (LoneSite peer = new LoneSite(folder, source, "-Xmx200m")) {
+      awaitAnswer(peer, "SELECT count(*) FROM blocklist", "1");
+      Path large = Files.writeString(folder.resolve("next"), "198.51.100.1\n".repeat(4_400_000));
+      Files.move(large, list, StandardCopyOption.ATOMIC_MOVE);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> peer.firstSource().toString().contains("too large for MUSTER_MEMORY"));
+      assertThat(peer.ask("SELECT count(*) FROM blocklist")).isEqualTo("1");
+
+      Files.writeString(list, "192.0.2.1\n192.0.2.2\n");
+      awaitAnswer(peer, "SELECT count(*) FROM blocklist", "2");
     }
   }
 
