@@ -6,8 +6,8 @@
 
 **Cause.** A JSON record without an action was a flow, though the operator had named a field for it.
 
-**Fix.** Such a record is `no_verdict`, unless the map ends in `|:`. A field that is there but empty still gives a flow. Holding raw records and reading them again under a new map would be a new mechanism, and would fill the held area in a flood.
+**Fix.** Such a record is `no_verdict`, unless the map ends in `|:`. A field that is there but empty still gives a flow.
 
 **Test.** `ShipmentTest.aRecordWithoutItsMappedActionIsNoFlowUnlessTheMapSaysSo`.
 
-**Cost.** Logs that mix flows and verdicts need `|:`. [Other misspelt columns](misspelt-mapping-gave-null.md) still give NULL, and are reported.
+**Cost.** Logs that mix flows and verdicts need `|:`. [Other misspelt columns](misspelt-mapping-gave-null.md) have their records held.

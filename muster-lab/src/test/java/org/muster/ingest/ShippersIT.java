@@ -219,12 +219,12 @@ class ShippersIT {
 
   /** See journal/bugs/misspelt-mapping-gave-null.md. */
   @Test
-  void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAreStored() throws Exception {
+  void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAwaitTheCorrection()
+      throws Exception {
     String path = "logs/jsonl?map=ts=@timestamp,src_ip=source.ip,rule=";
     HttpResponse<String> reply = post(path + "polcy", ruled(event(14, 1)));
     assertThat(reply.statusCode()).isEqualTo(200);
-    assertThat(peer.ask("SELECT count(*) FROM firewall WHERE dst_port = 14 AND rule IS NULL"))
-        .isEqualTo("1");
+    assertThat(count(14)).isZero();
     assertThat(troubleOf("jsonl over HTTP")).contains("rule=polcy");
     assertThat(peer.site().client().get("/v1/health").toString()).contains("rule=polcy");
     assertThat(reply.body()).contains("\"unmatched_mappings\":[\"rule=polcy\"]");
@@ -236,14 +236,16 @@ class ShippersIT {
     post(path + "rare%7C:", event(14, 4));
     assertThat(troubleOf("jsonl over HTTP")).isEmpty();
     assertThat(peer.ask("SELECT count(*), count(rule) FROM firewall WHERE dst_port = 14"))
-        .isEqualTo("4 1");
+        .isEqualTo("4 2");
   }
 
   @Test
   void aFollowedFilesMappingIsReportedUntilARecordHasItsField() throws Exception {
     Path live = Files.writeString(folder.resolve("ruled.json"), event(15, 1));
-    await().atMost(Duration.ofMinutes(1)).until(() -> count(15) == 1);
-    assertThat(troubleOf("ruled.json")).contains("rule=policy");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> troubleOf("ruled.json").contains("rule=policy"));
+    assertThat(count(15)).isZero();
 
     Files.writeString(live, ruled(event(15, 2)), StandardOpenOption.APPEND);
     await().atMost(Duration.ofMinutes(1)).until(() -> count(15) == 2);

@@ -145,6 +145,14 @@ record HeldArea(DuckDBConnection connection) {
         .toList();
   }
 
+  List<Map.Entry<String, String>> subjects(HoldCause cause) throws SQLException {
+    return Sql.list(
+        connection,
+        "SELECT DISTINCT source, subject FROM held WHERE cause = ?",
+        row -> Map.entry(row.getString(1), row.getString(2)),
+        cause.name());
+  }
+
   /** Removes the earliest records, and returns them as they came. */
   List<String> takeRaw(Filter filter, int most) throws SQLException {
     String sql =

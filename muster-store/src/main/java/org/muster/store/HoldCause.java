@@ -22,6 +22,9 @@ public enum HoldCause {
 
   POSSIBLY_CUT("Each record may have lost the end of its last value."),
 
+  UNMATCHED_MAPPING(
+      "The map names a field that no record has had. Correct it, or add |: if the field is only rare. Stored, they lack that column."),
+
   RUNNING_TOTAL("These totals may continue flows that have been counted already."),
 
   MISSING_OPTIONS("The exporter has not yet sent its sampling rate or its boot time."),

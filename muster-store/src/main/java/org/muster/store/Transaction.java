@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -136,6 +137,11 @@ public final class Transaction {
   /** Those that the {@link WithdrawalJournal} must have before this is committed. */
   List<SavedWithdrawal> withdrawals() {
     return withdrawals;
+  }
+
+  /** Returns each pair of a source and a subject that has records held for this cause. */
+  public List<Map.Entry<String, String>> heldSubjects(HoldCause cause) throws SQLException {
+    return heldArea().subjects(cause);
   }
 
   /**

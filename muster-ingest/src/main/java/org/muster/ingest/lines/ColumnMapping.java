@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Cells;
 import org.muster.core.schema.Direction;
@@ -103,6 +104,11 @@ public final class ColumnMapping {
 
   public boolean isEmpty() {
     return sources.isEmpty();
+  }
+
+  /** Returns {@code column=field} for every column, whether or not the operator has mapped it. */
+  public Stream<String> mappings() {
+    return COLUMNS.stream().map(column -> column + "=" + String.join("|", fieldNames.get(column)));
   }
 
   /** Names all the fields that are read. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -86,6 +87,11 @@ public final class ShippedRecords {
   public void addAt(long offset, FileRecord record, String shipped, String line) {
     long stamp = hasATime(line) ? Stamps.of(line) : Stamps.ofOffset(offset);
     add(record, shipped, new Mark(stamp, FileRecord.hash(offset + " " + line)));
+  }
+
+  /** Changes what the records give, and not how they are known. */
+  public void replaceAll(UnaryOperator<FileRecord> change) {
+    records.replaceAll(each -> new Shipped(change.apply(each.record()), each.marks()));
   }
 
   /**

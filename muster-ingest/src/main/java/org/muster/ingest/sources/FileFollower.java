@@ -60,6 +60,7 @@ final class FileFollower implements Closeable {
   private final Positions positions;
   private OtherSources sources;
   private final RecordIntake intake;
+  private FollowedMapping mapping;
   private final LogReading.Opener opener;
   private String device = "";
   private @Nullable FollowedFile current;
@@ -101,6 +102,12 @@ final class FileFollower implements Closeable {
     sources = new OtherSources(live, format, followed, _ -> false, store::positions);
     positions = new Positions(live, format, rotations, store, Origin.source(status.name()));
     intake = new RecordIntake(store);
+    mapping = new FollowedMapping(status, options);
+  }
+
+  /** Has the records judged with those of the source's other files. */
+  synchronized void share(FollowedMapping ofSource) {
+    mapping = ofSource;
   }
 
   /** Names the device that writes the log, so that no other's records are taken for copies. */
@@ -355,7 +362,7 @@ final class FileFollower implements Closeable {
                 new TimeSettings(
                     opener.options().clock().getZone(),
                     opener.format().timeFields(opener.options())),
-                records,
+                mapping.judge(records, file.mappingMatches()),
                 finished),
             bookmarks);
     committed = history.position();

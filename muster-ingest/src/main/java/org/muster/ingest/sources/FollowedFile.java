@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
@@ -75,11 +76,11 @@ final class FollowedFile implements Closeable {
    */
   Batch read(boolean ending, long gapsFrom, SourceStatus status) throws IOException {
     reading.reportTo(status);
-    Batch batch = nextBatch(ending, gapsFrom);
-    if (batch.records().stream().anyMatch(record -> !record.rows().isEmpty())) {
-      status.mapped(status.name(), reading.mappingMatches());
-    }
-    return batch;
+    return nextBatch(ending, gapsFrom);
+  }
+
+  Map<String, Boolean> mappingMatches() {
+    return reading.mappingMatches();
   }
 
   private Batch nextBatch(boolean ending, long gapsFrom) throws IOException {

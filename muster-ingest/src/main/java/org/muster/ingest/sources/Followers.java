@@ -110,9 +110,12 @@ final class Followers implements Closeable {
 
     private void followFile() {
       FileFollower file = parts.register(logs.newFollower(source, statusOf(source, true)));
+      FollowedMapping mapping = newMapping();
+      file.share(mapping);
       parts.register(logs.store().unstoredGaps().show(file::unstoredGaps)::run);
       step =
           () -> {
+            mapping.releaseIfDue(logs.store());
             boolean more = file.step();
             if (!more) {
               file.takeLastLine();
@@ -123,6 +126,8 @@ final class Followers implements Closeable {
 
     private void followPattern() {
       PatternFollower pattern = parts.register(new PatternFollower(source, logs));
+      FollowedMapping mapping = newMapping();
+      pattern.share(mapping);
       parts.register(logs.store().unstoredGaps().show(pattern::unstoredGaps)::run);
       try {
         pattern.listFolder();
@@ -131,6 +136,7 @@ final class Followers implements Closeable {
       }
       step =
           () -> {
+            mapping.releaseIfDue(logs.store());
             if (!pattern.isAmidRound() && System.nanoTime() - listAtNanos >= 0) {
               pattern.listFolder();
               listAtNanos = System.nanoTime() + LIST_EVERY.toNanos();
@@ -142,6 +148,10 @@ final class Followers implements Closeable {
             } while (pattern.isAmidRound() && System.nanoTime() - began < TURN.toNanos());
             return more;
           };
+    }
+
+    private FollowedMapping newMapping() {
+      return new FollowedMapping(statusOf(source, false), source.options());
     }
 
     void start() {

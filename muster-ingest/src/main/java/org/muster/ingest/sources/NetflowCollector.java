@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,9 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
-import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.NetflowDecoder;
@@ -131,12 +127,8 @@ final class NetflowCollector {
                   due,
                   MOST_READ_AGAIN_AT_ONCE);
           RowList found = readAgain(held, due, subjects);
-          for (var rows : found.rows.stream().collect(groupingBy(Row::table)).entrySet()) {
-            appender.append(LogBatch.of(rows.getKey(), rows.getValue()).from(origin));
-          }
-          if (!found.remarks.isEmpty()) {
-            appender.append(
-                LogBatch.of(Table.FLOWS, List.of()).withRemarks(found.remarks).from(origin));
+          for (LogBatch batch : found.batches()) {
+            appender.append(batch.from(origin));
           }
         });
   }

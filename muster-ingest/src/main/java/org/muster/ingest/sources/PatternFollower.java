@@ -38,6 +38,7 @@ final class PatternFollower implements Closeable {
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
   private volatile List<Gap> unstoredGaps = List.of();
+  private @Nullable FollowedMapping mapping;
   private @Nullable FolderListing listing;
   private long listedAtMillis;
   private long sinceMillis = System.currentTimeMillis();
@@ -51,6 +52,11 @@ final class PatternFollower implements Closeable {
     this.site = site;
     list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
+  }
+
+  /** Has the map judged by all the logs together, since one may lack a field by chance. */
+  void share(FollowedMapping ofSource) {
+    mapping = ofSource;
   }
 
   /** Looks for new, changed and ended logs, and commits the list if its names have changed. */
@@ -163,6 +169,9 @@ final class PatternFollower implements Closeable {
             status -> {
               FileFollower follower = site.newFollower(source, status);
               follower.joinPattern(fits, sinceMillis);
+              if (mapping != null) {
+                follower.share(mapping);
+              }
               return follower;
             }));
     isCommitted = false;

@@ -1,21 +1,22 @@
 package org.muster.ingest.sources;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.store.LogBatch;
 import org.muster.store.Remark;
 
 /** Gathers one batch's rows, and counts the other records. */
 final class RowList implements RecordSink {
   final List<Row> rows = new ArrayList<>();
   final List<Remark> remarks = new ArrayList<>();
-
-  /** A last line has lacked its newline. */
-  boolean unterminated;
 
   private final @Nullable SourceStatus status;
 
@@ -26,9 +27,16 @@ final class RowList implements RecordSink {
     this.status = status;
   }
 
-  @Override
-  public void unterminated() {
-    unterminated = true;
+  /** Returns a batch for each table that has rows, and one for the remarks if there are any. */
+  List<LogBatch> batches() {
+    List<LogBatch> batches = new ArrayList<>();
+    rows.stream()
+        .collect(groupingBy(Row::table))
+        .forEach((table, some) -> batches.add(LogBatch.of(table, some)));
+    if (!remarks.isEmpty()) {
+      batches.add(LogBatch.of(Table.FLOWS, List.of()).withRemarks(remarks));
+    }
+    return batches;
   }
 
   @Override

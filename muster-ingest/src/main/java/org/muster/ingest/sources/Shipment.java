@@ -65,6 +65,7 @@ public final class Shipment {
   private final Shipper shipper;
   private final ShippedRecords records;
   private final LineParser parser;
+  private final UnmappedRecords unmapped;
   private final @Nullable Members members;
   private final Clock arrival;
 
@@ -120,6 +121,14 @@ public final class Shipment {
     } else {
       readLines(body);
     }
+    unmapped = new UnmappedRecords(shipper.name(), options);
+    records.replaceAll(unmapped.holding(neverMatched()));
+  }
+
+  private List<String> neverMatched() {
+    return parser.unmatchedMappings().stream()
+        .filter(mapping -> !status.hasMatched(shipper.name(), mapping))
+        .toList();
   }
 
   public boolean hasTooManyRows() {
@@ -160,6 +169,9 @@ public final class Shipment {
    *     batch is held, if other events can have given it
    */
   public Stored store(SiteStore store, RequestKey key, boolean isSendersKey) throws IOException {
+    if (shipper.format() == LogFormat.JSONL && rows > 0 && neverMatched().isEmpty()) {
+      unmapped.readAgain(store, status, _ -> true);
+    }
     Origin origin = Origin.source(status.name());
     AtomicBoolean isNew = new AtomicBoolean();
     Receipt receipt =

@@ -152,6 +152,10 @@ public final class SourceStatus {
     }
   }
 
+  boolean hasMatched(String sender, String mapping) {
+    return unmatched.hasMatched(sender, mapping);
+  }
+
   /** Makes a gap trouble, unless the network or the exporter has caused it. */
   void lost(Gap gap) {
     if (gap.cause() == GapCause.QUEUE_FULL) {

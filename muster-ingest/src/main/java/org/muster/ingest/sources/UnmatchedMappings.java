@@ -41,13 +41,17 @@ final class UnmatchedMappings {
     return isNews;
   }
 
+  synchronized boolean hasMatched(String sender, String mapping) {
+    return everMatched.getOrDefault(new Use(sender, mapping), false);
+  }
+
   synchronized Optional<String> trouble() {
     List<String> all =
         unmatchedBySender.values().stream().flatMap(List::stream).distinct().sorted().toList();
     return all.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "its rows are stored without %s, since no record has had that field. Correct the map, or add |: to a field that is only rare"
+            "its records are held, since none has had the field of %s. Correct the map, or add |: to a field that is only rare"
                 .formatted(String.join(" and ", all)));
   }
 

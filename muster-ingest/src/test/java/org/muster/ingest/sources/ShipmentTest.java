@@ -30,6 +30,7 @@ import org.muster.ingest.lines.SenderMemory;
 import org.muster.store.Period;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 
@@ -168,6 +169,28 @@ class ShipmentTest {
         .isEqualTo(1);
     assertThat(ship(flow("\"verdict\":null"), LogFormat.JSONL, null, withAction("verdict")).rows())
         .isEqualTo(1);
+  }
+
+  @Test
+  void recordsUnderAMisspeltMapAreHeldAndReadAgainUnderItsCorrectionAlone() throws Exception {
+    LineOptions misspelt = mapping(Map.of("dst_port", "dprot"));
+    Receipt first = ship(flow("\"dport\":22"), LogFormat.JSONL, null, misspelt);
+    assertThat(List.of(first.rows(), first.heldRecords())).containsExactly(0L, 1L);
+
+    LineOptions ofAnotherLog = mapping(Map.of("dst_port", "to", "packets", ":1"));
+    ship(flow("\"to\":23"), LogFormat.JSONL, null, ofAnotherLog);
+    assertThat(store.head().heldRecords()).isOne();
+
+    ship(flow("\"dport\":24"), LogFormat.JSONL, null, mapping(Map.of("dst_port", "dport")));
+    assertThat(store.head().heldRecords()).isZero();
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "dst_port", Table.FLOWS))
+          .containsExactlyInAnyOrder("22", "23", "24");
+    }
+  }
+
+  private LineOptions mapping(Map<String, String> fields) {
+    return at(now).withColumns(ColumnMapping.of(fields));
   }
 
   @Test

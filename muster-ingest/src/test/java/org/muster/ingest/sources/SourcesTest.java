@@ -41,6 +41,7 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -349,6 +350,33 @@ class SourcesTest {
       loader.step();
     }
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.json, dport, 22", "*.json, dport, 22", "*.json, dprot|:, 0"})
+  void aFinishedFileUnderAMisspeltMapIsHeldUntilThatIsCorrected(
+      String name, String field, String port) throws Exception {
+    Path logs = Files.createDirectory(folder.resolve("logs"));
+    Files.writeString(
+        logs.resolve("a.json"),
+        "{\"ts\":%d,\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":60,\"dport\":22}\n"
+            .formatted(EXPORT_SECONDS));
+    followWithPort(logs.resolve(name), "dprot");
+    await(() -> store.head().heldRecords() + count(store, Table.FLOWS) > 0);
+    assertThat(count(store, Table.FLOWS)).isZero();
+
+    followWithPort(logs.resolve(name), "dpotr");
+    followWithPort(logs.resolve(name), field);
+    await(() -> store.head().heldRecords() == 0);
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "coalesce(dst_port, 0)", Table.FLOWS))
+          .containsExactly(port);
+    }
+  }
+
+  private void followWithPort(Path path, String field) {
+    ColumnMapping map = ColumnMapping.of(Map.of("dst_port", field));
+    sources.follow(List.of(new FollowedPath(path, LogFormat.JSONL, OPTIONS.withColumns(map), "")));
   }
 
   private RecordTally tally() {

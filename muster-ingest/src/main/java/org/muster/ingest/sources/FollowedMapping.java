@@ -1,0 +1,47 @@
+package org.muster.ingest.sources;
+
+import java.util.List;
+import java.util.Map;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.FileRecord;
+import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
+
+/** Judges a followed source's map by the records of all its files. One thread uses it. */
+final class FollowedMapping {
+  private final SourceStatus status;
+  private final UnmappedRecords unmapped;
+  private boolean allHaveMatched;
+
+  /** At first it is due, since the map may have been corrected. */
+  private boolean isReleaseDue = true;
+
+  FollowedMapping(SourceStatus ofSource, LineOptions options) {
+    status = ofSource;
+    unmapped = new UnmappedRecords(ofSource.name(), options);
+  }
+
+  /** Returns the records, which are held if no record so far has had one of the map's fields. */
+  List<FileRecord> judge(List<FileRecord> records, Map<String, Boolean> matches) {
+    if (matches.isEmpty() || records.stream().allMatch(record -> record.rows().isEmpty())) {
+      return records;
+    }
+    status.mapped(status.name(), matches);
+    List<String> unmatched =
+        matches.keySet().stream().filter(mapping -> !hasMatched(mapping)).toList();
+    isReleaseDue |= unmatched.isEmpty() && !allHaveMatched;
+    allHaveMatched = unmatched.isEmpty();
+    return records.stream().map(unmapped.holding(unmatched)).toList();
+  }
+
+  void releaseIfDue(SiteStore store) throws StoreException {
+    if (isReleaseDue) {
+      unmapped.readAgain(store, status, this::hasMatched);
+      isReleaseDue = false;
+    }
+  }
+
+  private boolean hasMatched(String mapping) {
+    return status.hasMatched(status.name(), mapping);
+  }
+}
