@@ -1,6 +1,6 @@
 # A file that state format 2 imported is stored again if it now gives much later times
 
-**Open.** Wrong answer, until retention has dropped that format's rows.
+**Fixed.** Wrong answer. An independent model reviewer of the known limits showed that it has a fix.
 
 **How it shows.** A raw sFlow file is dated by its last change. If one that format 2 imported is imported again, with a date that is after the upgrade or
 over 26 hours after that format's newest row, it is stored again. So is a table whose new mapping moves its times that far.
@@ -8,15 +8,12 @@ over 26 hours after that format's newest row, it is stored again. So is a table 
 **The two histories.** Format 2 kept an import's rows, and nothing of its text. In one history it imported file A, which now comes again with a new date.
 In the other it imported file B, with like packets under other sequence numbers, and A is new. The store and the input are the same in both.
 
-**Why it is not held.** To hold every import would hold ordinary files. So would holding rows that equal old ones but for their times, as every poll's do.
-Asking that of a whole batch still holds a small export of polls, and misses a file that has grown. Anything between is a threshold of likeness, which
-[was tried](equal-rows-taken-for-old-ones.md).
+**Fix.** While that format's rows are retained, each import of raw sFlow, or of a table whose times are mapped, is held as `before_upgrade`, whatever its times.
+A threshold of likeness [had been tried](equal-rows-taken-for-old-ones.md).
 
-**What is left to try.** While that format's rows are retained, hold every import of raw sFlow or of a mapped table, whatever its times.
+**Cost.** One command for each such import, at those sites alone, until retention has dropped the old rows.
 
-**Cost.** 3acf31bf refused such an import, by how alike the first rows were. Keep files' times when copying them, or undo the second import.
-
-**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate`, which is expected to fail.
+**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate`.
 
 ## A raw sFlow file that 0.1.0 had imported is stored again
 
@@ -24,9 +21,10 @@ An independent model tester of the operator's tools found it, at 6c7137c4.
 
 **How it shows.** A growing file gives 210 rows of 110 samples after the upgrade.
 
-**Cause.** The file is not recognised, and its later time escapes `before_upgrade`. Only a part of the reason is known.
+**Cause.** The file was not recognised, and its later time escaped `before_upgrade`. `FormerImport` asked for a record's text at its first row, when the buffer had moved on.
+A second cause came with the fix that lets an import bring withdrawn rows back. The import then asked for a log's intact part, and the peer passed over each such name.
+So real peers recognised no file that 0.1.0 had imported. The tests' site had no such filter.
 
-**What was tried.** `FormerImport` asked for a record's text at its first row, when the buffer had moved on. It now takes the text when the record begins,
-but real peers still give 210 rows. Next, compare the kind of log and the hash of each row with those of 0.1.0.
+**Fix.** The text is taken when the record begins. `ImportedRecords.mayAskFor` admits the name, and the tests' site uses it too.
 
-**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat3IsLookedUpByItsFirstBytes` covers that part.
+**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat3IsLookedUpByItsFirstBytes`, and `UpgradedFilesTest` through that filter.

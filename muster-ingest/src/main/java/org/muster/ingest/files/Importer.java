@@ -379,7 +379,10 @@ public final class Importer implements RecordSink {
   }
 
   private ImportedLog newLog(String kind, long storedRows) {
-    return new ImportedLog(about.setKind(kind).build(), storedRows, this::send);
+    return new ImportedLog(
+        about.setKind(kind).build(),
+        storedRows,
+        batch -> send(batch.toBuilder().setMayBeRedated(reader.mayBeRedated()).build()));
   }
 
   private static void beginIn(ImportedLog target, String record) {

@@ -48,6 +48,7 @@ public final class LogFiles {
   private String exporter = "";
 
   private @Nullable WholeLines table;
+  private boolean mayBeRedated;
 
   /** Null until a file of JSON lines has been read. */
   private @Nullable List<String> unmatchedMappings;
@@ -67,6 +68,7 @@ public final class LogFiles {
     name = file.toString();
     filesRead++;
     table = null;
+    mayBeRedated = !options.columns().timeFields().equals(ColumnMapping.NONE.timeFields());
     try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
         case NETFLOW, SFLOW -> {
@@ -96,6 +98,11 @@ public final class LogFiles {
 
   void nameExporter(String address) {
     exporter = address;
+  }
+
+  /** Returns whether the present file's times come from its date, or from a choice of fields. */
+  boolean mayBeRedated() {
+    return mayBeRedated;
   }
 
   /** Returns whether the last file was a table that may have been cut inside its last value. */
@@ -158,6 +165,7 @@ public final class LogFiles {
     if (bytes.length > LARGEST_RAW_FILE_BYTES) {
       throw new IOException("it is over 64 MB; send it to the site's collector instead");
     }
+    mayBeRedated = format == LogFormat.SFLOW;
     decode(exporter, 0, name, ByteBuffer.wrap(bytes), options.clock().millis());
   }
 

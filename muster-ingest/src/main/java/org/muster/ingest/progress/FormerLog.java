@@ -70,6 +70,13 @@ public final class FormerLog {
     return Math.min(newest, logs.get().upgradedAtMillis() + FURTHEST_AHEAD.toMillis());
   }
 
+  /** Returns whether rows are retained from a format that left no bookmarks of its imports. */
+  static boolean mayBeUnnamed(RecordHashes site, long retainedFromMillis) throws SQLException {
+    return site.unhashed(PREFIX)
+        .filter(logs -> logs.newestUnnamedMillis() >= Math.max(1, retainedFromMillis))
+        .isPresent();
+  }
+
   /** Adds the file's next row, unless the end has been reached. */
   public void add(String record, Row row) {
     if (isAtItsEnd()) {

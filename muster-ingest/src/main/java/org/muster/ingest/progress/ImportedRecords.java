@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.TotalsBatch;
+import org.muster.store.Bookmark;
 import org.muster.store.Gap;
 import org.muster.store.Origin;
 import org.muster.store.RemarkMessages.EncodedRows;
@@ -29,12 +30,22 @@ public record ImportedRecords(
     List<Gap> gaps,
     boolean isDryRun,
     boolean replaces,
-    boolean hasFormerLog) {
+    boolean hasFormerLog,
+    boolean mayBeRedated) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
   /** Leaves room to add and subtract two numbers. */
   private static final long HIGHEST_NUMBER = 1L << 60;
+
+  /**
+   * Returns whether an import may see the position of this name. Others tell of the site's files.
+   */
+  public static boolean mayAskFor(String name) {
+    return name.startsWith(Bookmark.intactPartOf(FormerLog.PREFIX))
+        || name.startsWith(FormerLog.PREFIX)
+        || name.equals(ListEndings.OF_IMPORTS);
+  }
 
   public static SentRecord encode(FileRecord record) {
     return SentRecord.newBuilder()
@@ -92,7 +103,8 @@ public record ImportedRecords(
         gaps,
         batch.getDryRun(),
         batch.getReplaces(),
-        batch.getHasFormerLog());
+        batch.getHasFormerLog(),
+        batch.getMayBeRedated());
   }
 
   private static TimeSettings timeSettings(RecordBatch batch) {
@@ -118,7 +130,13 @@ public record ImportedRecords(
    */
   ImportedRecords inPlaceOfOldRows(boolean mayHaveOtherTimes) {
     return new ImportedRecords(
-        offer.asNewSinceUpgrade(mayHaveOtherTimes), totals, gaps, false, true, hasFormerLog);
+        offer.asNewSinceUpgrade(mayHaveOtherTimes),
+        totals,
+        gaps,
+        false,
+        true,
+        hasFormerLog,
+        mayBeRedated);
   }
 
   /** How much earlier a wrong zone may have dated these records before the upgrade. */

@@ -2,6 +2,7 @@ package org.muster.ingest.progress;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -84,7 +85,7 @@ public final class RecordIntake {
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
     } else if (request.totals().isEmpty()) {
-      admit(request.offer(), request.formerError(), List.of(), transaction, outcome);
+      admit(request.offer(), formerError(request, transaction), List.of(), transaction, outcome);
     } else {
       request
           .totals()
@@ -127,6 +128,16 @@ public final class RecordIntake {
     for (Map.Entry<Long, RecordHash> outgrown : judgement.outgrownBatches().entrySet()) {
       new CutLines(transaction).outgrow(outgrown.getKey(), outgrown.getValue());
     }
+  }
+
+  private Duration formerError(ImportedRecords request, Transaction transaction)
+      throws SQLException {
+    return request.mayBeRedated()
+            && !request.hasFormerLog()
+            && FormerLog.mayBeUnnamed(
+                new RecordHashes(transaction), store.head().retainedFromMillis())
+        ? ChronoUnit.MILLENNIA.getDuration()
+        : request.formerError();
   }
 
   private static void count(Receipt receipt, Admitted.Builder outcome) {

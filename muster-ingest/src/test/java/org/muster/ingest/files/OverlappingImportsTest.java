@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
@@ -274,7 +273,6 @@ class OverlappingImportsTest {
   }
 
   @Test
-  @ExpectedFailure("redated-file-of-format-2-stored-again")
   void aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate() throws Exception {
     importRawSflowOfFormat2Again(11);
   }

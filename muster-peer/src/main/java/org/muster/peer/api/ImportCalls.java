@@ -16,7 +16,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.muster.core.plan.Table;
 import org.muster.ingest.progress.BlocklistNotes;
-import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.ListEndings;
@@ -93,7 +92,7 @@ public final class ImportCalls {
           .path("logs")
           .valueStream()
           .map(JsonNode::asText)
-          .filter(name -> name.startsWith(FormerLog.PREFIX) || name.equals(ListEndings.OF_IMPORTS))
+          .filter(ImportedRecords::mayAskFor)
           .toList();
     } catch (JsonProcessingException malformed) {
       throw HttpException.badRequest("The body is not JSON.");
