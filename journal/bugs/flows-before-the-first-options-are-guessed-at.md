@@ -1,11 +1,22 @@
 # Flows before an exporter's first options are misdated, and lack their rate
 
-**Open.** Wrong answer. An independent model reviewer of the known limits showed that it has a fix, at 6c7137c4.
+**Partly fixed.** Wrong answer. An independent model reviewer of the known limits showed that it has a fix, at 6c7137c4.
 
 **How it shows.** A flow was dated five minutes late, and had no `sampling`. The options came 5 s later.
 
-**Cause.** `ExporterOptions` awaits options only from an address that has sent some.
+**Cause.** `ExporterOptions` awaited options only from an address that had sent some.
 
-**A fix**, not yet tried, would hold flows that have uptimes or name a sampler as `missing_options`. It must remember across restarts which exporters never send any.
+**Fix.** `FirstOptions` holds a flow as `missing_options` during its sender's first hour, if it has uptimes and no boot time, or names a sampler that has no rate.
+Any options from that address have it read again, and so does the end of the hour. The hour is saved, so a restart does not begin it anew, and exporters that 0.2.0 knew have had theirs.
+An import reads each file ahead, and awaits only options that will come, so no file is held for this.
 
-**Test.** `LookAlikesTest.aFlowWithUptimesAwaitsItsExportersFirstBootTime` is expected to fail.
+**Test.** `FirstOptionsTest`, `LookAlikesTest.aFlowWithUptimesAwaitsItsExportersFirstBootTime` and `OverlappingImportsTest.aFlowGetsTheOptionsThatFollowItAndIsStoredOnceIfItsFileGrowsThem`.
+
+**Cost.** Such an exporter that sends no options is an hour late, once for each port that it uses.
+
+**What remains.** These are still stored as if their exporter had no options:
+
+- Flows beyond the first 200,000, or 50,000 in a file. A full held area would lose the flows of a busy exporter that has none, and stop the followers.
+- Running totals. They are counted as they come, and cannot be read again. To hold them would leave an hour of flows to the operator.
+  `FirstOptionsTest.aRunningTotalAwaitsItsExportersFirstBootTime` is expected to fail.
+- Flows with dates that name no sampler. Nothing tells them from an unsampled exporter's, and their `sampling` is NULL, which means unknown.

@@ -76,7 +76,6 @@ class LookAlikesTest {
   }
 
   @Test
-  @ExpectedFailure("flows-before-the-first-options-are-guessed-at")
   void aFlowWithUptimesAwaitsItsExportersFirstBootTime() {
     collect(Map.of(1, 60, 22, 1_000, 21, 2_000));
     assertThat(found.rows).isEmpty();

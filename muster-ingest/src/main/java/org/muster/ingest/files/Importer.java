@@ -345,7 +345,7 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
-      lookahead.teachReplies(reader, path, options);
+      lookahead.teach(reader, path, options);
       log = newLog(format.kindOfLog(), formerRows(format.kindOfLog(), path, options));
       boolean replacesVerdicts = replacement != null && options.defaultAction() != null;
       supplements =

@@ -92,8 +92,8 @@ public final class LogFiles {
     }
   }
 
-  void learnRepliesFrom(LogFiles other) {
-    netflow.learnRepliesFrom(other.netflow);
+  void learnFrom(LogFiles other) {
+    netflow.learnFrom(other.netflow);
   }
 
   void nameExporter(String address) {

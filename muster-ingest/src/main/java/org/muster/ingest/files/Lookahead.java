@@ -41,11 +41,11 @@ final class Lookahead {
     scout.nameExporter(address);
   }
 
-  /** Tells the reader which of a NetFlow file's templates count replies. */
-  void teachReplies(LogFiles reader, Path path, LineOptions options) {
+  /** Tells the reader what a NetFlow file shows only further on. */
+  void teach(LogFiles reader, Path path, LineOptions options) {
     if (format == LogFormat.NETFLOW) {
       parse(path, options, scout);
-      reader.learnRepliesFrom(scout);
+      reader.learnFrom(scout);
     }
   }
 
@@ -56,7 +56,7 @@ final class Lookahead {
 
   void read(Path path, LineOptions options, RecordSink sink) {
     LogFiles parser = new LogFiles(format, sink);
-    parser.learnRepliesFrom(scout);
+    parser.learnFrom(scout);
     parse(path, options, parser);
   }
 

@@ -39,6 +39,7 @@ final class ExporterOptions {
   private final Announcements announcements;
   private final Numbering numbering;
   private final ExporterTemplates templates;
+  private final FirstOptions first;
   private final Consumer<String> whenSettled;
 
   /** The export time of the first flow that has awaited each subject. */
@@ -54,7 +55,9 @@ final class ExporterOptions {
       Announcements announcements,
       Numbering numbering,
       ExporterTemplates templates,
+      FirstOptions first,
       Consumer<String> whenSettled) {
+    this.first = first;
     this.announcements = announcements;
     this.numbering = numbering;
     this.templates = templates;
@@ -71,6 +74,9 @@ final class ExporterOptions {
 
   void learn(Message message, DataRecord options) {
     announcements.learn(message, options);
+    if (options.get(Element.BOOT_MILLIS) != 0 || options.statedRate() != null) {
+      first.cameFrom(message.header().exporter().sender());
+    }
     if (options.get(Element.BOOT_MILLIS) != 0) {
       settle(bootSubject(message.header().sender()));
     }
@@ -102,7 +108,15 @@ final class ExporterOptions {
           new Selection(
               flow.get(Element.SAMPLER), flow.get(Element.INPUT_INTERFACE), flow.statedRate());
       Applied undated = known.computeIfAbsent(selection, _ -> withoutBoot(header, flow));
-      return FlowTimes.needsBoot(flow, header) ? withBoot(undated, flow) : undated;
+      boolean needsBoot = FlowTimes.needsBoot(flow, header);
+      Applied found = needsBoot ? withBoot(undated, flow) : undated;
+      boolean lacksAny =
+          (needsBoot && found.bootMillis() == 0)
+              || (found.rate() == null && selection.sampler() != 0);
+      // A running total is counted as it comes, so no later option could mend it.
+      return lacksAny && found.awaited() == null && Counters.of(flow, false).totals().isEmpty()
+          ? found.awaiting(first.await(header.sender(), stretch == null))
+          : found;
     }
 
     private Applied withBoot(Applied undated, DataRecord flow) {
@@ -225,7 +239,7 @@ final class ExporterOptions {
     whenSettled.accept(subject);
   }
 
-  private static String subject(String option, Sender sender) {
+  static String subject(String option, Sender sender) {
     return option + " " + Long.toHexString(sender.exporter().fingerprint() + sender.port());
   }
 }

@@ -58,7 +58,7 @@ public final class NetflowDecoder {
           false);
 
   /** So many of a file's records wait in memory for their options. The site holds any more. */
-  private static final int MOST_AWAITING = 50_000;
+  static final int MOST_AWAITING = 50_000;
 
   /**
    * @param template null if it has not come
@@ -74,6 +74,7 @@ public final class NetflowDecoder {
   private final Runs runs;
   private final ExporterTemplates templates;
   private final Announcements announcements;
+  private final FirstOptions first;
   private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
@@ -109,7 +110,7 @@ public final class NetflowDecoder {
     templates = new ExporterTemplates(runs);
     announcements = new Announcements(runs);
     replies = new Replies(collector != null);
-
+    first = new FirstOptions(collector != null, settled::add);
     numbering =
         new Numbering(
             sink::lost,
@@ -119,7 +120,7 @@ public final class NetflowDecoder {
                         ExporterOptions.bootSubject(sender), ExporterOptions.rateSubject(sender))));
     dataSets =
         new DataSets(
-            new ExporterOptions(announcements, numbering, templates, settled::add), replies);
+            new ExporterOptions(announcements, numbering, templates, first, settled::add), replies);
     waiting = new WaitingSets(sink);
   }
 
@@ -166,8 +167,12 @@ public final class NetflowDecoder {
     numbering.giveUpBefore(beforeMillis);
   }
 
-  /** Reports the messages that are missing within the file that has just been decoded. */
+  /**
+   * Reports the file's missing messages, and reads its flows that awaited first options in vain.
+   */
   public void endFile() {
+    first.endAll();
+    releaseSettled();
     numbering.endFile();
   }
 
@@ -191,6 +196,7 @@ public final class NetflowDecoder {
   public SavedTemplates saveTemplates() {
     SavedTemplates.Builder saved = SavedTemplates.newBuilder();
     runs.saveInto(saved);
+    first.saveInto(saved);
     templates.saveInto(saved);
     announcements.saveInto(saved);
     numbering.saveInto(saved);
@@ -207,15 +213,17 @@ public final class NetflowDecoder {
 
   public void restoreTemplates(SavedTemplates saved) {
     runs.restore(saved);
+    first.restore(saved);
     templates.restore(saved);
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
   }
 
-  /** Takes over which templates another decoder has found to have replies. */
-  public void learnRepliesFrom(NetflowDecoder other) {
+  /** Takes over what another decoder has found further on: who sends replies, and who options. */
+  public void learnFrom(NetflowDecoder other) {
     replies.learnFrom(other.replies);
+    first.foresee(other.first);
   }
 
   /** Returns the running totals that state format 3 has saved with the templates. */
@@ -288,6 +296,7 @@ public final class NetflowDecoder {
   private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
     boolean ipfix = header.exporter().isIpfix();
     List<DataSet> data = new ArrayList<>();
+    first.note(header);
     if (runs.note(header)) {
       for (int id : waiting.awaitedOf(header.exporter())) {
         Template valid = templates.find(header.sender(), id);
@@ -387,6 +396,10 @@ public final class NetflowDecoder {
       }
     }
     learnt.clear();
+    releaseSettled();
+  }
+
+  private void releaseSettled() {
     while (!settled.isEmpty()) {
       release(settled.removeFirst());
     }

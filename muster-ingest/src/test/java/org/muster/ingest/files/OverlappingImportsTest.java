@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
+import static org.muster.ingest.Exports.optionSets;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 import static org.muster.store.SampleRows.count;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
@@ -286,6 +288,23 @@ class OverlappingImportsTest {
     long before = count(store, Table.FLOWS);
     load(file);
     assertThat(count(store, Table.FLOWS)).isEqualTo(before);
+  }
+
+  @Test
+  void aFlowGetsTheOptionsThatFollowItAndIsStoredOnceIfItsFileGrowsThem() throws Exception {
+    format = LogFormat.NETFLOW;
+    byte[] flow = ipfix(1_799_000_000, 0, 0, flowSets(Map.of(1, 84, 22, 1_000, 21, 2_000)));
+    byte[] boot = ipfix(1_799_000_001, 1, 0, optionSets(Map.of(160, 1_798_999_000_000L)));
+    Path file = Files.write(folder.resolve("flows"), flow);
+    load(file);
+    load(Files.write(file, Bytes.concat(flow, boot)));
+    assertThat(count(store, Table.FLOWS)).isEqualTo(1);
+
+    Findings found = new Findings();
+    Lookahead ahead = new Lookahead(format);
+    ahead.teach(new LogFiles(format, found), file, options);
+    ahead.read(file, options, found);
+    assertThat(found.sum(Flow::timeMillis)).isEqualTo(1_798_999_001_000L);
   }
 
   @Test

@@ -1,0 +1,97 @@
+package org.muster.ingest.netflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.ingest.Exports.flowSets;
+import static org.muster.ingest.Exports.ipfix;
+import static org.muster.ingest.Exports.optionSets;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.ingest.Findings;
+import org.muster.store.HeldRecord;
+
+class FirstOptionsTest {
+  private static final int NOON = 1_799_064_000;
+  private static final byte[] BY_UPTIME = flowSets(Map.of(1, 60, 22, 1_000, 21, 2_000));
+
+  private final Findings found = new Findings();
+  private final List<String> settled = new ArrayList<>();
+  private NetflowDecoder decoder = new NetflowDecoder(found, settled::add);
+  private int sequence;
+
+  @Test
+  void aFlowGetsTheBootTimeThatComesAfterIt() {
+    send(0, 0, BY_UPTIME);
+    crash();
+    send(5, 0, optionSets(Map.of(160, 1_000L * (NOON - 600))));
+    assertThat(found.rows)
+        .map(row -> ((Flow) row).timeMillis())
+        .containsExactly(1_000L * (NOON - 599));
+  }
+
+  @ParameterizedTest(name = "in domain {0}")
+  @ValueSource(ints = {0, 6})
+  void aFlowGetsItsSamplersRateThatComesAfterIt(int domain) {
+    send(0, 0, flowSets(Map.of(1, 60, 48, 3)));
+    send(4, domain, optionSets(Map.of(48, 2, 34, 10)));
+    send(5, domain, optionSets(Map.of(48, 3, 34, 1_000)));
+    assertThat(found.rows).map(row -> ((Flow) row).sampling()).containsExactly(1_000);
+  }
+
+  @Test
+  void anExporterWithoutOptionsWaitsOneHourInAll() {
+    send(0, 0, BY_UPTIME);
+    crash();
+    send(3_000, 0, BY_UPTIME);
+    assertThat(found.rows).isEmpty();
+    send(3_700, 0, BY_UPTIME);
+    crash();
+    send(3_701, 0, BY_UPTIME);
+    assertThat(found.rows).hasSize(4);
+  }
+
+  @Test
+  void anExporterThatTheLastReleaseKnewDoesNotWait() {
+    send(0, 0, flowSets(Map.of(1, 60)));
+    restartFrom(decoder.saveTemplates().toBuilder().clearFirstHeard().build());
+    send(1, 0, BY_UPTIME);
+    assertThat(found.rows).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure("flows-before-the-first-options-are-guessed-at")
+  void aRunningTotalAwaitsItsExportersFirstBootTime() {
+    send(0, 0, flowSets(Map.of(85, 60, 22, 1_000, 21, 2_000)));
+    assertThat(found.totals).allMatch(total -> total.report().getLacksOptions());
+  }
+
+  private void crash() {
+    restartFrom(decoder.saveTemplates());
+  }
+
+  private void restartFrom(SavedTemplates saved) {
+    decoder = new NetflowDecoder(found, settled::add);
+    decoder.restoreTemplates(saved);
+  }
+
+  private void send(int second, int domain, byte[] sets) {
+    decoder.decode(
+        "192.0.2.1",
+        1,
+        "router",
+        ByteBuffer.wrap(ipfix(NOON + second, sequence++, domain, sets)),
+        0);
+    List<HeldRecord> due =
+        found.held.stream().filter(held -> settled.contains(held.subject())).toList();
+    settled.clear();
+    found.held.removeAll(due);
+    due.forEach(held -> decoder.readAgain(held.raw(), found));
+  }
+}
