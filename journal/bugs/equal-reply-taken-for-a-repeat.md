@@ -1,6 +1,6 @@
 # A reply of its request's size was taken for a repeat, and a smaller one was dropped
 
-**Open.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
+**Partly fixed.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
 
 **How it showed.** A ping through nProbe or a Meraki never gave a row for its reply. In IPFIX, neither did any reply that was smaller than its
 request, until the template had shown a larger one, and each restart of the peer forgot that. Nothing was reported.
@@ -24,11 +24,23 @@ The datagrams can be the same, byte for byte. No record can prove the second his
 and crowd out every other held record. So it is one row. Likewise, in IPFIX, a record with nothing in 1 is either a lone reply, or a flow that the device only saw
 leave. Before the template has shown a reply it is stored as the second, with its bytes in the record's own direction.
 
-**Cost.** Nothing can prove IANA's meaning either, so such a device's lower counts stay held until the operator drops them. If it ever reports more out than in,
-as after adding a tunnel's header, its template is taken for one with replies. A flow that the operator stores from `missing_options` lacks a reply that was only possible.
+**Cost.** Nothing can prove IANA's meaning either, so such a device's lower counts stay held until the operator drops them.
+A flow that the operator stores from `missing_options` lacks a reply that was only possible.
 
-**Test.** In `ElementsTest`, `anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther` and `inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft` pin the limit.
+**Test.** In `ElementsTest`, `inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft` pins the limit.
 `inIpfixASmallerReplyIsHeldUntilMoreLeavesThanCame` and `aTemplateThatHasShownAReplyGivesEqualOnesTooAlsoAfterARestart` show the fix, with
 `aCollectorAddsEarlierEqualRepliesOnceTheirTemplateShowsAnother` and `OverlappingImportsTest.anEqualReplyIsStoredOnceIfALaterRecordShowsThatItsTemplateHasReplies`.
 
-**Why it is open.** The operator knows the device, so a setting could replace the inference. That has not been tried. The inference also errs the other way: one flow that grew in a tunnel gives all later ones a reply. `LookAlikesTest.oneFlowThatGrewInATunnelGivesNoOtherAReply` is expected to fail.
+## Dropped replies left no gap, and a tunnel invented replies
+
+An independent model reviewer of the known limits found both, at 6c7137c4.
+
+**How it showed.** Of 3,001 replies, 1,001 were stored, with no gap even after the proof had come. And one IPFIX flow that grew by a tunnel's header gave all later ones a reply.
+
+**Fix.** The time of a template's first equal counts is saved. If any of them were not kept, the proof makes a gap from then on.
+In IPFIX, proof now takes more than encapsulation can add: over 322 bytes for each packet, which is Geneve's most, or over twice the packets. Less is held as `possible_reply`. What 0.2.0 took for proof in IPFIX must be shown again.
+
+**Test.** `LookAlikesTest.oneFlowThatGrewInATunnelGivesNoOtherAReply`, and in `ElementsTest`, `equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies` and `anEqualReplyThatARestartHasLostIsAGapOnceItProvesToBeOne`.
+
+**What remains.** Those replies are still lost, so `ElementsTest.anEqualReplyOutlastsARestart` is expected to fail. A packet that leaves in three fragments still passes for proof, and so do any differing counts in version 9.
+A setting could replace the inference, and has not been built. Until it was set, nProbe and Meraki would lose every reply, and a FortiGate would put a gap in every answer.

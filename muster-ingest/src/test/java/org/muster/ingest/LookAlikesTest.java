@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.packets.IpPacket;
@@ -82,7 +81,6 @@ class LookAlikesTest {
   }
 
   @Test
-  @ExpectedFailure("equal-reply-taken-for-a-repeat")
   void oneFlowThatGrewInATunnelGivesNoOtherAReply() {
     collect(Map.of(1, 60, 2, 1, 23, 84, 24, 1));
     found.rows.clear();

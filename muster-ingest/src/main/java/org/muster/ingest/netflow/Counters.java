@@ -10,6 +10,9 @@ import org.muster.ingest.totals.Volume;
 record Counters(Volume deltas, Volume totals) {
   private static final int IPV6_HEADER_BYTES = 40;
 
+  /** Geneve adds the most to a packet: 260 bytes, with Ethernet, UDP and IPv6 around them. */
+  private static final int LONGEST_ENCAPSULATION_BYTES = 322;
+
   /** The elements that can give one counter, with the nearest to the schema's meaning first. */
   private record Counter(ImmutableList<Element> deltas, ImmutableList<Element> totals) {
     long delta(DataRecord record) {
@@ -108,11 +111,17 @@ record Counters(Volume deltas, Volume totals) {
         || differ(record, Element.PACKETS, Element.OUT_PACKETS);
   }
 
-  /** Returns whether more went out than came in, which no router does to one flow. */
+  /** Returns whether more went out than a tunnel could have made of what came in. */
   static boolean haveMoreOutThanIn(DataRecord record) {
+    // A packet that has grown may leave in two fragments.
+    double packets =
+        Math.min((double) record.get(Element.OUT_PACKETS), 2.0 * record.get(Element.PACKETS));
+    double headers =
+        LONGEST_ENCAPSULATION_BYTES
+            * Math.max(packets, (double) Math.max(1, record.get(Element.PACKETS)));
     return record.get(Element.BYTES) != 0
-        && (record.get(Element.OUT_BYTES) > record.get(Element.BYTES)
-            || record.get(Element.OUT_PACKETS) > record.get(Element.PACKETS));
+        && (record.get(Element.OUT_BYTES) > record.get(Element.BYTES) + headers
+            || record.get(Element.OUT_PACKETS) > 2.0 * record.get(Element.PACKETS));
   }
 
   /** Returns whether the record describes both directions, as RFC 5103 and Cisco's firewalls do. */

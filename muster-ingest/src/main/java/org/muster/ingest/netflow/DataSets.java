@@ -80,7 +80,7 @@ final class DataSets {
     var _ = SampledPacket.expand(record);
     sink.begin(() -> textOf(header.exportMillis(), held.getRecord().asReadOnlyByteBuffer()));
     Applied applied = options.new OfSet(header, null).of(record);
-    Replies.Reading reply = replies.read(header.exporter(), template, record);
+    Replies.Reading reply = replies.read(header, template, record);
     pass(
         FlowRecords.read(header, record, applied, reply.isCertain()),
         reply,
@@ -119,7 +119,7 @@ final class DataSets {
       return;
     }
     Header header = message.header();
-    Replies.Reading reply = replies.read(header.exporter(), template, record);
+    Replies.Reading reply = replies.read(header, template, record);
     Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
     Supplier<String> raw = () -> rawOf(header, template, bytes.get());
     message.stream().noteRow(meaning.flow().timeMillis());

@@ -7,8 +7,11 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.RecordSink;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Settlement;
@@ -37,8 +40,8 @@ final class Replies {
    *
    * @param template the fingerprint of its exporter and layout
    */
-  record Reading(Presence presence, long template) {
-    private static final Reading NO_REPLY = new Reading(Presence.NONE, 0);
+  record Reading(Presence presence, long template, long exportMillis) {
+    private static final Reading NO_REPLY = new Reading(Presence.NONE, 0, 0);
 
     boolean isCertain() {
       return presence == Presence.CERTAIN;
@@ -52,6 +55,12 @@ final class Replies {
   private final Cache<Long, List<Flow>> equalReplies =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_WAITING_TEMPLATES).build();
 
+  /** The time of each such template's earliest flow with equal counts, to the minute. */
+  private final Cache<Long, Long> equalSince = Numbering.bounded();
+
+  /** Those of them whose equal replies have not all been kept. */
+  private final Cache<Long, Boolean> incomplete = Numbering.bounded();
+
   private final boolean isLive;
   private long changes;
 
@@ -63,7 +72,9 @@ final class Replies {
     this.isLive = isLive;
   }
 
-  Reading read(Exporter exporter, Template template, DataRecord record) {
+  Reading read(Header header, Template template, DataRecord record) {
+    Exporter exporter = header.exporter();
+    long sent = header.exportMillis();
     if (!Counters.haveOutCounts(record)) {
       return Reading.NO_REPLY;
     }
@@ -74,17 +85,19 @@ final class Replies {
     long key = fingerprint(exporter, template);
     boolean differ = Counters.haveOwnOutCounts(record);
     boolean isProof = differ && (!exporter.isIpfix() || Counters.haveMoreOutThanIn(record));
-    if (isProof && proved.asMap().putIfAbsent(key, 0L) == null) {
+    // What release 0.2.0 took for proof in IPFIX may have been a tunnel.
+    long proof = exporter.isIpfix() ? ~key : key;
+    if (isProof && proved.asMap().putIfAbsent(proof, 0L) == null) {
       changes++;
     }
-    if (proved.getIfPresent(key) != null) {
-      return new Reading(Presence.CERTAIN, key);
+    if (proved.getIfPresent(proof) != null) {
+      return new Reading(Presence.CERTAIN, key, sent);
     }
     if (!differ) {
-      return isLive ? new Reading(Presence.EQUAL_OR_REPEATED, key) : Reading.NO_REPLY;
+      return isLive ? new Reading(Presence.EQUAL_OR_REPEATED, key, sent) : Reading.NO_REPLY;
     }
     // Counts that stand alone make the record's own row, so they cannot be a further one.
-    return onlyOut ? Reading.NO_REPLY : new Reading(Presence.POSSIBLE, key);
+    return onlyOut ? Reading.NO_REPLY : new Reading(Presence.POSSIBLE, key, sent);
   }
 
   /** Holds or keeps a reply that is in doubt, or releases those that the record proves. */
@@ -93,12 +106,7 @@ final class Replies {
     long template = reading.template();
     switch (reading.presence()) {
       case NONE -> {}
-      case EQUAL_OR_REPEATED -> {
-        List<Flow> kept = equalReplies.asMap().computeIfAbsent(template, _ -> new ArrayList<>());
-        if (kept.size() < MOST_EQUAL_REPLIES) {
-          kept.add(replyTo(request, record));
-        }
-      }
+      case EQUAL_OR_REPEATED -> keep(template, replyTo(request, record));
       case POSSIBLE ->
           sink.remark(
               new HeldRecord(
@@ -106,12 +114,33 @@ final class Replies {
                   Long.toHexString(template),
                   raw.get(),
                   List.of(replyTo(request, record))));
-      case CERTAIN -> release(template, sink);
+      case CERTAIN -> release(template, reading.exportMillis(), sink);
     }
   }
 
-  private void release(long template, RecordSink sink) {
+  private void keep(long template, Flow reply) {
+    Long since = equalSince.getIfPresent(template);
+    if (since == null || reply.timeMillis() < since) {
+      equalSince.put(template, Math.floorDiv(reply.timeMillis(), 60_000) * 60_000);
+      changes++;
+    }
+    List<Flow> kept = equalReplies.asMap().computeIfAbsent(template, _ -> new ArrayList<>());
+    boolean isFull = kept.size() == MOST_EQUAL_REPLIES;
+    if (isFull || (since != null && kept.isEmpty())) {
+      incomplete.put(template, true);
+    }
+    if (!isFull) {
+      kept.add(reply);
+    }
+  }
+
+  private void release(long template, long exportMillis, RecordSink sink) {
     List<Flow> kept = equalReplies.asMap().remove(template);
+    Long since = equalSince.asMap().remove(template);
+    if (since != null && (incomplete.asMap().remove(template) != null || kept == null)) {
+      sink.missing(
+          new Gap(Table.FLOWS, since, Math.max(since, exportMillis), GapCause.MALFORMED, null));
+    }
     if (kept != null) {
       kept.forEach(sink::row);
     }
@@ -134,10 +163,11 @@ final class Replies {
   }
 
   void saveInto(SavedTemplates.Builder saved) {
-    saved.addAllWithReplies(proved.asMap().keySet());
+    saved.addAllWithReplies(proved.asMap().keySet()).putAllEqualCountsSince(equalSince.asMap());
   }
 
   void restore(SavedTemplates saved) {
+    equalSince.putAll(saved.getEqualCountsSinceMap());
     saved.getWithRepliesList().forEach(template -> proved.put(template, 0L));
   }
 

@@ -23,8 +23,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
+import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 
@@ -160,7 +162,7 @@ class ElementsTest {
 
   /** See journal/bugs/equal-reply-taken-for-a-repeat.md. */
   @Test
-  void anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther() {
+  void anEqualReplyThatARestartHasLostIsAGapOnceItProvesToBeOne() {
     decoder = new NetflowDecoder(found, _ -> {});
     sendOutCounts(900);
     decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 900, 23, 900))));
@@ -168,6 +170,28 @@ class ElementsTest {
     restart();
     sendOutCounts(5_000);
     assertThat(counts()).isEqualTo("0/900 0/900 0/900 back 0/5000");
+    assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "1001, 1"})
+  void equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies(int equal, int gaps) {
+    decoder = new NetflowDecoder(found, _ -> {});
+    for (int i = 0; i < equal; i++) {
+      sendOutCounts(900);
+    }
+    sendOutCounts(5_000, 5_000);
+    assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(gaps);
+  }
+
+  @Test
+  @ExpectedFailure("equal-reply-taken-for-a-repeat")
+  void anEqualReplyOutlastsARestart() {
+    decoder = new NetflowDecoder(found, _ -> {});
+    sendOutCounts(900);
+    restart();
+    sendOutCounts(5_000);
+    assertThat(found.rows).hasSize(4);
   }
 
   @Test
