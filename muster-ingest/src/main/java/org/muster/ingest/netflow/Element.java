@@ -61,6 +61,7 @@ enum Element {
   EVENT_MILLIS,
   EVENT_NTP,
   FIREWALL_EVENT,
+  NAT_EVENT,
   END_REASON,
   BIFLOW_DIRECTION,
   INPUT_INTERFACE,
@@ -148,6 +149,7 @@ enum Element {
       case 172, 174, 431 -> OTHER_TOTAL_PACKETS;
       case 190, 224 -> IP_LENGTH;
       case 191 -> IPV6_PAYLOAD_LENGTH;
+      case 230 -> NAT_EVENT;
       case 231 -> INITIATOR_BYTES;
       case 298 -> INITIATOR_PACKETS;
       case 232 -> REVERSE_BYTES;

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Direction;
@@ -20,6 +21,9 @@ final class FlowRecords {
   // Values of firewallEvent.
   static final int FLOW_DELETED = 2;
   private static final int FLOW_DENIED = 3;
+
+  /** The values of natEvent that end a session, by RFC 8158. */
+  private static final ImmutableSet<Long> NAT_SESSION_DELETED = ImmutableSet.of(2L, 5L, 7L);
 
   // Values of biflowDirection, which say what the record's source is.
   private static final int FROM_INITIATOR = 1;
@@ -58,14 +62,16 @@ final class FlowRecords {
    * Returns whether a later report will repeat this one's volume. A firewall such as Cisco's ASA
    * reports a connection when it is created, now and then while it lasts, and when it is deleted.
    * The last report has the whole volume, so only that one counts. Firewalls that use the ordinary
-   * delta counters report each byte once, in whichever event.
+   * delta counters report each byte once, in whichever event. A NAT's events are read likewise.
    */
   static boolean isRepeatedAtTeardown(DataRecord record) {
     long event = record.get(Element.FIREWALL_EVENT);
-    return event != 0
-        && event != FLOW_DELETED
-        && event != FLOW_DENIED
-        && !Counters.havePlainDeltas(record);
+    long ofNat = record.get(Element.NAT_EVENT);
+    boolean isInterim =
+        event != 0
+            ? event != FLOW_DELETED && event != FLOW_DENIED
+            : ofNat != 0 && !NAT_SESSION_DELETED.contains(ofNat);
+    return isInterim && !Counters.havePlainDeltas(record);
   }
 
   /** Throws {@link IllegalArgumentException} if a value is out of range. */

@@ -310,7 +310,7 @@ public final class NetflowDecoder {
       // number 9, so that value begins the next message.
       while (bytes.remaining() >= SET_HEADER_BYTES
           && !CheckedReads.onlyZerosRemain(bytes)
-          && (ipfix || bytes.getShort(bytes.position()) != Exporter.NETFLOW_V9)) {
+          && (ipfix || nextAfterFiller(bytes) != Exporter.NETFLOW_V9)) {
         int id = CheckedReads.unsigned16(bytes);
         ByteBuffer set =
             CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
@@ -328,6 +328,23 @@ public final class NetflowDecoder {
                   : new DataSet(set.id(), templates.find(header.sender(), set.id()), set.bytes()));
       read(header, data, place, now);
     }
+  }
+
+  /**
+   * Returns the next two bytes. Cisco's ACI fills messages up with zeros, and no set begins with
+   * four.
+   */
+  private static short nextAfterFiller(ByteBuffer bytes) {
+    if (bytes.getInt(bytes.position()) == 0) {
+      int next = bytes.position();
+      while (bytes.getShort(next) == 0) {
+        next++;
+      }
+      if (bytes.getShort(next) == Exporter.NETFLOW_V9) {
+        bytes.position(next);
+      }
+    }
+    return bytes.getShort(bytes.position());
   }
 
   private void templateSet(Header header, int id, ByteBuffer set, Supplier<String> place) {

@@ -11,6 +11,7 @@ import static org.muster.ingest.Exports.version9OptionSets;
 import static org.muster.ingest.netflow.ExportForms.NOON;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -210,6 +211,29 @@ class ElementsTest {
     decode(ipfix(NOON, 0, 0, flowSets(Map.of(1, 0, 23, 900))));
     assertThat(counts()).isEqualTo("0/900");
     assertThat(found.remarks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 2", "8 4 5 9", "16 10 6 7 11 17"})
+  void aNatSessionCountsOnce(String events) {
+    for (String event : events.split(" ", -1)) {
+      decode(ipfix(NOON, 0, 0, flowSets(fields("230=" + event))));
+    }
+    assertThat(found.rows).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "5", "1000"})
+  void messagesThatAreFilledWithZerosAreReadBackToBack(int zeros) {
+    byte[] filler = new byte[zeros];
+    decode(
+        Bytes.concat(
+            version9(NOON, 0, 0, version9FlowSets(Map.of(1, 60))),
+            filler,
+            version9(NOON, 1, 0, version9FlowSets(Map.of(1, 70))),
+            filler));
+    assertThat(counts()).isEqualTo("0/60 0/70");
+    assertThat(found.problems).isEmpty();
   }
 
   @Test
