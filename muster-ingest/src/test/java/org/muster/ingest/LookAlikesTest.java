@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.packets.IpPacket;
@@ -76,14 +75,12 @@ class LookAlikesTest {
   }
 
   @Test
-  @ExpectedFailure("flows-before-the-first-options-are-guessed-at")
   void aFlowWithUptimesAwaitsItsExportersFirstBootTime() {
     collect(Map.of(1, 60, 22, 1_000, 21, 2_000));
     assertThat(found.rows).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("equal-reply-taken-for-a-repeat")
   void oneFlowThatGrewInATunnelGivesNoOtherAReply() {
     collect(Map.of(1, 60, 2, 1, 23, 84, 24, 1));
     found.rows.clear();

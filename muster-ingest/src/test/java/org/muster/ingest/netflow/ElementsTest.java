@@ -11,6 +11,7 @@ import static org.muster.ingest.Exports.version9OptionSets;
 import static org.muster.ingest.netflow.ExportForms.NOON;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -23,8 +24,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
+import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 
@@ -160,7 +163,7 @@ class ElementsTest {
 
   /** See journal/bugs/equal-reply-taken-for-a-repeat.md. */
   @Test
-  void anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther() {
+  void anEqualReplyThatARestartHasLostIsAGapOnceItProvesToBeOne() {
     decoder = new NetflowDecoder(found, _ -> {});
     sendOutCounts(900);
     decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 900, 23, 900))));
@@ -168,6 +171,28 @@ class ElementsTest {
     restart();
     sendOutCounts(5_000);
     assertThat(counts()).isEqualTo("0/900 0/900 0/900 back 0/5000");
+    assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "1001, 1"})
+  void equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies(int equal, int gaps) {
+    decoder = new NetflowDecoder(found, _ -> {});
+    for (int i = 0; i < equal; i++) {
+      sendOutCounts(900);
+    }
+    sendOutCounts(5_000, 5_000);
+    assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(gaps);
+  }
+
+  @Test
+  @ExpectedFailure("equal-reply-taken-for-a-repeat")
+  void anEqualReplyOutlastsARestart() {
+    decoder = new NetflowDecoder(found, _ -> {});
+    sendOutCounts(900);
+    restart();
+    sendOutCounts(5_000);
+    assertThat(found.rows).hasSize(4);
   }
 
   @Test
@@ -186,6 +211,29 @@ class ElementsTest {
     decode(ipfix(NOON, 0, 0, flowSets(Map.of(1, 0, 23, 900))));
     assertThat(counts()).isEqualTo("0/900");
     assertThat(found.remarks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 2", "8 4 5 9", "16 10 6 7 11 17"})
+  void aNatSessionCountsOnce(String events) {
+    for (String event : events.split(" ", -1)) {
+      decode(ipfix(NOON, 0, 0, flowSets(fields("230=" + event))));
+    }
+    assertThat(found.rows).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "5", "1000"})
+  void messagesThatAreFilledWithZerosAreReadBackToBack(int zeros) {
+    byte[] filler = new byte[zeros];
+    decode(
+        Bytes.concat(
+            version9(NOON, 0, 0, version9FlowSets(Map.of(1, 60))),
+            filler,
+            version9(NOON, 1, 0, version9FlowSets(Map.of(1, 70))),
+            filler));
+    assertThat(counts()).isEqualTo("0/60 0/70");
+    assertThat(found.problems).isEmpty();
   }
 
   @Test
