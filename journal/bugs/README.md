@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A raw NetFlow file ended at its first message that was filled with zeros](zero-filled-messages-ended-a-raw-file.md)
 - [Retyping a webhook's URL dropped its secret](retyped-webhook-lost-its-secret.md)
 - [A refused Watch overwrote the saved question](refused-watch-overwrote-its-question.md)
 - [The console's lists and drafts vanished](lists-and-drafts-vanished.md)
@@ -118,6 +119,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A member that holds a role can falsify an answer](role-holder-can-falsify-an-answer.md)
+- [A NAT session counted as two flows](nat-session-counted-twice.md)
 - [Withdrawn lines came back with a backup that had them in another batch](withdrawal-missed-another-backups-batch.md)
 - [Two switches misread their arguments](switches-misread-their-arguments.md)
 - [The console's sources hid malformed lines](sources-hid-malformed-lines.md)
@@ -384,6 +387,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [A root could name itself the only reducer](root-could-name-itself-the-only-reducer.md)
 - [Signing out left the last analyst's questions and rows](signing-out-left-questions-behind.md)
 - [A private draft came back addressed to the pact](private-draft-went-to-the-pact.md)
 - [An expired grant came back under a clock that was set back](expired-grant-came-back-under-a-slow-clock.md)
