@@ -1,6 +1,7 @@
 package org.muster.peer.process;
 
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -111,7 +112,7 @@ class PassesIT {
 
     assertThat(text(ask(sql))).isEqualTo("[[20.0.0.0,60],[20.0.0.1,60]]");
     List<Release> passes = releases(sql, 3);
-    assertThat(Plan.parseFrom(passes.get(1).plan()).hasCounterexamples()).isTrue();
+    assertThat(Plan.parseFrom(requireNonNull(passes.get(1).plan())).hasCounterexamples()).isTrue();
     assertThat(passes.getLast().rows()).isEqualTo(SMALL_FLOWS + LEADERS);
   }
 
