@@ -18,7 +18,7 @@ final class Announcement {
    * How long the slowest witnesses are awaited. One that has replied is then asked to pass the note
    * on to them. If there is no quorum, all are, and the rest of the site's vicinity is told too.
    */
-  private static final long GRACE_MILLIS = 400;
+  static final long GRACE_MILLIS = 400;
 
   /**
    * How long the calls stay open. A slow witness may still take the note after the batch has been
@@ -55,11 +55,14 @@ final class Announcement {
     this.replies = replies;
   }
 
-  void send(Set<String> sites) {
+  /**
+   * @param appoints whether the note changes the witnesses, which may take the word of others
+   */
+  void send(Set<String> sites, boolean appoints) {
     witnesses.addAll(sites);
     awaited.addAll(sites);
-    sites.forEach(this::tell);
-    overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
+    sites.forEach(site -> tell(site, false));
+    overlay.loop().schedule(GRACE_MILLIS, () -> endGrace(appoints));
     overlay.loop().schedule(LIFETIME_MILLIS, this::expire);
   }
 
@@ -97,8 +100,9 @@ final class Announcement {
     return true;
   }
 
-  private void tell(String site) {
-    NoteRequest request = NoteRequest.newBuilder().setNote(note).setDurable(true).build();
+  private void tell(String site, boolean isSpare) {
+    NoteRequest request =
+        NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
     calls.add(overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, listener(site)));
   }
 
@@ -125,13 +129,13 @@ final class Announcement {
     };
   }
 
-  private void endGrace() {
+  private void endGrace(boolean appoints) {
     graceIsOver = true;
     holders.forEach(this::askToPassOn);
     if (!isQuorum.test(holders)) {
       Witnesses.vicinityOf(overlay.self(), overlay).stream()
           .filter(site -> !witnesses.contains(site) && !overlay.detector().suspects(site))
-          .forEach(this::tell);
+          .forEach(site -> tell(site, !appoints));
     }
     review();
   }

@@ -193,7 +193,7 @@ final class Announcer {
     Set<String> sites = new LinkedHashSet<>(after.sites());
     sites.addAll(before.sites());
     sites.addAll(Witnesses.inReach(overlay));
-    announcement.send(sites);
+    announcement.send(sites, !after.equals(before));
     announcement.whenQuorumHasIt(
         () -> {
           mayBeOvertaken &= !announcement.equals(lastAnnouncement);

@@ -18,6 +18,7 @@ final class Edition {
   private final long atStart;
   private long saved;
   private long highestNoted;
+  private boolean isRising;
 
   /** What had been stored at the last rise. No run begins with this, so each raises the edition. */
   private long storedAtRise = -1;
@@ -47,11 +48,13 @@ final class Edition {
   void follow(LongSupplier stored) {
     loop.schedule(REVIEW_EVERY_MILLIS, () -> follow(stored));
     long count = stored.getAsLong();
-    if (count != storedAtRise || highestNoted > saved) {
+    if (!isRising && (count != storedAtRise || highestNoted > saved)) {
+      isRising = true;
       long next = Math.max(saved, highestNoted) + 1;
       file.save(
           SavedEdition.newBuilder().setNumber(next).build()::toByteString,
           written -> {
+            isRising = false;
             if (written) {
               saved = next;
               storedAtRise = count;

@@ -51,7 +51,7 @@ public final class SavedFile {
 
   private void writeFor(List<Consumer<Boolean>> served, Runnable finished) {
     ByteString bytes = content.get();
-    loop.offload(
+    loop.offloadRoutine(
         () -> write(bytes),
         problem -> {
           if (problem.isPresent() && !failing) {

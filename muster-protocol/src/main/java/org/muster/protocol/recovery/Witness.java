@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -44,7 +43,7 @@ final class Witness {
   private static final int LARGEST_NOTE_BYTES = 384;
 
   private final Overlay overlay;
-  private final SavedFile file;
+  private final NotebookWriter writer;
   private final BiConsumer<String, Boolean> starts;
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
@@ -61,14 +60,6 @@ final class Witness {
   /** Whether the notebook may be an older copy, for all that this peer has heard since it began. */
   private boolean unchecked = true;
 
-  private long changes;
-  private long savedChanges;
-
-  /** Counts the notes that said more than a new edition, which would otherwise echo for ever. */
-  private long news;
-
-  private long savedNews;
-
   /** The roster when it had first caught up. Sites that it lacks sent no note to an earlier run. */
   private @Nullable Roster rosterAtStart;
 
@@ -78,7 +69,8 @@ final class Witness {
   Witness(Overlay overlay, Disk disk, BiConsumer<String, Boolean> starts) throws IOException {
     this.overlay = overlay;
     this.starts = starts;
-    file = new SavedFile(overlay.loop(), disk, "notebook");
+    SavedFile file = new SavedFile(overlay.loop(), disk, "notebook");
+    writer = new NotebookWriter(overlay.loop(), file, this::notebook);
     Optional<Notebook> saved = file.load(Notebook.parser());
     Notebook notebook = saved.orElse(Notebook.getDefaultInstance());
     notes = new TreeMap<>(notebook.getNotesMap());
@@ -108,8 +100,7 @@ final class Witness {
   private void recordSitesKnownAtLoss() {
     if (incomplete && knownAtLoss.isEmpty() && rosterAtStart != null) {
       rosterAtStart.everyKey().keySet().forEach(site -> knownAtLoss.add(Member.idOf(site)));
-      changes++;
-      save(_ -> {});
+      writer.saveNewState();
     }
   }
 
@@ -120,7 +111,7 @@ final class Witness {
 
   /** Returns a count that rises when the notebook on the disk has gained something. */
   long savedNews() {
-    return savedNews;
+    return writer.savedNews();
   }
 
   boolean isUnchecked() {
@@ -130,8 +121,7 @@ final class Witness {
   /** This peer has compared its disk with what all the members in reach remember of it. */
   void ownDiskWasCompared() {
     if (unchecked && beganWithoutNotebook) {
-      changes++;
-      save(_ -> {});
+      writer.saveNewState();
     }
     unchecked = false;
   }
@@ -142,8 +132,7 @@ final class Witness {
     renewed.clear();
     knownAtLoss.clear();
     recordSitesKnownAtLoss();
-    changes++;
-    save(_ -> {});
+    writer.saveNewState();
   }
 
   private boolean vouchesFor(String site) {
@@ -170,14 +159,14 @@ final class Witness {
     if (request.hasNote()) {
       keep(site, request.getNote());
       if (incomplete && renewed.add(site)) {
-        changes++;
+        writer.changed(site);
       }
       setDubious(site, false);
     }
     if (request.hasProvisional() && supersedes(site, request.getProvisional(), provisional)) {
       provisional.put(site, request.getProvisional());
-      news++;
-      changes++;
+      writer.countNews();
+      writer.changed(site);
     }
     if (request.getStarting()) {
       starts.accept(site, request.getWentBack());
@@ -189,7 +178,8 @@ final class Witness {
           .forEach(other -> pass(site, other));
     }
     if (request.getDurable()) {
-      save(saved -> responder.reply(reply.setUnsaved(!saved).build()));
+      writer.save(
+          site, request.getSpare(), saved -> responder.reply(reply.setUnsaved(!saved).build()));
     } else {
       responder.reply(reply.build());
     }
@@ -199,18 +189,18 @@ final class Witness {
     if (supersedes(site, note, notes)) {
       Note earlier = notes.put(site, note);
       if (earlier == null || Notes.SUBSTANCE.compare(note, earlier) > 0) {
-        news++;
+        writer.countNews();
       }
       passedTo.remove(site);
       provisional.computeIfPresent(
           site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);
-      changes++;
+      writer.changed(site);
     }
   }
 
   private void setDubious(String site, boolean isDubious) {
     if (isDubious ? dubious.add(site) : dubious.remove(site)) {
-      changes++;
+      writer.changed(site);
     }
   }
 
@@ -290,10 +280,11 @@ final class Witness {
   }
 
   private void takePassed(PassedNote passed, Responder<Empty> responder) {
-    if (Notes.isSignedBy(overlay, passed.getSite(), passed.getNote())
-        || mayBearReplacedKey(passed, responder.caller())) {
-      String site = passed.getSite();
-      boolean wasHeld = Objects.equals(notes.get(site), passed.getNote());
+    String site = passed.getSite();
+    boolean wasHeld = Objects.equals(notes.get(site), passed.getNote());
+    if ((!wasHeld || dubious.contains(site))
+        && (Notes.isSignedBy(overlay, site, passed.getNote())
+            || mayBearReplacedKey(passed, responder.caller()))) {
       keep(site, passed.getNote());
       boolean isHeld = Objects.equals(notes.get(site), passed.getNote());
       // A note that this witness had already is no worse for coming back with a doubt.
@@ -301,7 +292,7 @@ final class Witness {
         setDubious(site, passed.getDubious());
       }
     }
-    save(_ -> responder.reply(Empty.getDefaultInstance()));
+    writer.save(site, false, _ -> responder.reply(Empty.getDefaultInstance()));
   }
 
   /**
@@ -318,27 +309,9 @@ final class Witness {
   }
 
   private void saveLazily() {
-    save(_ -> {});
+    writer.saveAll();
     long jitter = overlay.loop().random().nextLong(LAZY_SAVE_MILLIS / 4);
     overlay.loop().schedule(LAZY_SAVE_MILLIS - jitter, this::saveLazily);
-  }
-
-  private void save(Consumer<Boolean> done) {
-    long wanted = changes;
-    long newsWanted = news;
-    if (savedChanges == wanted) {
-      done.accept(true);
-      return;
-    }
-    file.save(
-        this::notebook,
-        saved -> {
-          if (saved) {
-            savedChanges = Math.max(savedChanges, wanted);
-            savedNews = Math.max(savedNews, newsWanted);
-          }
-          done.accept(saved);
-        });
   }
 
   private ByteString notebook() {

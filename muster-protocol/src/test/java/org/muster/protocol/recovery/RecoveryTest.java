@@ -5,6 +5,8 @@ import static org.muster.protocol.recovery.Standing.CHECKING;
 import static org.muster.protocol.recovery.Standing.INTACT;
 import static org.muster.protocol.recovery.Standing.RECOVERING;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -93,6 +95,96 @@ class RecoveryTest {
     site.ingest();
     site.restore(whole);
     assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aBatchCostsEachWitnessOneNotebookAndOneEditionAndNobodyElseAnything() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    world.runFor(180_000);
+    long before = writes();
+
+    site.ingest();
+    world.runFor(1_000);
+    assertThat(sites.values().stream().filter(other -> other.hasOnDiskABatchOf(site)))
+        .containsExactlyInAnyOrderElementsOf(site.witnesses());
+    assertThat(writes() - before).isLessThanOrEqualTo(2 * Witnesses.COUNT);
+  }
+
+  @Test
+  void aNoteThatIsRepeatedWhileItIsBeingWrittenIsWrittenOnce() {
+    Site site = startPact();
+    world.runFor(180_000);
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(5_000));
+    SimulatedDisk disk = site.witnesses().getFirst().host.disk();
+    long before = disk.writes();
+
+    site.beginToIngest();
+    for (int second = 0; second < 10; second++) {
+      world.runFor(1_020);
+      site.recovery.announce();
+    }
+    assertThat(disk.writes() - before).isOne();
+    assertThat(site.witnesses()).allMatch(witness -> witness.hasOnDiskABatchOf(site));
+  }
+
+  @Test
+  void othersHaveABatchOnDiskBeforeItIsAcknowledgedIfTheWitnessesDisksHang() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    site.ingest();
+    assertThat(sites.values().stream().filter(other -> other.hasOnDiskABatchOf(site))).hasSize(24);
+  }
+
+  @Test
+  void andSoonAfterIfTheirOwnDisksAreSlow() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    sites.values().forEach(each -> each.host.loop().slowDisk(1_000));
+    sites.values().stream().filter(each -> !each.equals(site)).forEach(Site::beginToIngest);
+    world.runFor(2_500);
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    site.ingest();
+    world.runFor(7_000);
+    assertThat(sites.values().stream().filter(other -> other.hasOnDiskABatchOf(site))).hasSize(24);
+  }
+
+  /** Eight notebooks and two editions for each batch, and up to two notebooks of spares. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 200, 300, 500, 1_000, 4_000})
+  void theWritesAndNotesForABatchAreFewHoweverSlowTheDisks(long diskMillis) {
+    roster = SeededPact.of(48).roster();
+    startPact();
+    world.runFor(60_000);
+    long before = writes();
+    Multiset<String> requests = HashMultiset.create();
+    world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
+    int batches = 0;
+    for (Site site : sites.values()) {
+      site.host.loop().slowDisk(diskMillis);
+      for (long at = site.host.loop().random().nextLong(10_000); at < 60_000; at += 10_000) {
+        site.host.loop().schedule(at, site::beginToIngest);
+        batches++;
+      }
+    }
+    world.runFor(60_000);
+    assertThat(writes() - before).isLessThanOrEqualTo(12L * batches);
+    // A batch and an edition for each witness, or for the whole vicinity if they are late.
+    int told = diskMillis < 200 ? Witnesses.COUNT : 4 * Witnesses.COUNT;
+    assertThat(requests.count("note")).isLessThanOrEqualTo(2 * told * batches);
+  }
+
+  @Test
+  void aNoteThatIsStillBeingWrittenConfirmsNothing() {
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(2_000));
+    site.batches.add(++contents);
+    site.recovery.announce();
+    world.runFor(1_900);
+    assertThat(site.recovery.confirmedSequence()).isZero();
+    world.runFor(60_000);
+    assertThat(site.recovery.confirmedSequence()).isEqualTo(1);
   }
 
   @Test
@@ -1752,6 +1844,10 @@ class RecoveryTest {
     cut.cancel();
   }
 
+  private long writes() {
+    return sites.values().stream().mapToLong(site -> site.host.disk().writes()).sum();
+  }
+
   private static List<String> names(List<Site> some) {
     return some.stream().map(site -> site.name).toList();
   }
@@ -1838,6 +1934,20 @@ class RecoveryTest {
       long start = world.now();
       return world.<Long>await(
           5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
+    }
+
+    void beginToIngest() {
+      batches.add(++contents);
+      recovery.whenNoted(() -> {});
+    }
+
+    boolean hasOnDiskABatchOf(Site site) {
+      try {
+        Notebook notebook = Notebook.parseFrom(host.disk().read("notebook").orElseThrow());
+        return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence() > 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     boolean accept() {

@@ -38,6 +38,7 @@ public final class EventLoops implements AutoCloseable {
   private final List<LoopThread> loopThreads = new ArrayList<>();
   private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
+  private final ThreadPoolExecutor forRoutine;
   private final ThreadPoolExecutor forComputing;
 
   private final AtomicReference<@Nullable Long> firstLostTaskNanos = new AtomicReference<>();
@@ -59,6 +60,7 @@ public final class EventLoops implements AutoCloseable {
     }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
+    forRoutine = newPool("routine", threads);
     forComputing = newPool("compute", threads);
   }
 
@@ -97,6 +99,7 @@ public final class EventLoops implements AutoCloseable {
         thread.group().next(),
         thread.coalescing(),
         forDisks,
+        forRoutine,
         forComputing,
         wallClock,
         () -> firstLostTaskNanos.compareAndSet(null, System.nanoTime()));
@@ -115,6 +118,7 @@ public final class EventLoops implements AutoCloseable {
   @Override
   public void close() {
     forDisks.shutdown();
+    forRoutine.shutdown();
     forComputing.shutdown();
     loopThreads.stream()
         .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
@@ -122,6 +126,7 @@ public final class EventLoops implements AutoCloseable {
         .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {
       forDisks.awaitTermination(2, SECONDS);
+      forRoutine.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

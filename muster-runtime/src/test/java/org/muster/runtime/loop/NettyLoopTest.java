@@ -76,6 +76,18 @@ class NettyLoopTest {
   }
 
   @Test
+  void otherWorkForTheDiskDoesNotQueueBehindRoutineWrites() throws Exception {
+    CompletableFuture<String> disk = new CompletableFuture<>();
+    for (int write = 0; write < 100; write++) {
+      loop.offloadRoutine(disk::join, events::add);
+    }
+    loop.offload(() -> "stored", events::add);
+
+    assertThat(events.poll(60, SECONDS)).isEqualTo("stored");
+    disk.complete("written");
+  }
+
+  @Test
   void closingOnePeerLeavesItsNeighbourRunning() throws Exception {
     loop.close();
     loop.execute(() -> events.add("closed"));

@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
   private boolean unreadable;
   private boolean lookUpsFail;
   private long stamp = 1;
+  private long writes;
   private long capacity = AMPLE_BYTES;
 
   /** What a disk held at one moment. */
@@ -59,10 +60,16 @@ public final class SimulatedDisk implements Disk {
     if (full) {
       throw new IOException("No space left on device");
     }
+    writes++;
     files.put(
         name,
         LAST_WRITTEN.merge(
             name.hashCode(), content, (last, next) -> last.equals(next) ? last : next));
+  }
+
+  /** Counts the writes to this folder. Each costs a real disk two syncs. */
+  public long writes() {
+    return writes;
   }
 
   @Override

@@ -22,6 +22,7 @@ public final class SimulatedLoop implements Loop {
   private boolean paused;
   private boolean stopped;
   private boolean diskStalls;
+  private long diskDelayMillis;
   private boolean computingStalls;
   private long stepsToFault;
   private Runnable fault = () -> {};
@@ -38,6 +39,11 @@ public final class SimulatedLoop implements Loop {
   public void afterSteps(int steps, Runnable fault) {
     stepsToFault = steps;
     this.fault = fault;
+  }
+
+  /** Work that is given to {@link #offload} from now on takes that much longer. */
+  public void slowDisk(long millis) {
+    diskDelayMillis = millis;
   }
 
   /** No work that is given to {@link #offload} from now on ever ends. */
@@ -80,14 +86,14 @@ public final class SimulatedLoop implements Loop {
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
     if (!diskStalls) {
-      runAside(work, done);
+      runAside(diskDelayMillis, work, done);
     }
   }
 
   @Override
   public <T> void compute(Supplier<T> work, Consumer<T> done) {
     if (!computingStalls) {
-      runAside(work, done);
+      runAside(0, work, done);
     }
   }
 
@@ -95,9 +101,9 @@ public final class SimulatedLoop implements Loop {
    * Runs the work and its callback as two events, so that a crash can come before the work or
    * between the two.
    */
-  private <T> void runAside(Supplier<T> work, Consumer<T> done) {
+  private <T> void runAside(long delayMillis, Supplier<T> work, Consumer<T> done) {
     schedule(
-        random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS),
+        delayMillis + random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS),
         () -> {
           T result = work.get();
           schedule(random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS), () -> done.accept(result));
