@@ -432,6 +432,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [Sites that shared a slow disk multiplied its work, and answers queued behind it](slow-disk-multiplied-its-own-work.md)
 - [`POST /v1/tables/…` took no JSON lines](tables-took-no-json-lines.md)
 - [Ten small faults of the console](small-faults-of-the-console.md)
 - [A restored folder could not be backed up before its first start](restored-folder-could-not-be-backed-up.md)
