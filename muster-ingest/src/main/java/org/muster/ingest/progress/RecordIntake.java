@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +120,7 @@ public final class RecordIntake {
     RecordHashes site = new RecordHashes(transaction);
     Judgement judgement = new Judgement(offer, site);
     describeOriginals(judgement, outcome);
-    new SharedBatches(transaction).add(judgement.sharedBatches(), offer.origin());
+    new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
     write(
         offer,
         sort(offer, formerError, judgement, transaction, outcome),
@@ -138,6 +140,19 @@ public final class RecordIntake {
                 new RecordHashes(transaction), store.head().retainedFromMillis())
         ? ChronoUnit.MILLENNIA.getDuration()
         : request.formerError();
+  }
+
+  /**
+   * An import that finds other values stored fails, so it has confirmed nothing of their batches.
+   */
+  private static Set<Long> reliedOn(Offer offer, Judgement judgement, Admitted.Builder outcome) {
+    Set<Long> batches = new HashSet<>(judgement.sharedBatches());
+    if (!offer.reader().follows()) {
+      outcome.getCopiedBatchesList().stream()
+          .filter(CopiedBatch::getDiffers)
+          .forEach(batch -> batches.remove(batch.getSequence()));
+    }
+    return batches;
   }
 
   private static void count(Receipt receipt, Admitted.Builder outcome) {

@@ -5,8 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.HeapAccounts;
@@ -31,6 +29,7 @@ final class BlocklistLoader {
 
   private final SiteStore store;
   private final SourceStatus status;
+  private final ListVersions versions = new ListVersions();
   private volatile List<Path> files;
   private volatile Interruption reading = new Interruption();
   private volatile @Nullable String refused;
@@ -50,7 +49,8 @@ final class BlocklistLoader {
   }
 
   /** Once this returns, no list of other files is committed. Any thread may call it. */
-  synchronized void use(List<Path> wanted) {
+  synchronized void use(List<Path> wanted, List<BlocklistFeed> feeds) {
+    versions.use(feeds);
     refused = null;
     if (!wanted.equals(files)) {
       interrupt();
@@ -77,7 +77,7 @@ final class BlocklistLoader {
       readBookmark();
     }
     List<Path> ofStep = files;
-    String version = version(ofStep);
+    String version = versions.of(ofStep);
     boolean stable = version.equals(seen);
     seen = version;
     if (version.equals(refused)) {
@@ -142,7 +142,7 @@ final class BlocklistLoader {
   /** Returns false if the files have changed meanwhile, or others are wanted. */
   private synchronized boolean commit(RowList list, ListEndings endings, String version)
       throws IOException {
-    if (!version.equals(version(files))) {
+    if (!version.equals(versions.of(files))) {
       return false;
     }
     store.append(
@@ -177,16 +177,5 @@ final class BlocklistLoader {
   /** A file's size comes last in its version. */
   private boolean hadContent(Path file) {
     return loaded.lines().anyMatch(line -> line.startsWith(file + " [") && !line.endsWith(" 0]"));
-  }
-
-  private static String version(List<Path> files) throws IOException {
-    StringBuilder version = new StringBuilder();
-    for (Path file : files) {
-      // Some tools give every file one time of last change, but none can set the ctime.
-      Map<String, Object> attributes =
-          Files.readAttributes(file, "unix:size,lastModifiedTime,ino,ctime");
-      version.append(file + " " + new TreeMap<>(attributes).values() + "\n");
-    }
-    return version.toString();
   }
 }

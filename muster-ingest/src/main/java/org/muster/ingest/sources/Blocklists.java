@@ -39,7 +39,7 @@ final class Blocklists implements Closeable {
   }
 
   void use(List<Path> files, List<BlocklistFeed> feeds) {
-    loader.use(files);
+    loader.use(files, feeds);
     fetch(feeds);
     if (files.isEmpty()) {
       shown.remove(status);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -42,13 +43,14 @@ final class FeedFetcher {
    */
   boolean step() throws IOException {
     Path copy = feed.copy();
+    Path next = copy.resolveSibling(".next");
+    MoreFiles.createParentDirectories(copy);
+    adoptFormerCopy(copy, next);
     if (Files.exists(copy)
         && Math.abs(System.currentTimeMillis() - Files.getLastModifiedTime(copy).toMillis())
             < feed.refresh().toMillis()) {
       return false;
     }
-    MoreFiles.createParentDirectories(copy);
-    Path next = copy.resolveSibling(".next");
     Files.deleteIfExists(next);
     work = new Interruption();
     try {
@@ -67,13 +69,12 @@ final class FeedFetcher {
       throw new RefusedListException("the server replied " + reply.statusCode());
     }
     BlocklistFile fetched = BlocklistFile.survey(reply.body(), "the reply");
-    if (!fetched.hasEntries()) {
+    if (!fetched.hasEntries() && (fetched.hasMalformedLines() || lastList(copy).isPresent())) {
       throw new RefusedListException("the reply has no entries");
     }
     if (fetched.isUnterminated()
         && !announcesItsEnd(reply)
-        && Files.exists(copy)
-        && endsInANewline(copy)) {
+        && lastList(copy).filter(last -> !last.isUnterminated()).isPresent()) {
       throw new RefusedListException("the reply breaks off inside a line");
     }
     try (FileChannel written = FileChannel.open(reply.body(), StandardOpenOption.WRITE)) {
@@ -82,12 +83,20 @@ final class FeedFetcher {
     Files.move(reply.body(), copy, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static boolean endsInANewline(Path copy) {
+  private static Optional<BlocklistFile> lastList(Path copy) {
     try {
-      BlocklistFile last = BlocklistFile.survey(copy, "the copy");
-      return last.hasEntries() && !last.isUnterminated();
+      return Optional.of(BlocklistFile.survey(copy, "the copy")).filter(BlocklistFile::hasEntries);
     } catch (IOException worthReplacing) {
-      return false;
+      return Optional.empty();
+    }
+  }
+
+  /** Release 0.2.0 named it after the end of its URL. */
+  private static void adoptFormerCopy(Path copy, Path next) throws IOException {
+    for (Path former : MoreFiles.listFiles(copy.resolveSibling(""))) {
+      if (!former.equals(next) && !Files.exists(copy)) {
+        Files.move(former, copy, StandardCopyOption.ATOMIC_MOVE);
+      }
     }
   }
 

@@ -29,10 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.BatchEntry;
 import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.Withdrawal;
 
 @Timeout(120)
 class BlocklistsTest {
@@ -69,6 +71,43 @@ class BlocklistsTest {
     fetch(head(TWO) + TWO);
     assertThatThrownBy(() -> fetch(head(body) + body)).hasMessageContaining("stays in force");
     assertThat(feed.copy()).hasContent(TWO);
+  }
+
+  @Test
+  @ExpectedFailure("error-reply-read-as-one-entry")
+  void norDoesAnErrorThatBeginsWithAnAddress() throws Exception {
+    aReplyThatIsNoListDoesNotReplaceTheCopy("198.51.100.8 has exceeded its download limit.\n");
+  }
+
+  @Test
+  void aFeedThatNeverHadEntriesMayHaveNone() throws Exception {
+    fetch(OK + "\r\n# None.\n");
+    assertThat(feed.copy()).hasContent("# None.\n");
+  }
+
+  @Test
+  void theLastReleasesCopyStaysInForce() throws Exception {
+    Files.writeString(Files.createDirectories(feed.copy().getParent()).resolve("drop.txt"), TWO);
+    assertThatThrownBy(() -> fetch(head(""))).hasMessageContaining("stays in force");
+    assertThat(feed.copy()).hasContent(TWO);
+  }
+
+  @Test
+  void aWithdrawnFeedStaysOutUntilItsContentChanges() throws Exception {
+    BlocklistLoader loader = new BlocklistLoader(List.of(), store, new SourceStatus("b"));
+    loader.use(List.of(feed.copy()), List.of(feed));
+    load(TWO, loader);
+    store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+    load(TWO, loader);
+    assertThat(entries()).isZero();
+    load("::1\n", loader);
+    assertThat(entries()).isOne();
+  }
+
+  private void load(String list, BlocklistLoader loader) throws Exception {
+    fetch(head(list) + list);
+    loader.step();
+    loader.step();
   }
 
   @Test
@@ -174,7 +213,7 @@ class BlocklistsTest {
     loader.step();
     BlockedNetwork posted = new BlockedNetwork(IpNetwork.parse("192.0.2.0/24"), null, null);
     store.append(LogBatch.of(Table.BLOCKLIST, List.of(posted, posted)));
-    loader.use(List.of());
+    loader.use(List.of(), List.of());
     loader.step();
     loader.step();
     assertThat(store.head().sequence()).isEqualTo(2);

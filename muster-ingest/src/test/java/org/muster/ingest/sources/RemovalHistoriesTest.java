@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.store.HotCopy;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -181,6 +183,20 @@ class RemovalHistoriesTest {
     take(Step.WITHDRAW);
     goBackTo(withOneBatch, Set.of());
     assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
+  @Test
+  void aFailedImportReliesOnNoBatch() throws Exception {
+    Path file =
+        Files.writeString(
+            top.resolve("old.log"), FirewallLog.lines("old", 100, 120).replace("Z ", " "));
+    Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {});
+    new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {}).read(file, Findings.OPTIONS);
+    importer.read(
+        file, new LineOptions(Findings.OPTIONS.clock().withZone(ZoneOffset.ofHours(1)), "drop"));
+    assertThat(importer.changedRecords()).isEqualTo(20);
+    assertThat(store.withdraw(Withdrawal.ofBatches(List.of(lastBatch()))).withdrawnRows())
+        .isEqualTo(20);
   }
 
   @Test
