@@ -5,7 +5,7 @@
 | one history | the other | Muster takes |
 | --- | --- | --- |
 | A relay forwards two lines of a host | That host's log is cut twice after its name, and goes on each time | the first, so both lines get the earlier header's time |
-| A FortiGate logs a short session that ends in `sentbyte=12` | A relay cuts `sentbyte=1234` below 900 characters, and has cut no other message yet | the first |
+| A FortiGate logs a short session that ends in `sentpkt=1` | A relay cuts `sentpkt=12` below 900 characters, and has cut no other message yet | the first |
 | A file in local time is rotated in the first of the two equal hours, and loses its time of change | It is silent for over an hour, and its last lines are of the second | the first; and the reverse at a file's start |
 | An ASA's interface `t` sees `2001:2001:db8::1` | Its interface `t:2001` sees `2001:db8::1` | the first |
 

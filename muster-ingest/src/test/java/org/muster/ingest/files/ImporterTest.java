@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
@@ -275,6 +276,15 @@ class ImporterTest {
   @Test
   void aTableIsImportedWhenItHasBeenCutInsideItsLastNumber() throws Exception {
     assertThatCode(() -> importWithHalfANumber(4_000)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("cut-last-value-stored-as-whole")
+  void aTablesLastNumberThatMayBeCutIsNotStored() throws Exception {
+    load(
+        LogFormat.CSV,
+        file("ts,src_ip,dst_ip,proto,packets,bytes\n2027-01-01T00:00:00Z,::1,::2,6,1,123"));
+    assertThat(count(store, Table.FLOWS)).isZero();
   }
 
   private void importWithHalfANumber(int length) throws Exception {

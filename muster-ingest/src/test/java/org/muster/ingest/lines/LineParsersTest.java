@@ -420,6 +420,17 @@ class LineParsersTest {
     assertThat(parsed("fortigate", line).rows).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56"})
+  void butOneThatEndsInACountOfBytesIsHeld(String end) {
+    String line =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"close\" duration=1 ";
+    Findings found = parsed("fortigate", line + end);
+    assertThat(found.rows).isEmpty();
+    assertThat(found.remarks).singleElement().isInstanceOf(HeldRecord.class);
+  }
+
   @Test
   void aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts() {
     String line =
