@@ -1,6 +1,6 @@
 # A line without a year was stored again under another year
 
-**Known limit.** Wrong answer. All but two excerpts that take turns is fixed. It takes a site that keeps logs for over a year.
+**Partly fixed.** Wrong answer. All but two excerpts that take turns is fixed. It takes a site that keeps logs for over a year.
 
 **How it showed.** A piece of a stored log came again, far into a joined file or at other line numbers of a followed one, and the clock gave it another
 year. It was stored twice. The reverse happened too: a follower skipped new lines in silence if its file began as last year's did, and an import held
@@ -19,4 +19,7 @@ site has it with other values: `--replace` corrects the year, and `--device` sto
 
 The bytes are the same. To hold E would hold a share of all the polls in an ordinary log's second year, so it is stored.
 
-**Test.** `OtherYearsTest`. Its `twoExcerptsThatTakeTurnsAreTakenForTwoYearsLogs` pins the limit.
+**Test.** `OtherYearsTest`. Its `twoExcerptsThatTakeTurnsStoreTheirSharedLineOnce` is expected to fail.
+
+**Holding was tried, and is worse.** E was then not stored again, but neither were the polls in four cases of an ordinary second year.
+Demanding a `--year` wherever retention exceeds a year was not built. It would stop the regular imports of such sites.

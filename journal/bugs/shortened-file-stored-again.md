@@ -1,6 +1,6 @@
 # A followed file was stored again after its first lines had been removed
 
-**Known limit.** Wrong answer. It was found by attacking [the fix for replaced files](followed-file-stored-again.md).
+**Partly fixed.** Wrong answer. It was found by attacking [the fix for replaced files](followed-file-stored-again.md).
 
 **The limit.** Shortened files are now known by their [record hashes](../record-hashes.md). What is left has two histories:
 
@@ -10,11 +10,14 @@
 The two leave the same bytes, names, inodes and times of change, in the same order of events, so neither a running peer nor a later one can tell
 them apart. Skipping the lines would lose packets in the first, and holding them would hide packets at ordinary rotations, to guard against a copy
 that no usual tool makes. So they are stored. A copy is recognised if it has a line of an earlier second, or times finer than a second.
-`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsTakenForRetries` pins this, with the very files of `theEndOfABurstIsRetriedAfterARotation`.
+`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain` is expected to fail. It has the very files of `theEndOfABurstIsRetriedAfterARotation`.
 
 The same holds for an imported excerpt, as `grep` makes one, that shares only some lines of a file's last or first second, and otherwise lies beyond
 that file. It is, byte for byte, the neighbouring rotation with a retried packet
-(`OverlappingImportsTest.anExcerptThatSharesOnlySomeOfAFilesLastSecondIsTakenForItsRotation`).
+(`OverlappingImportsTest.anExcerptsOneLineOfAFilesLastSecondIsNotStoredAgain`).
+
+**Holding was tried, and is worse.** `Judgement` held a new file's beginning if it was, in order, just the kept file's last lines, with two or more different ones, and they did not all recur within one file.
+That held every such copy in `ChangedFilesTest`. But it also kept true retries out of answers in 6 of the 8 seeds of `OrdinaryRotationsTest`, where only logrotate touches the files. So it was not kept.
 
 The rest of this file tells of the earlier attempts. The classes and some of the tests that it names are gone.
 

@@ -43,6 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -257,7 +258,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"3, false", "900, true"})
+  @CsvSource({"1, false", "3, false", "900, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
     shortenABurst(lines, true, down);
     assertStored(
@@ -266,12 +267,11 @@ class ChangedFilesTest {
     assertThat(held(store)).isZero();
   }
 
-  /** A known limit: see journal/bugs/shortened-file-stored-again.md. */
-  @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "900, true"})
-  void aLastSecondThatIsCopiedIntoTheNextFileIsTakenForRetries(int lines, boolean down)
-      throws Exception {
-    theEndOfABurstIsRetriedAfterARotation(lines, down);
+  @Test
+  @ExpectedFailure("shortened-file-stored-again")
+  void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain() throws Exception {
+    shortenABurst(900, true, true);
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -90,11 +91,12 @@ class OtherYearsTest {
   }
 
   @Test
-  void twoExcerptsThatTakeTurnsAreTakenForTwoYearsLogs() throws Exception {
+  @ExpectedFailure("lines-in-another-year-stored-again")
+  void twoExcerptsThatTakeTurnsStoreTheirSharedLineOnce() throws Exception {
     load(lines(0, 1) + lines(2, 3) + lines(5, 6) + lines(8, 9));
     year++;
     load(lines(1, 2) + lines(3, 4) + lines(5, 6) + lines(9, 10));
-    assertThat(stored(store)).containsExactly(0, 1, 2, 3, 5, 5, 8, 9);
+    assertThat(stored(store)).containsExactly(0, 1, 2, 3, 5, 8, 9);
   }
 
   @ParameterizedTest(name = "from line {0}")
