@@ -36,7 +36,7 @@ The follower only chooses files. A file that begins as a known log did, and has 
 read from its start, which is always safe.
 
 A file is judged batch by batch, so "for as long as both last" means to the end of the batch. Two unnamed devices whose imports agree through a
-whole batch, and part later, lose that batch to each other. `--device` prevents that.
+whole batch, and part later, lose that batch to each other. `--device` prevents that, and [the import says so](bugs/second-devices-equal-lines-were-skipped.md).
 
 Sixteen bits of a digest of the rows show that a copy now gives other values, so that an import with another zone does not pass for a success.
 A dry run is the real transaction, rolled back. `--replace` is a dry run that lists the differing batches, and then [one transaction](undoing-and-replacing.md).

@@ -197,6 +197,13 @@ public final class ImportCommand implements Callable<Integer> {
               "The site has %,d of these records with other values, as from another --time-zone or --map or in another year, and has kept those. To correct them, add --replace. If they are other events, add --device.",
               importer.changedRecords()));
     }
+    if (importer.doubtfulCopies() > 0) {
+      faults.add(
+          String.format(
+              Locale.ROOT,
+              "%,d rows were left out as a copy of a stored log, but the two differ further on. If this is another device's log, undo this import, and repeat it with --device.",
+              importer.doubtfulCopies()));
+    }
     if (importer.firstRow().isPresent()) {
       for (String mapping : importer.unmatchedMappings()) {
         faults.add(

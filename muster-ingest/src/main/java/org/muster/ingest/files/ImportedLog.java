@@ -25,6 +25,11 @@ final class ImportedLog extends RecordDraft {
   private long formerRows;
   private int bytes;
 
+  /** The rows that were skipped as a copy of a log whose end has yet to be compared. */
+  private long presumedCopies;
+
+  private long doubtfulCopies;
+
   /**
    * @param about what holds for the whole file
    * @param formerRows how many of its first rows were stored before the upgrade. Only a replacement
@@ -82,9 +87,18 @@ final class ImportedLog extends RecordDraft {
     }
   }
 
+  /** Returns how many rows were skipped as a copy of a log from which the file parted later. */
+  long doubtfulCopies() {
+    return doubtfulCopies;
+  }
+
   private void send() throws IOException {
     Admitted outcome = site.send(batch.build());
     batch.setMayHaveOtherTimes(outcome.getChangedRecords() + outcome.getHeldRecords() > 0);
+    if (outcome.getSkippedRows() == 0) {
+      doubtfulCopies += presumedCopies;
+    }
+    presumedCopies = outcome.getCopyGoesOn() ? presumedCopies + outcome.getSkippedRows() : 0;
     batch.clearRecords();
     bytes = 0;
   }

@@ -76,6 +76,7 @@ public final class Importer implements RecordSink {
   private long rowsRead;
   private @Nullable Row firstRow;
   private long changedRecords;
+  private long doubtfulCopies;
   private boolean unterminated;
   private boolean hasGaps;
   private @Nullable ListEndings endings;
@@ -153,6 +154,11 @@ public final class Importer implements RecordSink {
     return changedRecords;
   }
 
+  /** Returns how many rows were left out as copies, though their file differed further on. */
+  public long doubtfulCopies() {
+    return doubtfulCopies;
+  }
+
   /** Returns each {@code column=field} of the mapping whose field no record has had. */
   public List<String> unmatchedMappings() {
     return reader.unmatchedMappings();
@@ -220,6 +226,7 @@ public final class Importer implements RecordSink {
     log.finish(cut);
     supplements.finish(cut && rowsOfText > 0);
     lateRecords.finish(false);
+    doubtfulCopies += log.doubtfulCopies() + supplements.doubtfulCopies();
     totals.flush();
     // A file that gives no row has not been imported, as its operator is told.
     if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {

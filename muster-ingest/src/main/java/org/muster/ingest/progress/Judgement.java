@@ -52,6 +52,7 @@ final class Judgement {
   private final Map<Long, RecordHash> outgrownBatches = new HashMap<>();
   private final Set<Long> batchesOfPartingLines = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
+  private boolean copyGoesOn;
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
     this.offer = offer;
@@ -90,6 +91,11 @@ final class Judgement {
   /** The offer's records, with their fates. */
   List<RecordHash> records() {
     return records;
+  }
+
+  /** Returns whether the offer is skipped as a copy of a log that has further records. */
+  boolean copyGoesOn() {
+    return copyGoesOn;
   }
 
   /** Each has one line that lacked its newline, and comes with the longer one of the offer. */
@@ -163,6 +169,7 @@ final class Judgement {
         accept(run, mayBeWhollyRetried(run, other) ? doubts : copies);
       } else if (lasts && (shift == 0 || run.isBeyondRetries())) {
         accept(run, copies);
+        copyGoesOn |= other.at(records.getLast().number() + shift + 1) != null;
       }
     }
   }

@@ -183,6 +183,7 @@ public final class RecordIntake {
         part.hashes.add(hash);
       }
     }
+    outcome.setCopyGoesOn(judgement.copyGoesOn());
     outcome.setEndsInARepeat(judgement.records().getLast().fate() != Fate.NEW);
     return parts;
   }

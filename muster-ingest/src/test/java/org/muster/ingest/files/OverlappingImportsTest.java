@@ -110,12 +110,12 @@ class OverlappingImportsTest {
     assertThat(held(store)).isZero();
   }
 
-  /** A known limit: see journal/bugs/shortened-file-stored-again.md. */
   @Test
-  void anExcerptThatSharesOnlySomeOfAFilesLastSecondIsTakenForItsRotation() throws Exception {
+  @ExpectedFailure("shortened-file-stored-again")
+  void anExcerptsOneLineOfAFilesLastSecondIsNotStoredAgain() throws Exception {
     load(lines(0, 100) + burst(100, 110));
     load(burst(105, 106) + lines(120, 121));
-    assertThat(rows()).isEqualTo(112);
+    assertThat(rows()).isEqualTo(111);
   }
 
   @Test
@@ -426,6 +426,20 @@ class OverlappingImportsTest {
     load((tarball ? "ufw.log\0\0\0" : "") + lines(0, 1_000));
     load(lines(0, length).replace(" gate ", " other "));
     assertThat(rows()).isEqualTo(1_000 + length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"110000, true", "120000, false"})
+  void aFileThatPartsFromAStoredOneAfterAWholeBatchIsNoSureCopy(int shared, boolean parts)
+      throws Exception {
+    String ports = "SPT=\\d(?=\\d{4})\\d?";
+    load(lines(0, 120_000).replaceAll(ports, "SPT="));
+    String second = lines(0, shared) + lines(130_000, 130_010);
+    Importer importer = new Importer(format, new LocalSite(store), _ -> {});
+    importer.read(
+        Files.writeString(folder.resolve("second"), second.replaceAll(ports, "SPT=")), options);
+    assertThat(importer.tally().alreadyStored()).isPositive();
+    assertThat(importer.doubtfulCopies()).isEqualTo(parts ? importer.tally().alreadyStored() : 0);
   }
 
   private static String lines(int from, int to) {
