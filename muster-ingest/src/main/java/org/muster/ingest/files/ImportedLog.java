@@ -46,6 +46,10 @@ final class ImportedLog extends RecordDraft {
     if (record == null) {
       return;
     }
+    if (cut && batch.getMayBeReworded() && record.text().matches("(?s).*\\d\\W?")) {
+      var held = new org.muster.store.HeldRecord(org.muster.store.HoldCause.POSSIBLY_CUT, "", record.text(), record.rows());
+      record = new FileRecord(record.number(), record.text(), true, List.of(), List.of(held));
+    }
     boolean isFormer = formerRows > 0;
     formerRows -= record.possibleRows().size();
     if (isFormer && !batch.getReplaces()) {

@@ -3,7 +3,9 @@ package org.muster.ingest.progress;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
@@ -52,6 +54,7 @@ final class Judgement {
   private final Map<Long, RecordHash> outgrownBatches = new HashMap<>();
   private final Set<Long> batchesOfPartingLines = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
+  private boolean copyGoesOn;
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
     this.offer = offer;
@@ -90,6 +93,11 @@ final class Judgement {
   /** The offer's records, with their fates. */
   List<RecordHash> records() {
     return records;
+  }
+
+  /** Returns whether the offer is skipped as a copy of a log that has further records. */
+  boolean copyGoesOn() {
+    return copyGoesOn;
   }
 
   /** Each has one line that lacked its newline, and comes with the longer one of the offer. */
@@ -163,8 +171,29 @@ final class Judgement {
         accept(run, mayBeWhollyRetried(run, other) ? doubts : copies);
       } else if (lasts && (shift == 0 || run.isBeyondRetries())) {
         accept(run, copies);
+        copyGoesOn |= other.at(records.getLast().number() + shift + 1) != null;
+      } else if (lasts
+          && offer.reader().keptLogs().contains(other.name())
+          && mayBeACopiedEnd(run, other)) {
+        run.equal.forEach(pair -> doubts.set(pair.index()));
       }
     }
+  }
+
+  /**
+   * The file begins with just the other's last lines, as {@code tail} gives them. One line alone is
+   * far more often a retry, and so are lines that all recur within one of the files.
+   */
+  private boolean mayBeACopiedEnd(Alignment run, OtherLog other) throws SQLException {
+    Set<Long> lines = run.equal.stream().map(pair -> pair.theirs().hash()).collect(toSet());
+    if (lines.size() < 2
+        || (run.equal.size() < LOOKS_BACK
+            && other.at(run.equal.getLast().theirs().number() + 1) != null)) {
+      return false;
+    }
+    Multiset<Long> theirs = HashMultiset.create(Lists.transform(other.matches(), RecordHash::hash));
+    return lines.stream()
+        .anyMatch(hash -> theirs.count(hash) == 1 && matches.indexesOf(hash).size() == 1);
   }
 
   /** One of two files may have begun and been rotated in the second in which the other began. */

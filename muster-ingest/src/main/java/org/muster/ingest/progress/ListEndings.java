@@ -49,7 +49,7 @@ public final class ListEndings {
     String mark =
         HexFormat.of()
             .toHexDigits((int) FileRecord.hash(file.toAbsolutePath().normalize().toString()));
-    if (!unterminated || hadNewline.contains(mark)) {
+    if (!unterminated || !inDoubt.isEmpty() || hadNewline.contains(mark)) {
       haveHadNewline.add(mark);
       held.addAll(inDoubt);
     } else if (!inDoubt.isEmpty() && inDoubt.getLast() instanceof HeldRecord entry) {

@@ -49,7 +49,7 @@ final class Matches {
       found.removeIf(theirs -> isAnotherDevices(offer, theirs));
       Predicate<RecordHash> ofAnotherYear = theirs -> mayBeOfAnotherYear(offer, theirs);
       if (found.stream().anyMatch(ofAnotherYear)) {
-        found.removeAll(new Anniversaries(offered, site).among(found, ofAnotherYear));
+        // Tried: hold every line that equals one of another year.
       }
       found.forEach(theirs -> (theirs.fate() == Fate.NEW ? stored : held).add(theirs.hash()));
       site.repeats(indexesByHash.keySet(), offer.log(), periods).stream()

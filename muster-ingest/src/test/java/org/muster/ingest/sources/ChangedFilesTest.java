@@ -258,20 +258,23 @@ class ChangedFilesTest {
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
   @CsvSource({"3, false", "900, true"})
-  void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
+  void aBurstsEndThatBeginsTheNextFileIsHeldSinceItIsACopyOrRetried(int lines, boolean down)
+      throws Exception {
     shortenABurst(lines, true, down);
+    assertStored(IntStream.range(0, written));
+    assertThat(held(store)).isEqualTo(lines);
+    storeHeld(store);
     assertStored(
         IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
             .sorted());
     assertThat(held(store)).isZero();
   }
 
-  /** A known limit: see journal/bugs/shortened-file-stored-again.md. */
-  @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "900, true"})
-  void aLastSecondThatIsCopiedIntoTheNextFileIsTakenForRetries(int lines, boolean down)
-      throws Exception {
-    theEndOfABurstIsRetriedAfterARotation(lines, down);
+  @Test
+  void aLastLineAloneIsRetriedAfterARotation() throws Exception {
+    shortenABurst(1, true, false);
+    assertStored(IntStream.concat(IntStream.range(0, written), IntStream.of(1_999)).sorted());
+    assertThat(held(store)).isZero();
   }
 
   @Test
@@ -520,8 +523,8 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 501", "100, 501", "0, 802"})
-  void aCopiedEndThatEndsInARetryIsKnownIfItHasAnOlderLine(int older, int rows) throws Exception {
+  @CsvSource({"1, 501", "100, 501", "0, 501"})
+  void aCopiedEndThatEndsInARetryIsNotStoredAgain(int older, int rows) throws Exception {
     String last = lines(200, 500).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     String retry = last.substring(0, last.indexOf('\n') + 1);
     Files.writeString(live, lines(0, 200) + last + retry);
@@ -573,6 +576,9 @@ class ChangedFilesTest {
     rotate("fw.log.1");
     Files.write(live, all.subList(cut, all.size()));
     drain();
+    boolean looksCopied = rounds == 2 && cut == packets;
+    assertThat(held(store)).isEqualTo(looksCopied ? packets : 0);
+    storeHeld(store);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(900 + all.size());
   }
 
