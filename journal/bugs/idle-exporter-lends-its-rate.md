@@ -1,6 +1,6 @@
 # An exporter that has sent only options lends its sampling rate to a neighbour
 
-**Known limit.** Wrong answer, in the column `sampling`. It is fixed wherever the datagrams differ from one device's.
+**Partly fixed.** Wrong answer, in the column `sampling`. It is fixed wherever the datagrams differ from one device's.
 
 **How it showed.** Behind one address, a sampled exporter had announced its rate and had no flow yet. An unsampled one sent flows and no
 options. They were stored with the first one's rate.
@@ -25,3 +25,6 @@ An IPFIX header has no uptime. RFC 7011 numbers each port's records by themselve
 and interfaces are each device's own, so a match proves nothing, and where they differ no rate is borrowed. To hold the flows would hold the first
 history's for ever. Muster reads the first history, until port 1 sends a template of flows or port 2 one of options
 (`aPortThatSendsOnlyOptionsSpeaksForTheOthers`). With different domains, only a rate for a sampler or interface of the same number is borrowed.
+
+**What was tried.** IPFIX ports were kept from lending at all. The first history's flows then had no rate, which is wrong for the far commoner case, so that was undone.
+A setting that says whether an address is one device would settle it, and has not been built. `ExporterOptionsTest.anExporterLendsNoRateBeforeItsOwnFirstFlow` is expected to fail.

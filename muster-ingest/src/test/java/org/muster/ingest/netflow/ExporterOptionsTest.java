@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
@@ -170,7 +171,17 @@ class ExporterOptionsTest {
     assertThat(flows().map(Flow::sampling)).containsExactly(10, 10);
   }
 
-  /** A known limit: an idle sampled exporter and an unsampled one send the same IPFIX messages. */
+  /** An idle sampled exporter and an unsampled one send what one device does in the next test. */
+  @Test
+  @ExpectedFailure("idle-exporter-lends-its-rate")
+  void anExporterLendsNoRateBeforeItsOwnFirstFlow() {
+    announceRate(1, 10);
+    flow(2);
+    flow(1);
+    flow(2);
+    assertThat(flows().map(Flow::sampling)).containsExactlyInAnyOrder(null, 10, null);
+  }
+
   @Test
   void aPortThatSendsOnlyOptionsSpeaksForTheOthers() {
     for (int round = 0; round < 2; round++) {
