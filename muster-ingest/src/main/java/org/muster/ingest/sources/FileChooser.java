@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -299,6 +300,6 @@ record FileChooser(
   }
 
   private IOException noFile() {
-    return new IOException("there is no file " + live);
+    return new FileNotFoundException("there is no file " + live);
   }
 }

@@ -79,6 +79,7 @@ final class FileFollower implements Closeable {
 
   private boolean mayRepeat;
   private long busyAtNanos;
+  private long newestStoredMillis;
 
   /**
    * @param followed the files of all the site's sources
@@ -145,6 +146,11 @@ final class FileFollower implements Closeable {
   /** Returns whether the file ends in lines that other options might make readable. */
   synchronized boolean endsMalformed() {
     return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty();
+  }
+
+  /** The time of the record that any unread lines follow; 0 if none is known. */
+  synchronized long newestStoredMillis() {
+    return newestStoredMillis;
   }
 
   /** Returns at once. */
@@ -267,6 +273,7 @@ final class FileFollower implements Closeable {
     Set<Loss> losses = EnumSet.noneOf(Loss.class);
     FileChooser chooser =
         new FileChooser(live, rotations, history, opener, store, sources, isOfPattern, losses::add);
+    newestStoredMillis = chooser.latest().getNewestMillis();
     current = chooser.afterTheLatest().next().orElse(null);
     if (current != null) {
       current.log().check();
@@ -366,6 +373,7 @@ final class FileFollower implements Closeable {
                 finished),
             bookmarks);
     committed = history.position();
+    newestStoredMillis = file.progress().getNewestMillis();
     mayRepeat = outcome.getEndsInARepeat();
     status.stored(outcome);
   }
@@ -480,17 +488,8 @@ final class FileFollower implements Closeable {
     }
   }
 
-  /** Nothing is known of when the lines began, unless a record was read before them. */
   private static List<Gap> missedFile(FileProgress before, long untilMillis) {
-    long from = before.getNewestMillis() <= untilMillis ? before.getNewestMillis() : 0;
-    Gap gap =
-        new Gap(
-            null,
-            from,
-            Math.max(before.getNewestMillis(), untilMillis),
-            GapCause.MISSED_FILE,
-            null);
-    return List.of(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
+    return List.of(Arrears.linesAfter(before.getNewestMillis(), untilMillis, GapCause.MISSED_FILE));
   }
 
   private void commitWith(List<Gap> gaps) throws IOException {

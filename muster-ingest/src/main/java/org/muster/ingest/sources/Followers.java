@@ -112,15 +112,12 @@ final class Followers implements Closeable {
       FileFollower file = parts.register(logs.newFollower(source, statusOf(source, true)));
       FollowedMapping mapping = newMapping();
       file.share(mapping);
-      parts.register(logs.store().unstoredGaps().show(file::unstoredGaps)::run);
+      SingleLog log = new SingleLog(source.path(), file);
+      parts.register(logs.store().unstoredGaps().show(log::unstoredGaps)::run);
       step =
           () -> {
             mapping.releaseIfDue(logs.store());
-            boolean more = file.step();
-            if (!more) {
-              file.takeLastLine();
-            }
-            return more;
+            return log.step();
           };
     }
 

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ final class PatternFollower implements Closeable {
   /** Those that have yet to take their step in this round, with the latest first. */
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
+  private final Arrears arrears = new Arrears();
+  private long roundBeganNanos;
   private volatile List<Gap> unstoredGaps = List.of();
   private @Nullable FollowedMapping mapping;
   private @Nullable FolderListing listing;
@@ -67,7 +70,15 @@ final class PatternFollower implements Closeable {
     // A log that has ended may yet have to tell a new one how far their file was read.
     boolean mayDrop = listing != null && round.isEmpty();
     long now = System.currentTimeMillis();
-    FolderListing found = new FolderListing(pattern.folder(), fits, site.files(), sinceMillis);
+    FolderListing found;
+    try {
+      found = new FolderListing(pattern.folder(), fits, site.files(), sinceMillis);
+    } catch (IOException e) {
+      if (Arrears.isAbsence(e, pattern.folder())) {
+        arrears.caughtUp(System.nanoTime());
+      }
+      throw e;
+    }
     listing = found;
     for (Path log : found.logs()) {
       mayDrop &= !add(log, 0);
@@ -89,12 +100,14 @@ final class PatternFollower implements Closeable {
   /** Gives the next log its turn. Returns false after a round in which all reached their ends. */
   boolean step() throws IOException {
     if (logs.isEmpty() && requireNonNull(listing).logs().stream().noneMatch(fits)) {
+      arrears.caughtUp(System.nanoTime());
       throw new IOException("no file fits the pattern");
     }
     if (round.isEmpty()) {
       logs.values().stream()
           .sorted(comparingLong(PatternLog::writtenMillis).reversed())
           .forEach(round::add);
+      roundBeganNanos = System.nanoTime();
       stepsInRound = 0;
       hasMore = false;
     }
@@ -108,6 +121,12 @@ final class PatternFollower implements Closeable {
               .reduce(Gap::and)
               .stream()
               .toList();
+      OptionalLong waitingAfter =
+          logs.values().stream().flatMapToLong(log -> log.waitingAfterMillis().stream()).min();
+      arrears.beginAfter(waitingAfter.orElse(listedAtMillis));
+      if (waitingAfter.isEmpty()) {
+        arrears.caughtUp(roundBeganNanos);
+      }
     }
     return hasMore || isAmidRound();
   }
@@ -132,7 +151,7 @@ final class PatternFollower implements Closeable {
 
   /** Returns at once, on any thread. */
   List<Gap> unstoredGaps() {
-    return unstoredGaps;
+    return arrears.with(unstoredGaps);
   }
 
   private void load() throws IOException {

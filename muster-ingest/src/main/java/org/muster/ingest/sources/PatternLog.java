@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.store.Gap;
@@ -30,6 +31,7 @@ final class PatternLog implements Closeable {
   private boolean isGone;
   private boolean wentWhenRead;
   private boolean endsMalformed;
+  private OptionalLong waitingAfterMillis = OptionalLong.empty();
 
   PatternLog(
       FollowedPath source,
@@ -75,6 +77,11 @@ final class PatternLog implements Closeable {
     return endsMalformed || hasTrouble() ? 0 : readStamp;
   }
 
+  /** If its last step left lines unread, the time of the record that they follow. */
+  OptionalLong waitingAfterMillis() {
+    return waitingAfterMillis;
+  }
+
   List<Gap> unstoredGaps() {
     return unstoredGaps;
   }
@@ -98,17 +105,24 @@ final class PatternLog implements Closeable {
     }
     FileFollower reader = follower;
     readStamp = 0;
+    boolean linesWait = true;
     try {
       reader.mayBeGone(wentWhenRead);
       boolean more = reader.step();
-      readStamp = !more && reader.takeLastLine() && !reader.hasLinesWaiting() ? stamp : 0;
+      boolean isAtEnd = !more && reader.takeLastLine();
+      linesWait = more || reader.hasLinesWaiting();
+      readStamp = isAtEnd && !linesWait ? stamp : 0;
       unstoredGaps = reader.unstoredGaps();
       endsMalformed = reader.endsMalformed();
       own.working();
       return more;
     } catch (IOException | RuntimeException e) {
       own.failing(e);
+      linesWait = !Arrears.isAbsence(e, file);
       return false;
+    } finally {
+      waitingAfterMillis =
+          linesWait ? OptionalLong.of(reader.newestStoredMillis()) : OptionalLong.empty();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ final class Positions {
         awaitedSinceMillis = Math.min(awaitedSinceMillis, System.currentTimeMillis());
         commit(new Bookmark(name, String.valueOf(awaitedSinceMillis)), List.of());
       }
-      throw new IOException("there is no file " + live);
+      throw new FileNotFoundException("there is no file " + live);
     }
   }
 

@@ -15,7 +15,7 @@ import org.muster.store.GapCause;
  */
 final class Unstored {
   /** Records are usually stored within this time, and until then they are no gap. */
-  private static final Duration USUAL_WAIT = Duration.ofSeconds(5);
+  static final Duration USUAL_WAIT = Duration.ofSeconds(5);
 
   /** A record that comes later than this says more of its sender's clock than of its flows. */
   private static final Duration LONGEST_LEARNED_LAG = Duration.ofDays(1);
@@ -85,10 +85,13 @@ final class Unstored {
     lostInRound = List.of();
   }
 
-  /** What a manifest must list now. */
+  /** What a manifest must list now. Later records may wait in a socket, so a wait has no end. */
   synchronized List<Gap> gaps() {
     boolean isBehind = roundFailed || System.nanoTime() - roundBeganNanos > USUAL_WAIT.toNanos();
-    return (isBehind ? Stream.concat(missed(), waiting()) : missed()).toList();
+    long now = System.currentTimeMillis();
+    Gap present = new Gap(null, now, now, GapCause.NOT_STORED, null);
+    Stream<Gap> untilNow = waiting().map(gap -> gap.and(present));
+    return (isBehind ? Stream.concat(missed(), untilNow) : missed()).toList();
   }
 
   /** What would be missing if the peer ended now, with the records that are about to come. */

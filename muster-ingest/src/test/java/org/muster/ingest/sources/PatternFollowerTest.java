@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -35,6 +36,7 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.StoreLimits;
 
 /** Each line of a pattern's files is stored once, and only a deletion leaves a gap. */
 @Timeout(300)
@@ -256,6 +258,29 @@ class PatternFollowerTest {
     assertThat(gaps()).containsExactly("malformed");
     append("fw.log", line.substring(line.indexOf("PT=")));
     assertComplete();
+  }
+
+  @Test
+  void linesThatAFullDiskKeepsOutAreAGapUntilTheyAreStored() throws Exception {
+    write("fw.log");
+    run();
+    reopenStore(new StoreLimits(512, 1, Long.MAX_VALUE));
+    assertComplete();
+    write("fw.log");
+    run();
+    await()
+        .until(
+            () -> {
+              run();
+              return gaps().equals(List.of("not_stored"));
+            });
+    reopenStore(StoreLimits.DEFAULT);
+    assertComplete();
+  }
+
+  private void reopenStore(StoreLimits limits) throws IOException {
+    close();
+    store = SiteStore.open(top.resolve("store"), "site", limits, List.of());
   }
 
   private void assertComplete() throws Exception {

@@ -85,6 +85,7 @@ class UnstoredRecordsTest {
     await().until(() -> causesAt(1_000L * yesterday).contains("not_stored"));
     assertThat(causesAt(1_000L * yesterday - 1)).isEmpty();
     Thread.sleep(2_000);
+    assertThat(causesAt(System.currentTimeMillis())).containsExactly("not_stored");
 
     crash(FULL_DISK);
     listen(LogFormat.NETFLOW);
@@ -109,7 +110,7 @@ class UnstoredRecordsTest {
     open(folder, FULL_DISK);
     try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
       SampleRows.flows(0, 300_000).rows().forEach(queue::row);
-      assertThat(causesAt(299_999)).containsExactly("queue_full");
+      assertThat(causesAt(299_999)).containsExactly("not_stored", "queue_full");
     } catch (StoreException refused) {
       assertThat(refused).hasMessageContaining("is full");
     }
