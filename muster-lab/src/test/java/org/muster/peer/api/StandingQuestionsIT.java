@@ -77,6 +77,7 @@ class StandingQuestionsIT {
     plantScan(2, "198.51.100.1");
     plantScan(2, "192.0.2.1");
     await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
+    assertThat(received).allMatch(event -> event.has("appeared"));
     long copies = RunningPact.total(List.of(home), "answer_copies");
     pact.site(2).process().kill();
     awaitStatus(api, status -> status.at("/last_tick/covered").asInt() == 2);

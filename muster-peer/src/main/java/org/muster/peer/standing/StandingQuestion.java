@@ -289,7 +289,10 @@ final class StandingQuestion {
                 ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
-        ReportedRows.News found = reported.compare(answer, grouped, terms, now());
+        ReportedRows.News found =
+            !isRepeat && mustGoBackFirst(answer)
+                ? new ReportedRows.News(List.of(), List.of(), reported)
+                : reported.compare(answer, grouped, terms, now());
         draft = answer;
         news = found;
         if (!found.isEmpty()) {
@@ -303,6 +306,10 @@ final class StandingQuestion {
     }
   }
 
+  private synchronized boolean mustGoBackFirst(Answer present) {
+    return backlog.hasLateRecords(present);
+  }
+
   private synchronized void noteUnreported(long asOf) {
     state.unreportedAsOfMillis = asOf;
     save();
@@ -310,7 +317,6 @@ final class StandingQuestion {
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
     state.nextAsOfMillis = state.tickedAtMillis + settings.everyMillis();
-    backlog.noteTickEnded(now());
     // A tick that was turned away cost nothing, which says nothing about the next one.
     if (result.verdict() instanceof Verdict.Overloaded) {
       state.overloadsInARow++;
@@ -322,6 +328,7 @@ final class StandingQuestion {
     if (result.verdict() instanceof Verdict.Failed
         || result.verdict() instanceof Verdict.TurnedAway) {
       backlog.abandon();
+      state.nextAsOfMillis = Math.max(state.nextAsOfMillis, now());
     }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
@@ -355,6 +362,14 @@ final class StandingQuestion {
     if (draft == null || news == null) {
       fail(tick, events().unanswered("invalid_query", tick.objection));
       return;
+    }
+    if (tick.isRepeat) {
+      backlog.noteMadeUp(tick.asOf, draft);
+    } else {
+      backlog.notePresent(tick.asOf, draft);
+    }
+    if (state.unreportedAsOfMillis != 0) {
+      tickSoon();
     }
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,11 @@ final class State {
    * start repeats that tick, since the disk may have refused all that it found.
    */
   long nextAsOfMillis;
+
+  /**
+   * For each site that has yet to store records, the {@code as_of} of the first tick to lack them.
+   */
+  Map<String, Long> behindSinceMillis = new HashMap<>();
 
   ReportedRows reported = ReportedRows.NONE;
   @Nullable String lastAnswer;

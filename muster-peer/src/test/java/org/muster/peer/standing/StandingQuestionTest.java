@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -69,6 +70,8 @@ class StandingQuestionTest {
 
     String rows = "";
     String warnings = "";
+    final Map<String, Boolean> isBehind = new HashMap<>();
+    Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
     double budgetShare;
@@ -87,6 +90,7 @@ class StandingQuestionTest {
     @Override
     public Result ask(Question asked, Predicate<ByteString> test) throws InterruptedException {
       asOfs.add(asked.asOfMillis());
+      whileAsked.run();
       if (failure != null) {
         return new Result(failure, 0, 9);
       } else if (!test.test(answer("draft"))) {
@@ -100,8 +104,17 @@ class StandingQuestionTest {
     }
 
     private ByteString answer(String id) {
+      ArrayNode covered = JSON.createArrayNode();
+      isBehind.forEach(
+          (site, behind) -> {
+            ArrayNode gaps = covered.addObject().put("site", site).putArray("gaps");
+            if (behind) {
+              gaps.addObject().put("cause", "not_stored");
+            }
+          });
       return ByteString.copyFromUtf8(
           SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows))
+              .replace("\"covered\": []", "\"covered\": " + covered)
               .replaceFirst("}\\s*$", ", \"warnings\": [" + warnings + "]}"));
     }
   }
@@ -434,6 +447,70 @@ class StandingQuestionTest {
     catchUp();
 
     assertThat(values("code")).containsExactly("skipped", "query_failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ticksAreAskedAgainOnceASiteHasStoredTheirRecords(boolean wereMadeUp) throws Exception {
+    pact.isBehind.put("always", true);
+    pass(1);
+    long scannedAt = now + 2 * MINUTE;
+    pact.isBehind.put("here", true);
+    if (wereMadeUp) {
+      now += 5 * MINUTE;
+      restart();
+      catchUp();
+    } else {
+      pass(5);
+    }
+    assertThat(pact.asOfs).hasSize(6).endsWith(now);
+
+    restart();
+    pact.isBehind.put("here", false);
+    pact.rowsAsOf.put(scannedAt, SCAN);
+    pass(1);
+    catchUp();
+    assertThat(values("type")).containsExactly("rows");
+
+    pact.asOfs.clear();
+    pass(1);
+    catchUp();
+    assertThat(pact.asOfs).containsExactly(now);
+  }
+
+  @Test
+  void aGapThatOnlyAnOldTickSeesHasItAskedOnceMoreAndRepeatsNoNews() throws Exception {
+    long old = now + MINUTE;
+    pact.whileAsked = () -> pact.isBehind.put("there", pact.asOfs.getLast() == old);
+    pass(1);
+    pact.rowsAsOf.put(old, "");
+    pact.rows = SCAN;
+    pass(1);
+    catchUp();
+
+    assertThat(pact.asOfs).containsExactly(old, now, old, now);
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void ticksThatFallDuringAStalledTickAreMadeUp() throws Exception {
+    pact.rowsAsOf.put(now + 4 * MINUTE, SCAN);
+    pact.whileAsked = () -> now += 10 * MINUTE;
+    pass(1);
+    pact.whileAsked = () -> {};
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+    assertThat(pact.asOfs).hasSize(11).isSorted().endsWith(now);
+  }
+
+  @Test
+  void aQuestionThatKeepsFailingSlowlyIsReportedOnce() throws Exception {
+    pact.whileAsked = () -> now += 3 * MINUTE;
+    pact.failure = new Verdict.Failed("Out of range.");
+    pass(5);
+
+    assertThat(values("code")).containsExactly("query_failed");
   }
 
   private void catchUp() throws InterruptedException {
