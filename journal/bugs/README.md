@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A second device's equal lines were skipped in silence](second-devices-equal-lines-were-skipped.md)
 - [A raw NetFlow file ended at its first message that was filled with zeros](zero-filled-messages-ended-a-raw-file.md)
 - [Retyping a webhook's URL dropped its secret](retyped-webhook-lost-its-secret.md)
 - [A refused Watch overwrote the saved question](refused-watch-overwrote-its-question.md)
@@ -119,6 +120,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Lines that waited in a followed file or a socket were no gap](waiting-lines-were-no-gap.md)
+- [A standing question lost the news of records that were stored late](ticks-ran-before-their-records.md)
+- [The ticks that fell during a long tick vanished](ticks-during-a-tick-vanished.md)
+- [A restore put a feed's withdrawn list back in force](restore-brought-back-a-withdrawn-feed.md)
+- [A feed's error that begins with an address replaces its list](error-reply-read-as-one-entry.md)
+- [A feed without entries froze all of a site's blocklists](empty-feed-froze-every-list.md)
+- [A cut last value is stored as whole](cut-last-value-stored-as-whole.md)
 - [A member that holds a role can falsify an answer](role-holder-can-falsify-an-answer.md)
 - [A NAT session counted as two flows](nat-session-counted-twice.md)
 - [Withdrawn lines came back with a backup that had them in another batch](withdrawal-missed-another-backups-batch.md)
@@ -432,6 +440,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A failed import blocked undoing the earlier one](failed-import-blocked-an-undo.md)
 - [Sites that shared a slow disk multiplied its work, and answers queued behind it](slow-disk-multiplied-its-own-work.md)
 - [`POST /v1/tables/…` took no JSON lines](tables-took-no-json-lines.md)
 - [Ten small faults of the console](small-faults-of-the-console.md)
