@@ -114,7 +114,8 @@ record UnmappedRecords(String sender, LineOptions options) {
     RowList found = new RowList(null);
     for (String line : lines) {
       parser.accept(line, () -> "a held record", draft);
-      if (draft.end(false) instanceof FileRecord record) {
+      FileRecord record = draft.end(false);
+      if (record != null) {
         found.rows.addAll(record.rows());
         found.remarks.addAll(record.remarks());
       }
