@@ -6,13 +6,13 @@
 
 **Cause.** `ExporterOptions` awaited options only from an address that had sent some.
 
-**Fix.** `FirstOptions` holds a flow as `missing_options` during its sender's first hour, if it has uptimes and no boot time, or names a sampler that has no rate.
+**Fix.** `FirstOptions` holds a flow as `missing_options` during its exporter's first hour, if it has uptimes and no boot time, or names a sampler that has no rate.
 Any options from that address have it read again, and so does the end of the hour. The hour is saved, so a restart does not begin it anew, and exporters that 0.2.0 knew have had theirs.
 An import reads each file ahead, and awaits only options that will come, so no file is held for this.
 
 **Test.** `FirstOptionsTest`, `LookAlikesTest.aFlowWithUptimesAwaitsItsExportersFirstBootTime` and `OverlappingImportsTest.aFlowGetsTheOptionsThatFollowItAndIsStoredOnceIfItsFileGrowsThem`.
 
-**Cost.** Such an exporter that sends no options is an hour late, once for each port that it uses.
+**Cost.** Such an exporter that sends no options is an hour late, once.
 
 **What remains.** These are still stored as if their exporter had no options:
 

@@ -115,7 +115,7 @@ final class ExporterOptions {
               || (found.rate() == null && selection.sampler() != 0);
       // A running total is counted as it comes, so no later option could mend it.
       return lacksAny && found.awaited() == null && Counters.of(flow, false).totals().isEmpty()
-          ? found.awaiting(first.await(header.sender(), stretch == null))
+          ? found.awaiting(first.await(header.exporter(), stretch == null))
           : found;
     }
 

@@ -5,9 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.totals.RunningTotal;
 
-/**
- * A running exporter may take an hour to repeat its options, so a new sender's flows await them.
- */
+/** A running exporter may take an hour to repeat its options, so a new one's flows await them. */
 final class FirstOptions {
   /** Some exporters send none, and must not fill the held area, which would lose their flows. */
   private static final int MOST_HELD = 200_000;
@@ -22,7 +20,7 @@ final class FirstOptions {
     }
   }
 
-  private final Cache<Sender, Wait> waits = Numbering.bounded();
+  private final Cache<Exporter, Wait> waits = Numbering.bounded();
   private final Cache<String, Boolean> announcers = Numbering.bounded();
   private final Cache<String, Boolean> foreseen = Numbering.bounded();
   private final Consumer<String> whenSettled;
@@ -39,27 +37,27 @@ final class FirstOptions {
 
   void note(Header header) {
     Wait wait =
-        waits.asMap().computeIfAbsent(header.sender(), _ -> new Wait(header.exportMillis()));
+        waits.asMap().computeIfAbsent(header.exporter(), _ -> new Wait(header.exportMillis()));
     if (!wait.isOver
         && Math.abs(header.exportMillis() - wait.sinceMillis) > RunningTotal.LONGEST_PAUSE_MILLIS) {
-      end(header.sender(), wait);
+      end(header.exporter(), wait);
     }
   }
 
   /** Returns the subject under which a flow that lacks an option is to be held, if any. */
-  @Nullable String await(Sender sender, boolean isReadAgain) {
-    Wait wait = waits.getIfPresent(sender);
+  @Nullable String await(Exporter exporter, boolean isReadAgain) {
+    Wait wait = waits.getIfPresent(exporter);
     if (wait == null
         || wait.isOver
         || (held >= (isLive ? MOST_HELD : NetflowDecoder.MOST_AWAITING) && !isReadAgain)
-        || (!isLive && foreseen.getIfPresent(sender.exporter().sender()) == null)) {
+        || (!isLive && foreseen.getIfPresent(exporter.sender()) == null)) {
       return null;
     }
     if (!isReadAgain) {
       wait.held++;
       held++;
     }
-    return subject(sender);
+    return subject(exporter);
   }
 
   /** Options may hold for the other ports and domains of their address too. */
@@ -68,9 +66,9 @@ final class FirstOptions {
     waits
         .asMap()
         .forEach(
-            (sender, wait) -> {
-              if (!wait.isOver && sender.exporter().sender().equals(address)) {
-                whenSettled.accept(subject(sender));
+            (exporter, wait) -> {
+              if (!wait.isOver && exporter.sender().equals(address)) {
+                whenSettled.accept(subject(exporter));
               }
             });
   }
@@ -85,37 +83,40 @@ final class FirstOptions {
     waits.invalidateAll();
   }
 
-  /** A new sender also changes {@link Runs}, so this need not count its changes. */
+  /** A new exporter also changes {@link Runs}, so this need not count its changes. */
   void saveInto(SavedTemplates.Builder saved) {
     waits
         .asMap()
         .forEach(
-            (sender, wait) ->
+            (exporter, wait) ->
                 saved
                     .addFirstHeardBuilder()
-                    .setPort(sender.toSaved())
+                    .setPort(new Sender(exporter, 0).toSaved())
                     .setExportMillis(wait.isOver ? 0 : wait.sinceMillis));
   }
 
   void restore(SavedTemplates saved) {
     saved
         .getFirstHeardList()
-        .forEach(first -> waits.put(Sender.of(first.getPort()), new Wait(first.getExportMillis())));
+        .forEach(
+            first ->
+                waits.put(
+                    Sender.of(first.getPort()).exporter(), new Wait(first.getExportMillis())));
     // Those that release 0.2.0 knew have had their time.
     for (SavedTemplates.Entry known : saved.getEntriesList()) {
       Exporter exporter = new Exporter(known.getSender(), known.getVersion(), known.getDomain());
-      waits.asMap().putIfAbsent(new Sender(exporter, known.getPort()), new Wait(0));
+      waits.asMap().putIfAbsent(exporter, new Wait(0));
     }
   }
 
-  private void end(Sender sender, Wait wait) {
+  private void end(Exporter exporter, Wait wait) {
     wait.isOver = true;
     held -= wait.held;
     wait.held = 0;
-    whenSettled.accept(subject(sender));
+    whenSettled.accept(subject(exporter));
   }
 
-  private static String subject(Sender sender) {
-    return ExporterOptions.subject("first", sender);
+  private static String subject(Exporter exporter) {
+    return ExporterOptions.subject("first", new Sender(exporter, 0));
   }
 }

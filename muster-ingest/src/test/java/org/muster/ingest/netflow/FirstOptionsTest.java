@@ -25,6 +25,7 @@ class FirstOptionsTest {
   private final List<String> settled = new ArrayList<>();
   private NetflowDecoder decoder = new NetflowDecoder(found, settled::add);
   private int sequence;
+  private int port = 1;
 
   @Test
   void aFlowGetsTheBootTimeThatComesAfterIt() {
@@ -51,6 +52,7 @@ class FirstOptionsTest {
     crash();
     send(3_000, 0, BY_UPTIME);
     assertThat(found.rows).isEmpty();
+    port++;
     send(3_700, 0, BY_UPTIME);
     crash();
     send(3_701, 0, BY_UPTIME);
@@ -84,7 +86,7 @@ class FirstOptionsTest {
   private void send(int second, int domain, byte[] sets) {
     decoder.decode(
         "192.0.2.1",
-        1,
+        port,
         "router",
         ByteBuffer.wrap(ipfix(NOON + second, sequence++, domain, sets)),
         0);
