@@ -61,6 +61,9 @@ final class Root implements Cancellable {
   /** The layout is fixed once this share of the members is sealed. */
   private static final double SAMPLE = 1 / 8.0;
 
+  /** A scout may go on without this share of the members, rounded up, if they are slow. */
+  private static final double SCOUTS_MAY_LACK = 1 / 4.0;
+
   /** A sample that proves too small by this factor has the layout chosen again. */
   private static final int MOST_UNDERESTIMATE = 4;
 
@@ -223,7 +226,8 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING
+        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose() || hasScoutedEnough())) {
       decide(choose());
     }
   }
@@ -240,6 +244,20 @@ final class Root implements Cancellable {
       }
     }
     return silent <= FewSites.among(sitesOf(offers()));
+  }
+
+  /**
+   * A site that is slow for a scout is as slow for the pass that answers, and may have time for
+   * only one.
+   */
+  private boolean hasScoutedEnough() {
+    if (!query.getScout()) {
+      return false;
+    }
+    int members = context.addressed(query).size();
+    return members - sitesOf(offers()) <= Math.ceil(SCOUTS_MAY_LACK * members)
+        && turn.hasAwaitedTheSlowest()
+        && choose().objection(query.getTerms()).isEmpty();
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
