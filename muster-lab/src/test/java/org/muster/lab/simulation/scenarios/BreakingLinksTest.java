@@ -2,6 +2,7 @@ package org.muster.lab.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
 import org.muster.core.testing.ExpectedFailure;
@@ -13,11 +14,14 @@ import org.muster.testkit.world.Flakiness;
 class BreakingLinksTest {
   private static final Terms EVERY_SITE = Trial.TERMS.toBuilder().setMinCoverage(1).build();
 
-  /** One question in 14 fails, so 150 show that whatever the draws are. */
-  @Test
-  @ExpectedFailure("large-contribution-starts-again-on-a-breaking-link")
-  void theyCostTimeButNoAnswer() {
-    for (int seed = 1; seed <= 5; seed++) {
+  /** One question in 45 fails, so this many show that whatever the draws are. */
+  private static final int QUESTIONS = 600;
+
+  private static int unanswered;
+
+  @BeforeAll
+  static void ask() {
+    for (int seed = 1; seed <= QUESTIONS / 30; seed++) {
       Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(6, 1, 1, Pact::shrinkLimits);
       trial.faults.makeFlaky(new Flakiness(0, 0, 0.2, 0.06));
       for (int question = 0; question < 30; question++) {
@@ -25,8 +29,20 @@ class BreakingLinksTest {
             trial.world.await(
                 30_000,
                 done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
-        assertThat(reply).isInstanceOf(Reply.Answered.class);
+        unanswered += reply instanceof Reply.Answered ? 0 : 1;
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("large-contribution-starts-again-on-a-breaking-link")
+  void theyCostTimeButNoAnswer() {
+    assertThat(unanswered).isZero();
+  }
+
+  /** One question in 14 would fail if a lost reply had the rows sent again. */
+  @Test
+  void theyCostFewAnswers() {
+    assertThat(unanswered).isLessThan(QUESTIONS / 24);
   }
 }

@@ -2,7 +2,9 @@ package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -24,6 +26,7 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
@@ -62,6 +65,9 @@ public final class Contributor {
 
     /** The run, the room for its query, and the leases on its lists. */
     final Scope work = new Scope();
+
+    /** The blocks under which aggregators hold the result already. */
+    final Map<Destination, Long> delivered = new HashMap<>();
 
     ContributionRun.@Nullable Result result;
     long keptBytes;
@@ -218,7 +224,9 @@ public final class Contributor {
     Entry entry = known == null ? start(key, admitted.orElseThrow(), isUrgent(request)) : known;
     entry.work.add(lease);
     Consumer<ContributionRun.Result> deliver =
-        result -> new Delivery(context, entry.query, result, request, responder).start(queue);
+        result ->
+            new Delivery(context, entry.query, result, entry.delivered, request, responder)
+                .start(queue);
     if (entry.result != null) {
       deliver.accept(entry.result);
       return;

@@ -38,7 +38,8 @@ final class Delivery implements Cancellable {
 
   private final Context context;
   private final Query query;
-  private final long store;
+  private final Destination to;
+  private final Map<Destination, Long> delivered;
   private final SessionResponder<ContributeRequest, ContributeReply> responder;
   private final ContributeReply reply;
   private final SitePolicy.Permit permit;
@@ -51,12 +52,15 @@ final class Delivery implements Cancellable {
       Context context,
       Query query,
       ContributionRun.Result result,
+      Map<Destination, Long> delivered,
       ContributeRequest request,
       SessionResponder<ContributeRequest, ContributeReply> responder) {
     this.context = context;
     this.query = query;
     this.permit = result.permit();
-    this.store = request.getStore();
+    this.to =
+        Destination.newBuilder().setSite(responder.caller()).setStore(request.getStore()).build();
+    this.delivered = delivered;
     this.responder = responder;
     this.readyAt = context.loop().now();
     Roster roster = context.overlay().roster();
@@ -84,7 +88,11 @@ final class Delivery implements Cancellable {
 
   private void offerOrQueue(DeltaQueue queue) {
     int bytes = rows().getSerializedSize();
-    if (!context.transfers().fitsInAMessage(rows())) {
+    Long block = delivered.get(to);
+    if (block != null) {
+      // Only the reply was lost.
+      replyWithBlock(block);
+    } else if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else if (isGiant) {
@@ -103,7 +111,7 @@ final class Delivery implements Cancellable {
   }
 
   long store() {
-    return store;
+    return to.getStore();
   }
 
   long readyAt() {
@@ -174,7 +182,6 @@ final class Delivery implements Cancellable {
     responder.onUpdate(_ -> {});
 
     long block = context.loop().random().nextLong();
-    Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
     scope.add(
         context
             .transfers()
@@ -187,7 +194,10 @@ final class Delivery implements Cancellable {
                 block,
                 rows(),
                 1,
-                () -> replyWithBlock(block),
+                () -> {
+                  delivered.put(to, block);
+                  replyWithBlock(block);
+                },
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
