@@ -3,6 +3,7 @@ package org.muster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,8 +15,10 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
@@ -222,6 +225,27 @@ final class PlanShapeTest {
             "SELECT 1" + " ".repeat(2_000_000))) {
       assertThatThrownBy(() -> plan(sql)).isInstanceOf(InvalidQueryException.class);
     }
+  }
+
+  /** At 3,000 sites the listings are millions of rows, which cannot all go to every reducer. */
+  @Test
+  @ExpectedFailure("join-with-all-blocklists-is-refused-late")
+  void aJoinWithEveryListingIsNotBroadcastOrIsTurnedAwayAtOnce() {
+    Plan plan =
+        plan(
+            """
+        SELECT f.dst_port, count(DISTINCT b.site) FROM flows f JOIN blocklist b ON f.dst_ip <<= b.network
+        WHERE f.ts >= now() - INTERVAL '15' MINUTE GROUP BY 1""");
+    boolean isTurnedAway =
+        TooExpensive.check(plan, Instant.EPOCH, CostEstimator.TYPICAL, Duration.ofSeconds(20))
+            .isPresent();
+
+    assertThat(plan.getExchangesList())
+        .allMatch(
+            exchange ->
+                isTurnedAway
+                    || exchange.getTypesCount() == 1
+                    || exchange.getDistribution() != Exchange.Distribution.BROADCAST);
   }
 
   private static Plan plan(String sql) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Machine;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.simulation.model.Shape;
@@ -108,6 +109,22 @@ class SlowestSiteTest {
 
     assertThat(all.misses()).isPositive();
     assertThat(later[0].reasonsForMisses()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("first-burst-is-turned-away-late")
+  void analystsWhomThePactCannotCarryAreToldAtOnce() {
+    slowDown(3, 5);
+
+    assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).slowMisses()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("surge-leaves-healthy-sites-out")
+  void aSurgeThatOneSiteCannotCarryStillCoversIt() {
+    slowDown(1, 5);
+
+    assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).coverage()).isGreaterThan(0.999);
   }
 
   private void slowDown(int sites, int perSecond) {

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.lab.simulation.model.Machine;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Site;
 
@@ -20,6 +22,14 @@ class SurgeTest {
   void noHealthySiteIsLeftOutOfASurge() {
     assertSurgeIsWhole();
     assertThat(trial.pact.counters().get("contributions_as_deltas")).isGreaterThan(500);
+  }
+
+  /** Half a core for these 48 is what 3,000 sites have of 32 cores. */
+  @Test
+  @ExpectedFailure("large-pact-does-not-carry-its-analysts")
+  void norOnTheCoresThatALargePactHasOnOneMachine() {
+    new Machine(trial.pact.sites().stream().map(Site::model).toList(), 1, 0.5).moveIn();
+    assertSurgeIsWhole();
   }
 
   @Test

@@ -1,0 +1,11 @@
+# The excess of a first burst is turned away late
+
+**Open.** Broken promise. An independent model reviewer listed it in an audit of 6c7137c4, from the project's own runs.
+
+**How it shows.** An overloaded pact should say 429 promptly. The excess of a burst hears after 7 s or more, or is refused at its deadline.
+
+**Cause.** Up to 256 questions are [admitted on trust](../admission-credit.md), since a cold pact cannot be told from a slow one.
+
+**Test.** `SlowestSiteTest.analystsWhomThePactCannotCarryAreToldAtOnce`.
+
+**Still open.** A peer could remember the rate of the last surge, and trust no more than that. That has not been tried, and would not help a pact's very first burst.

@@ -1,0 +1,12 @@
+# A starting peer on full cores replies late
+
+**Open.** Broken promise. An independent model checker of the promises saw it in two of six runs, at 6c7137c4.
+
+**How it shows.** While all 34 sites were starting, one refused a question 1.23 s after its deadline of 1.5 s. A second is allowed.
+
+**Likely cause.** It was read, and not traced. The deadline runs from when `PactInquiry` is made. `PauseDetector` takes off the last pause, up to a second or half of the time.
+The rest of the time that a cold or starved process needs to accept and read a request is not counted.
+
+**Test.** `LateRepliesIT` shows that with a paused peer.
+
+**Still open.** Nothing was tried. The kernel knows when a request arrived, and the deadline could run from then.
