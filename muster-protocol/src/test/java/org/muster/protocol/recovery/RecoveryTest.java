@@ -1981,7 +1981,7 @@ class RecoveryTest {
     boolean knowsOfItsRestore;
     int copies;
     long withdrawals;
-    int readAtStart;
+    long readAtStart;
 
     Site(String name) {
       this.name = name;
