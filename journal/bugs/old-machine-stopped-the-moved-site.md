@@ -11,3 +11,5 @@
 **Test.** `RecoveryTest.theFilesOfAMoveAreNoCopyButTheirBackupIs`.
 
 **Cost.** A backup from between a move and the next start is not known to be a copy.
+
+**Attempt to break it**, by an independent model tester of the fixes. It still showed if the move came with the upgrade, since 0.2.0 saved no placement. Any move now counts as new to such a state.

@@ -11,3 +11,5 @@
 **Test.** `RemovalHistoriesTest.anErasureReachesACollectorAfterARestore`.
 
 **Cost.** That report's new bytes are left out with the erased ones.
+
+**Attempt to break it**, by an independent model tester of the fixes. If the clock had ever been ahead, collectors dropped the address's records until that date. They now go by the clock of the erasure: `WithdrawalTest.aClockThatWasAheadDoesNotExtendAnErasure`.

@@ -11,3 +11,5 @@
 **Test.** `JsonLineRowsTest`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent model tester of the fixes. Leading NULs gave a 500, and now give a 400.

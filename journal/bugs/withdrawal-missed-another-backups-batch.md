@@ -11,3 +11,5 @@
 **Test.** `RemovalHistoriesTest.aWithdrawalReachesItsLinesInAnotherBackupsBatch`. `andInABatchThatHasOtherLinesToo` is expected to fail.
 
 **Cost.** Each repeated withdrawal scans the lines' hashes once.
+
+**Attempt to break it**, by an independent model tester of the fixes. The repeat also took batches of held copies, which it now spares: `aRepeatSparesTheHeldCopiesThatItsOriginalDid`.

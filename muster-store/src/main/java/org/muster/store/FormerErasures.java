@@ -57,7 +57,12 @@ final class FormerErasures {
 
   private static SavedWithdrawal at(SavedWithdrawal saved, long millis) {
     Bar bar = ErasedRows.allOf(IpAddress.of(saved.getAddress().toByteArray()), millis);
-    return saved.toBuilder().setIsFormer(true).setAtMillis(millis).addBars(bar).build();
+    return saved.toBuilder()
+        .setIsFormer(true)
+        .setAtMillis(millis)
+        .setClockMillis(millis)
+        .addBars(bar)
+        .build();
   }
 
   /** The ledger forgets its oldest lines, so they are paired with the IDs from the newest back. */

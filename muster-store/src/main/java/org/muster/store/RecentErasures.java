@@ -16,9 +16,10 @@ import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 public final class RecentErasures {
   private final Map<IpAddress, Long> erasedAtMillis = new ConcurrentHashMap<>();
 
-  void note(SavedWithdrawal committed, long atMillis) {
+  void note(SavedWithdrawal committed) {
     if (!committed.getAddress().isEmpty()) {
-      erasedAtMillis.put(IpAddress.of(committed.getAddress().toByteArray()), atMillis);
+      erasedAtMillis.put(
+          IpAddress.of(committed.getAddress().toByteArray()), committed.getClockMillis());
     }
   }
 

@@ -198,9 +198,7 @@ public final class SiteStore implements Closeable {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
-          transaction
-              .withdrawals()
-              .forEach(saved -> recentErasures.note(saved, System.currentTimeMillis()));
+          transaction.withdrawals().forEach(recentErasures::note);
           try {
             withdrawals.settle(open.database().writer());
           } finally {

@@ -42,7 +42,7 @@ public final class WithdrawalJournal {
     isSettled = false;
     settle(store.onWriter(WithdrawalIds::all));
     for (SavedWithdrawal withdrawal : upgrade(file)) {
-      store.recentErasures().note(withdrawal, withdrawal.getAtMillis());
+      store.recentErasures().note(withdrawal);
       if (!carriedOut.contains(withdrawal.getId())) {
         long rows = store.repeat(withdrawal).withdrawnRows();
         carriedOut.add(withdrawal.getId());

@@ -264,6 +264,7 @@ final class Withdrawing {
     saved
         .setAddress(ByteString.copyFrom(address.toBytes()))
         .setAtMillis(Math.max(now, lastCommit))
+        .setClockMillis(now)
         .addAllBars(
             ErasedRows.barsOf(
                 connection,

@@ -105,7 +105,8 @@ public final class WithdrawnLines {
     if (barred.isEmpty()) {
       return List.of();
     }
-    Predicate<RecordHash> isBarred = line -> barred.contains(byValues(line));
+    Predicate<RecordHash> isBarred =
+        line -> line.fate() == RecordHash.Fate.NEW && barred.contains(byValues(line));
     String lines =
         "FROM record_hashes WHERE source <> 0 AND fate <> "
             + RecordHashes.code(RecordHash.Fate.SKIPPED);

@@ -372,6 +372,25 @@ class WithdrawalTest {
     }
   }
 
+  @Test
+  void aClockThatWasAheadDoesNotExtendAnErasure(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    store.append(flows(0, 1));
+    store.transact(
+        null,
+        fast ->
+            Database.execute(
+                fast.connection(), "UPDATE ledger SET committed_at = committed_at + 86400000"));
+    IpAddress erased = IpAddress.parse("::7");
+    store.withdraw(Withdrawal.ofAddress(erased));
+    store.withdrawals().open(journal);
+    Flow later =
+        new Flow(System.currentTimeMillis() + 1_000, 5, erased, erased, null, null, 1, 1, 1, null);
+    assertThat(store.recentErasures().applyTo(LogBatch.of(Table.FLOWS, List.of(later))).rows())
+        .hasSize(1);
+  }
+
   private void openOnAFullDisk() throws StoreException {
     close();
     store = SiteStore.open(folder, "site", new StoreLimits(512, 1, Long.MAX_VALUE), List.of());

@@ -200,6 +200,19 @@ class RemovalHistoriesTest {
   }
 
   @Test
+  void aRepeatSparesTheHeldCopiesThatItsOriginalDid() throws Exception {
+    live = Files.writeString(top.resolve("kern.log"), "");
+    take(Step.CRASH);
+    Files.writeString(live, FirewallLog.line("gate", 9, 9) + FirewallLog.line("gate", 11, 11));
+    take(Step.CRASH);
+    take(Step.BACK_UP);
+    take(Step.WITHDRAW);
+    assertThat(store.head().heldRecords()).isEqualTo(2);
+    take(Step.RESTORE);
+    assertThat(store.head().heldRecords()).isEqualTo(2);
+  }
+
+  @Test
   void anErasureOutlastsTheLimitOnSize() throws Exception {
     take(Step.ERASE);
     store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.io.ByteSource;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ final class JsonLineRows extends AbstractIterator<Row> {
     this.table = table;
     try {
       parser = Replies.JSON.createParser(body.openStream());
+    } catch (CharConversionException e) {
+      throw new BadRowException(1, e.getMessage());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -43,7 +46,7 @@ final class JsonLineRows extends AbstractIterator<Row> {
       return parser.nextToken() == null ? endOfData() : readObject();
     } catch (JsonProcessingException e) {
       throw new BadRowException(parser.currentLocation().getLineNr(), e.getOriginalMessage());
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | CharConversionException e) {
       throw new BadRowException(parser.currentLocation().getLineNr(), e.getMessage());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

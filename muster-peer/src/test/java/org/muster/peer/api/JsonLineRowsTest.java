@@ -36,6 +36,12 @@ class JsonLineRowsTest {
         .hasMessageStartingWith("line 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void soAreLeadingNuls(int count) {
+    assertThatThrownBy(() -> rows("\0".repeat(count) + LINE)).isInstanceOf(BadRowException.class);
+  }
+
   private static List<Row> rows(String lines) {
     return ImmutableList.copyOf(new JsonLineRows(Table.FIREWALL, bytes(lines.replace('\'', '"'))));
   }

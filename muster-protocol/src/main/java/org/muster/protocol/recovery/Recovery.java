@@ -154,7 +154,7 @@ public final class Recovery {
   /** The files of a move are meant to be copied, so whichever machine starts them is no copy. */
   private void countCopy() {
     Incarnation own = incarnation.get();
-    boolean hasMoved = own.hasPlacement() && own.getPlacement() < placement;
+    boolean hasMoved = own.getPlacement() < placement;
     timesCopied = hasMoved ? 0 : own.getTimesCopied() + (machineWentBack() ? 1 : 0);
   }
 
