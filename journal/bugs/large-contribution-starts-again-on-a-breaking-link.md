@@ -12,7 +12,7 @@ In that seed this happened eight times, four of them after credit. By the code, 
 | contributions fit in the reply | 0 | 0 |
 | they take three chunks | 2 | 11 |
 
-**Fix.** A site remembers the block that it has delivered for as long as it keeps the contribution, and names it when the same aggregator asks again. With both faults, 13 of 600 questions now go unanswered.
+**Fix.** A site remembers the block that it has delivered for as long as it keeps the contribution, and names it when the same aggregator asks again. With both faults, 13 of 600 questions now go unanswered, where 47 did.
 
 **What failed.** Ignoring the reply to a probe that is older than the session's last report left 17 of 600, and was taken back.
 

@@ -24,6 +24,7 @@ In the model, 48 sites took 288 batches in a minute. These are the writes to the
 
 | a write takes | 0 | 0.2 s | 0.3 s | 0.5 s | 1 s | 4 s |
 | --- | --- | --- | --- | --- | --- | --- |
+| before | | 4,478 | 7,806 | 5,763 | | |
 | spares rest for four writes' time, after one of over 0.6 s | 2,888 | | | 5,693 | 2,583 | 1,160 |
 | the same, after any note has waited 0.6 s | 2,888 | 4,787 | 6,930 | 4,138 | 2,502 | 1,145 |
 | they rest for 5 s, after a write of over 0.3 s (chosen) | 2,888 | 3,371 | 2,959 | 2,882 | 2,399 | 1,161 |
