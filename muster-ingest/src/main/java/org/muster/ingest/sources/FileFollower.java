@@ -73,6 +73,7 @@ final class FileFollower implements Closeable {
   private int othersHash;
   private boolean isOfPattern;
   private boolean mayBeGone;
+  private boolean hasSoughtPassedOver;
 
   /** That of a last line without its newline, which cannot be stored as it is. */
   private volatile List<Gap> gapOfLastLine = List.of();
@@ -279,6 +280,7 @@ final class FileFollower implements Closeable {
       current.log().check();
     }
     othersHash = 0;
+    hasSoughtPassedOver = false;
     if (mayBeGone) {
       losses.remove(Loss.GONE);
     }
@@ -297,6 +299,13 @@ final class FileFollower implements Closeable {
     if (log.wasRewritten() || (!isLive && log.path().equals(live) && goesOnInLive(file))) {
       close();
       return true;
+    }
+    if (isOfPattern && !isLive && !hasSoughtPassedOver && Files.notExists(live)) {
+      hasSoughtPassedOver = true;
+      if (new PassedOverLogs(rotations, sources, opener, store)
+          .existAfter(log, history.position().getLossMillis())) {
+        commitLoss(Loss.STRAYED, file.progress());
+      }
     }
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();

@@ -127,7 +127,7 @@ final class FolderListing {
             .max(comparingInt(FolderListing::lengthOf));
   }
 
-  private static Stream<String> beginnings(Path file) {
+  static Stream<String> beginnings(Path file) {
     String name = Rotations.nameOf(file);
     return IntStream.range(1, name.length())
         .filter(end -> SEPARATOR.matches(name.charAt(end)))

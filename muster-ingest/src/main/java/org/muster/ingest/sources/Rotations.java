@@ -177,9 +177,33 @@ final class Rotations {
             .filter(Files::isDirectory)
             .flatMap(Rotations::entries)
             .filter(named);
+    return unfollowed(Stream.concat(entries(folder), nearby));
+  }
+
+  /**
+   * If a stray is in another folder, returns the files there that are later than it and than a
+   * time. A dated folder is one with those beside it.
+   */
+  List<Rotated> archivedAfter(Rotated stray, long sinceMillis) {
+    Path archive = stray.path().resolveSibling(".").normalize();
+    Predicate<Path> isDated = each -> DATED_FOLDER.matcher(nameOf(each)).matches();
+    Stream<Path> folders =
+        isDated.test(archive)
+            ? entries(archive.resolveSibling(".")).filter(isDated)
+            : Stream.of(archive);
+    long after = Math.max(stray.modifiedMillis(), sinceMillis);
+    return archive.equals(folder)
+        ? List.of()
+        : unfollowed(
+            folders
+                .flatMap(Rotations::entries)
+                .filter(file -> file.toFile().lastModified() > after));
+  }
+
+  private List<Rotated> unfollowed(Stream<Path> files) {
     Set<Path> otherLogs = otherLogs().collect(toSet());
     List<Rotated> found = new ArrayList<>();
-    for (Path file : Stream.concat(entries(folder), nearby).distinct().toList()) {
+    for (Path file : files.distinct().toList()) {
       try {
         if (!file.equals(live) && !otherLogs.contains(file)) {
           describe(file).ifPresent(found::add);
@@ -291,7 +315,7 @@ final class Rotations {
                     || (!nameOf(stray.path()).contains(stem) && mayHaveRecords(other, opener)));
   }
 
-  private static boolean mayHaveRecords(Rotated file, Opener opener) {
+  static boolean mayHaveRecords(Rotated file, Opener opener) {
     try {
       return !file.start().bytes().isEmpty()
           && opener.firstRecord(file.path(), file.start().fingerprint()).isPresent();

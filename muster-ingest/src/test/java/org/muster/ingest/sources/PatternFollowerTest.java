@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
@@ -127,6 +128,48 @@ class PatternFollowerTest {
     move("new.log", "new.log.1");
     write("new.log");
     assertComplete();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "archive, running",
+    "archive, stopped",
+    "archive, stalled",
+    "packed, running",
+    "packed, stopped",
+    "days, running",
+    "days, stopped",
+    "days, stalled"
+  })
+  void filesThatCameAndLeftTheFolderUnseenAreAGap(String layout, String peer) throws Exception {
+    Path logs = folder;
+    Files.createDirectory(logs.resolve("archive"));
+    for (int day = 1; day <= 4; day++) {
+      String yesterday = "fw-2027-01-0" + (day - 1) + ".log";
+      if (layout.equals("days")) {
+        folder = logs.resolve("current");
+        Files.deleteIfExists(folder);
+        Files.createSymbolicLink(folder, Files.createDirectory(logs.resolve("2027-01-0" + day)));
+      } else if (day > 1 && layout.equals("packed")) {
+        compress(yesterday, "archive/" + yesterday + ".gz");
+      } else if (day > 1) {
+        move(yesterday, "archive/" + yesterday);
+      }
+      write("fw-2027-01-0" + day + ".log");
+      if (day == 1 || day == 4 || peer.equals("running")) {
+        run();
+      }
+      if (day == 1 && peer.equals("stopped")) {
+        stop();
+      }
+    }
+    if (peer.equals("running")) {
+      stop();
+      assertComplete();
+    } else {
+      assertThat(gaps()).containsExactly("missed_file");
+      assertThat(shown).anyMatch(status -> status.trouble().isPresent());
+    }
   }
 
   @Test
