@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class AsaConnections {
   private static final int MOST = 65_536;
   private static final int SAVED_BYTES = Long.BYTES + 1;
+  private static final int FIRST_BEGAN = 1;
+  private static final int CLOSED = 2;
 
   private final Long2ObjectLinkedOpenHashMap<Boolean> open = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -33,16 +35,20 @@ final class AsaConnections {
     return closed.get(key);
   }
 
-  /** Returns the open connections, oldest first. */
+  /** Returns the connections, oldest first. A closed one's row may not have been stored yet. */
   synchronized ByteString save() {
-    ByteBuffer saved = ByteBuffer.allocate(SAVED_BYTES * open.size());
-    open.forEach((key, firstBegan) -> saved.putLong(key).put((byte) (firstBegan ? 1 : 0)));
+    ByteBuffer saved = ByteBuffer.allocate(SAVED_BYTES * (open.size() + closed.size()));
+    open.forEach((key, first) -> saved.putLong(key).put((byte) (first ? FIRST_BEGAN : 0)));
+    closed.forEach(
+        (key, first) -> saved.putLong(key).put((byte) (first ? CLOSED | FIRST_BEGAN : CLOSED)));
     return ByteString.copyFrom(saved.flip());
   }
 
   synchronized void restore(ByteString saved) {
     for (ByteBuffer bytes = saved.asReadOnlyByteBuffer(); bytes.remaining() >= SAVED_BYTES; ) {
-      remember(open, bytes.getLong(), bytes.get() == 1);
+      long key = bytes.getLong();
+      byte flags = bytes.get();
+      remember((flags & CLOSED) == 0 ? open : closed, key, (flags & FIRST_BEGAN) != 0);
     }
   }
 

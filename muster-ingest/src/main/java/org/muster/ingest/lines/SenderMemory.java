@@ -9,7 +9,22 @@ import com.google.protobuf.ByteString;
 public final class SenderMemory {
   final Relays relays = new Relays();
   final CutMessages cuts = new CutMessages();
-  final AsaConnections connections = new AsaConnections();
+  final AsaConnections connections;
+
+  public SenderMemory() {
+    this(new AsaConnections());
+  }
+
+  private SenderMemory(AsaConnections connections) {
+    this.connections = connections;
+  }
+
+  /**
+   * Returns a memory that shares only the saved part, for a parser that may read any line again.
+   */
+  public SenderMemory forAnotherReading() {
+    return new SenderMemory(connections);
+  }
 
   /** Returns the part that later lines cannot show again. */
   public ByteString save() {

@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
+import java.io.Flushable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.lines.SenderMemory;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
@@ -61,7 +63,8 @@ final class FileFollower implements Closeable {
   private OtherSources sources;
   private final RecordIntake intake;
   private FollowedMapping mapping;
-  private final LogReading.Opener opener;
+  private LogReading.Opener opener;
+  private Flushable memory = () -> {};
   private String device = "";
   private @Nullable FollowedFile current;
   private FileHistory history = new FileHistory(Position.getDefaultInstance());
@@ -99,7 +102,9 @@ final class FileFollower implements Closeable {
     this.store = store;
     this.status = status;
     this.quietTime = quietTime;
-    opener = new LogReading.Opener(format, String.valueOf(live.getFileName()), options);
+    opener =
+        new LogReading.Opener(
+            format, String.valueOf(live.getFileName()), options, new SenderMemory());
     rotations = new Rotations(live, followed);
     sources = new OtherSources(live, format, followed, _ -> false, store::positions);
     positions = new Positions(live, format, rotations, store, Origin.source(status.name()));
@@ -110,6 +115,12 @@ final class FileFollower implements Closeable {
   /** Has the records judged with those of the source's other files. */
   synchronized void share(FollowedMapping ofSource) {
     mapping = ofSource;
+  }
+
+  /** Has the parsers share the source's memory, which is saved before a bookmark passes a line. */
+  synchronized void remember(SenderMemory ofSource, Flushable saving) {
+    opener = new LogReading.Opener(opener.format(), opener.name(), opener.options(), ofSource);
+    memory = saving;
   }
 
   /** Names the device that writes the log, so that no other's records are taken for copies. */
@@ -341,6 +352,7 @@ final class FileFollower implements Closeable {
 
   private void store(FollowedFile file, List<FileRecord> records, boolean finished)
       throws IOException {
+    memory.flush();
     String name = file.known().name();
     int followedNow = List.copyOf(sources.followed()).hashCode();
     if (followedNow != othersHash) {
@@ -393,6 +405,7 @@ final class FileFollower implements Closeable {
    */
   private void finish(FollowedFile file) throws IOException {
     OpenLog log = file.log();
+    memory.flush();
     Optional<FileStart> next = FileStart.ifThere(live);
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();

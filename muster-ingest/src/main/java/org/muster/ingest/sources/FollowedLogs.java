@@ -12,6 +12,7 @@ import org.muster.store.SiteStore;
 final class FollowedLogs {
   private final SiteStore store;
   private final List<SourceStatus> shown;
+  private final SenderMemories memories;
   private final Duration quietTime;
 
   /** By the names of their bookmarks. */
@@ -21,9 +22,11 @@ final class FollowedLogs {
    * @param shown the statuses of all the site's sources
    * @param quietTime see {@link FileFollower}
    */
-  FollowedLogs(SiteStore store, List<SourceStatus> shown, Duration quietTime) {
+  FollowedLogs(
+      SiteStore store, List<SourceStatus> shown, SenderMemories memories, Duration quietTime) {
     this.store = store;
     this.shown = shown;
+    this.memories = memories;
     this.quietTime = quietTime;
   }
 
@@ -48,11 +51,12 @@ final class FollowedLogs {
     files.remove(nameOf(log));
   }
 
-  FileFollower newFollower(FollowedPath log, SourceStatus status) {
+  FileFollower newFollower(FollowedPath source, Path file, SourceStatus status) {
     FileFollower follower =
         new FileFollower(
-            log.path(), files(), log.format(), log.options(), store, status, quietTime);
-    follower.nameDevice(log.device());
+            file, files(), source.format(), source.options(), store, status, quietTime);
+    follower.nameDevice(source.device());
+    follower.remember(memories.of(source.name()), () -> memories.saveNow(source.name()));
     return follower;
   }
 

@@ -42,8 +42,8 @@ final class Followers implements Closeable {
   /**
    * @param shown the statuses of all the site's sources, in which this keeps its own
    */
-  Followers(SiteStore store, List<SourceStatus> shown) {
-    logs = new FollowedLogs(store, shown, QUIET_TIME);
+  Followers(SiteStore store, List<SourceStatus> shown, SenderMemories memories) {
+    logs = new FollowedLogs(store, shown, memories, QUIET_TIME);
   }
 
   /** A source that has not changed goes on undisturbed, with all that its parsers have learned. */
@@ -109,7 +109,8 @@ final class Followers implements Closeable {
     }
 
     private void followFile() {
-      FileFollower file = parts.register(logs.newFollower(source, statusOf(source, true)));
+      FileFollower file =
+          parts.register(logs.newFollower(source, source.path(), statusOf(source, true)));
       FollowedMapping mapping = newMapping();
       file.share(mapping);
       SingleLog log = new SingleLog(source.path(), file);

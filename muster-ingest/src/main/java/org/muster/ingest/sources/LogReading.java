@@ -11,6 +11,7 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
+import org.muster.ingest.lines.SenderMemory;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Place;
@@ -24,7 +25,7 @@ final class LogReading implements Closeable {
   record Line(Place place, String text, @Nullable FileRecord record) {}
 
   /** Opens files of one format. */
-  record Opener(LogFormat format, String name, LineOptions options) {
+  record Opener(LogFormat format, String name, LineOptions options, SenderMemory memory) {
     LogReading open(Path file, Fingerprint expected) throws IOException {
       return open(file, expected, Place.getDefaultInstance());
     }
@@ -35,7 +36,8 @@ final class LogReading implements Closeable {
         log.close();
         throw new IOException(file + " was rotated while it was being opened");
       }
-      LogReading reading = new LogReading(log, format.newParser(name, options), place);
+      LineParser parser = format.newParser(name, options).knowing(memory.forAnotherReading());
+      LogReading reading = new LogReading(log, parser, place);
       reading.draft.comesAfter(options.lastMillis());
       return reading;
     }
@@ -103,7 +105,7 @@ final class LogReading implements Closeable {
     /** Returns an opener for lines that follow one of this time, unless that is yet to come. */
     Opener after(long millis) {
       return new Opener(
-          format, name, options.after(millis <= options.clock().millis() ? millis : 0));
+          format, name, options.after(millis <= options.clock().millis() ? millis : 0), memory);
     }
   }
 

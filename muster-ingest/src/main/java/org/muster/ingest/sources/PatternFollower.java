@@ -186,7 +186,7 @@ final class PatternFollower implements Closeable {
             readStamp,
             site.shown(),
             status -> {
-              FileFollower follower = site.newFollower(source, status);
+              FileFollower follower = site.newFollower(pattern, source.path(), status);
               follower.joinPattern(fits, sinceMillis);
               if (mapping != null) {
                 follower.share(mapping);

@@ -34,8 +34,16 @@ final class SenderMemories implements Closeable {
     if (saving == null) {
       saving = new Poller(new SourceStatus("open connections"), SAVE_EVERY, this::save);
     }
-    return byFile.computeIfAbsent(
-        "sender-" + Hashing.farmHashFingerprint64().hashString(sender, UTF_8), this::read);
+    return byFile.computeIfAbsent(fileOf(sender), this::read);
+  }
+
+  /** Returns once all that is known of a sender is on the disk. */
+  void saveNow(String sender) throws IOException {
+    write(fileOf(sender), of(sender));
+  }
+
+  private static String fileOf(String sender) {
+    return "sender-" + Hashing.farmHashFingerprint64().hashString(sender, UTF_8);
   }
 
   private SenderMemory read(String file) {
@@ -49,16 +57,20 @@ final class SenderMemories implements Closeable {
   }
 
   private boolean save() throws IOException {
-    synchronized (saved) {
-      for (Map.Entry<String, SenderMemory> each : byFile.entrySet()) {
-        ByteString present = each.getValue().save();
-        if (!present.equals(saved.getOrDefault(each.getKey(), ByteString.EMPTY))) {
-          disk.write(each.getKey(), present);
-          saved.put(each.getKey(), present);
-        }
-      }
+    for (Map.Entry<String, SenderMemory> each : byFile.entrySet()) {
+      write(each.getKey(), each.getValue());
     }
     return false;
+  }
+
+  private void write(String file, SenderMemory memory) throws IOException {
+    synchronized (saved) {
+      ByteString present = memory.save();
+      if (!present.equals(saved.getOrDefault(file, ByteString.EMPTY))) {
+        disk.write(file, present);
+        saved.put(file, present);
+      }
+    }
   }
 
   @Override

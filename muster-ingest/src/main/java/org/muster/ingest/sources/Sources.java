@@ -69,7 +69,7 @@ public final class Sources implements Closeable {
     memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     leftovers = closer.register(new Leftovers());
-    followers = closer.register(new Followers(store, statuses));
+    followers = closer.register(new Followers(store, statuses, memories));
   }
 
   /** Gives a file's status its place among the others, before it is followed. */

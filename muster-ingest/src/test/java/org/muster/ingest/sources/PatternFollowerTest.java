@@ -34,7 +34,9 @@ import org.muster.core.query.CoveredSite;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.runtime.files.FileDisk;
 import org.muster.store.Period;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.store.StoreLimits;
@@ -48,21 +50,24 @@ class PatternFollowerTest {
   private final List<SourceStatus> shown = new CopyOnWriteArrayList<>();
   private Path folder;
   private SiteStore store;
+  private SenderMemories memories;
   private @Nullable PatternFollower follower;
   private String pattern = "*.log";
-  private final LogFormat format = LogFormat.NETFILTER;
+  private LogFormat format = LogFormat.NETFILTER;
   private int written;
   private long fileClock;
 
   @BeforeEach
   void open() throws IOException {
     store = SiteStore.open(top.resolve("store"), "site");
+    memories = new SenderMemories(new FileDisk(top.resolve("memories")));
     folder = Files.createDirectories(top.resolve("first/logs"));
   }
 
   @AfterEach
   void close() throws IOException {
     stop();
+    memories.close();
     store.close();
   }
 
@@ -254,7 +259,7 @@ class PatternFollowerTest {
       write(host + "h.log");
     }
     FollowedPath source = new FollowedPath(folder.resolve(pattern), format, OPTIONS, "");
-    try (Followers followers = new Followers(store, shown)) {
+    try (Followers followers = new Followers(store, shown, memories)) {
       followers.follow(List.of(source));
       List<Thread> before = threads();
       followers.follow(List.of(source, source.at(top.resolve("other.log"))));
@@ -321,8 +326,41 @@ class PatternFollowerTest {
     assertComplete();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"full disk", "rotation", "next file", "crash"})
+  void anAsasConnectionsOutlastTheReadingOfAFile(String fault) throws Exception {
+    format = LogFormat.ASA;
+    String built =
+        "2027-01-04T13:00:00Z asa %ASA-6-302013: Built outbound TCP connection # for outside:203.0.113.9/443 (203.0.113.9/443) to inside:10.0.0.5/# (192.0.2.1/#)\n";
+    String torn =
+        "2027-01-04T13:00:05Z asa %ASA-6-302014: Teardown TCP connection # for outside:203.0.113.9/443 to inside:10.0.0.5/# duration 0:00:05 bytes 4000 TCP FINs\n";
+    append("asa.log", built.replace("#", "2") + (built + torn).replace("#", "1"));
+    run();
+    if (fault.equals("rotation")) {
+      move("asa.log", "asa.log.1");
+    }
+    append(fault.equals("next file") ? "next.log" : "asa.log", torn.replace("#", "2"));
+    if (fault.equals("full disk")) {
+      reopenStore(new StoreLimits(512, 1, Long.MAX_VALUE));
+      run();
+      reopenStore(StoreLimits.DEFAULT);
+    }
+    try (SenderMemories _ = memories) {
+      memories = new SenderMemories(new FileDisk(top.resolve("memories")));
+      if (fault.equals("crash")) {
+        stop();
+      }
+      run();
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "src_port", Table.FLOWS))
+          .containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
   private void reopenStore(StoreLimits limits) throws IOException {
-    close();
+    stop();
+    store.close();
     store = SiteStore.open(top.resolve("store"), "site", limits, List.of());
   }
 
@@ -348,7 +386,7 @@ class PatternFollowerTest {
       follower =
           new PatternFollower(
               new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
-              new FollowedLogs(store, shown, Duration.ZERO));
+              new FollowedLogs(store, shown, memories, Duration.ZERO));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
       if (!follower.isAmidRound()) {
