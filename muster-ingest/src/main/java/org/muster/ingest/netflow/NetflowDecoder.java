@@ -370,7 +370,11 @@ public final class NetflowDecoder {
 
   private void readWaiting(Exporter exporter, Learnt fresh, long now) {
     Template template = fresh.template();
-    for (Waiting early : waiting.take(new ExporterTemplates.Key(exporter, template.id()))) {
+    // Another port may be another device, with a template of its own under this number.
+    for (Waiting early :
+        waiting.take(
+            new ExporterTemplates.Key(exporter, template.id()),
+            sender -> template.equals(templates.find(sender, template.id())))) {
       if (!fresh.isUnchanged() && runs.isOutdated(early.era(), early.message().header().sender())) {
         waiting.giveUp(early);
         continue;

@@ -2,9 +2,11 @@ package org.muster.ingest.netflow;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -48,9 +50,16 @@ final class WaitingSets {
         .toList();
   }
 
-  List<Waiting> take(ExporterTemplates.Key key) {
-    List<Waiting> taken = sets.removeAll(key);
-    taken.forEach(waiting -> bytes -= weight(waiting));
+  List<Waiting> take(ExporterTemplates.Key key, Predicate<Sender> isWanted) {
+    List<Waiting> taken = new ArrayList<>();
+    for (Iterator<Waiting> each = sets.get(key).iterator(); each.hasNext(); ) {
+      Waiting waiting = each.next();
+      if (isWanted.test(waiting.message().header().sender())) {
+        each.remove();
+        bytes -= weight(waiting);
+        taken.add(waiting);
+      }
+    }
     return taken;
   }
 
