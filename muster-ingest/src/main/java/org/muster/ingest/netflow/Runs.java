@@ -1,10 +1,15 @@
 package org.muster.ingest.netflow;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.cache.Cache;
+import com.google.common.collect.Lists;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.muster.ingest.packets.SequenceGaps;
 
 /**
@@ -20,13 +25,33 @@ final class Runs {
   /** No message takes more sequence numbers. */
   private static final int LONGEST_STEP = 1_000;
 
+  private static final int MOST_PLACES = 16;
+
   /**
-   * @param former where the numbers last broke off. It comes back if they go on from there
-   * @param wasLeftBehind they broke off by skipping ahead, as they also do after a loss
+   * Where a row of numbers has got to. Several may take turns, as where options or each direction's
+   * flows are numbered apart.
+   *
+   * @param since the era in which its run began
+   * @param isFaint a lost or overtaken message may have left it, so only the very next number goes
+   *     on from it
    */
-  private record Run(long since, Header last, @Nullable Run former, boolean wasLeftBehind) {
-    Run(long since, Header last, @Nullable Run former) {
-      this(since, last, former, false);
+  private record Place(long since, Header last, boolean isFaint) {}
+
+  /**
+   * @param others where the numbers have broken off, the latest first. If they go on from one, any
+   *     restart since then was none
+   */
+  private record Run(Place present, List<Place> others) {
+    long since() {
+      return present.since();
+    }
+
+    Header last() {
+      return present.last();
+    }
+
+    Stream<Place> places() {
+      return Stream.concat(Stream.of(present), others.stream());
     }
   }
 
@@ -61,7 +86,7 @@ final class Runs {
   boolean note(Header header) {
     Run own = runs.getIfPresent(header.sender());
     Run before = own != null ? own : latest.getIfPresent(header.exporter());
-    Run run = before == null ? new Run(0, header, null) : after(before, header);
+    Run run = before == null ? first(header) : after(before, header);
     if (own == null || run.since() != own.since() || isWorthSaving(own.last(), header)) {
       changes++;
     }
@@ -69,29 +94,69 @@ final class Runs {
     return before != null && run.since() < before.since();
   }
 
-  private Run after(Run run, Header header) {
-    Run former = run.former();
-    if (former != null && returnsTo(former, run.last(), header)) {
-      // Two numberings take turns, as where options or each direction's flows are numbered apart.
-      return new Run(former.since(), header, new Run(former.since(), run.last(), null));
-    }
-    if (hasBooted(run.last(), header) || countsAnew(run.last(), header)) {
-      return new Run(++era, header, new Run(run.since(), run.last(), null));
-    }
-    if (former != null && goesOn(former.last(), header)) {
-      // The numbers have passed it, so a later restart would look like a return to it.
-      former = null;
-    }
-    if (!isNext(run.last(), header) && (former == null || former.wasLeftBehind())) {
-      former = new Run(run.since(), run.last(), null, true);
-    }
-    return new Run(run.since(), header, former);
+  private static Run first(Header header) {
+    return new Run(new Place(0, header, false), List.of());
   }
 
-  private static boolean returnsTo(Run former, Header last, Header next) {
-    return isNext(former.last(), next)
-        ? !isNext(last, next)
-        : !former.wasLeftBehind() && goesOn(former.last(), next) && !goesOn(last, next);
+  private Run after(Run run, Header header) {
+    Place from =
+        run.places()
+            .filter(place -> mayGoOn(run, place, header))
+            .min(comparingLong(place -> skipped(place.last(), header)))
+            .orElse(null);
+    boolean restarts =
+        from == null && (hasBooted(run.last(), header) || countsAnew(run.last(), header));
+    long since = from != null ? from.since() : restarts ? ++era : run.since();
+    List<Place> others = run.places().collect(toCollection(ArrayList::new));
+    boolean mayBeOvertaken =
+        !restarts
+            && (from == null || from.isFaint())
+            && others.stream().anyMatch(place -> mayHaveOvertaken(place.last(), header));
+    if (from != null || !(restarts || mayBeOvertaken)) {
+      Place left = from != null ? from : run.present();
+      others.remove(left);
+      if (!isNext(left.last(), header)) {
+        others.addFirst(new Place(since, left.last(), true));
+      }
+    }
+    return new Run(new Place(since, header, mayBeOvertaken), keptOf(others, since, header));
+  }
+
+  private static List<Place> keptOf(List<Place> places, long since, Header header) {
+    boolean isIpfix = header.exporter().isIpfix();
+    return places.stream()
+        .map(
+            place -> {
+              // Once the numbers have passed it, a later restart would look like a return to it.
+              boolean isPassed = (isIpfix || place.since() < since) && goesOn(place.last(), header);
+              return new Place(
+                  Math.min(place.since(), since), place.last(), place.isFaint() || isPassed);
+            })
+        .filter(place -> !(isIpfix && place.isFaint()))
+        .sorted(comparing(Place::isFaint))
+        .limit(MOST_PLACES)
+        .toList();
+  }
+
+  private static boolean mayGoOn(Run run, Place place, Header next) {
+    Header last = place.last();
+    if (place.equals(run.present())) {
+      return goesOn(last, next);
+    }
+    if (place.isFaint()) {
+      return isNext(last, next);
+    }
+    return goesOn(last, next)
+        && (!goesOn(run.last(), next) || (!next.exporter().isIpfix() && haveOneBoot(last, next)));
+  }
+
+  /** A number that comes again has gone all the way round. */
+  private static long skipped(Header last, Header next) {
+    return Integer.toUnsignedLong(next.sequence() - last.sequence() - 1);
+  }
+
+  private boolean mayHaveOvertaken(Header last, Header next) {
+    return next.sequence() - last.sequence() < 0 && !countsAnew(last, next);
   }
 
   /** Only version 9 numbers messages, so that their headers alone can show this. */
@@ -151,13 +216,31 @@ final class Runs {
         .sorted(comparingLong(run -> run.last().exportMillis()))
         .forEach(
             run ->
-                saved
-                    .addRunsBuilder()
-                    .setPort(run.last().sender().toSaved())
-                    .setSince(run.since())
-                    .setExportMillis(run.last().exportMillis())
-                    .setUptimeMillis(run.last().uptimeMillis())
-                    .setSequence(run.last().sequence()));
+                saved.addRuns(
+                    toSaved(run.present()).toBuilder()
+                        .addAllOthers(Lists.transform(run.others(), Runs::toSaved))));
+  }
+
+  private static SavedTemplates.Run toSaved(Place place) {
+    return SavedTemplates.Run.newBuilder()
+        .setPort(place.last().sender().toSaved())
+        .setSince(place.since())
+        .setExportMillis(place.last().exportMillis())
+        .setUptimeMillis(place.last().uptimeMillis())
+        .setSequence(place.last().sequence())
+        .setFaint(place.isFaint())
+        .build();
+  }
+
+  private static Place placeOf(SavedTemplates.Run saved) {
+    Header last =
+        new Header(
+            Sender.of(saved.getPort()),
+            saved.getExportMillis(),
+            saved.getUptimeMillis(),
+            0,
+            saved.getSequence());
+    return new Place(saved.getSince(), last, saved.getFaint());
   }
 
   void restore(SavedTemplates saved) {
@@ -166,21 +249,11 @@ final class Runs {
     for (SavedTemplates.Position last : saved.getPositionsList()) {
       for (SavedTemplates.Port port : last.getPortsList()) {
         remember(
-            new Run(
-                0,
-                new Header(Sender.of(port), last.getExportMillis(), 0, 0, last.getSequence()),
-                null));
+            first(new Header(Sender.of(port), last.getExportMillis(), 0, 0, last.getSequence())));
       }
     }
     for (SavedTemplates.Run run : saved.getRunsList()) {
-      Header last =
-          new Header(
-              Sender.of(run.getPort()),
-              run.getExportMillis(),
-              run.getUptimeMillis(),
-              0,
-              run.getSequence());
-      remember(new Run(run.getSince(), last, null));
+      remember(new Run(placeOf(run), run.getOthersList().stream().map(Runs::placeOf).toList()));
     }
   }
 }

@@ -12,6 +12,8 @@ import static org.muster.ingest.Exports.words;
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +89,48 @@ class RebootsTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} numberings, {1} apart, lose {2}%")
+  @CsvSource({"2, -163, 20", "2, 163, 20", "2, 3, 0", "2, 3, 5", "3, 400, 5", "3, -10000, 5"})
+  void numberingsThatTakeTurnsAtRandomNeedNoFreshTemplate(int count, int apart, int lostPercent) {
+    for (int seed = 0; seed < 100; seed++) {
+      decoder = new NetflowDecoder(found, _ -> {});
+      found.rows.clear();
+      Random random = new Random(seed);
+      int[] numbers = IntStream.range(0, count).map(i -> 30_000 + i * apart).toArray();
+      decode(1, message(9, 0, 9_000, numbers[0], template(0, NEW)));
+      int arrived = 0;
+      for (int second = 1; second < 110; second++) {
+        boolean isOrderly = second > 100;
+        int number = ++numbers[isOrderly ? second % count : random.nextInt(count)];
+        if (isOrderly || random.nextInt(100) >= lostPercent) {
+          decode(1, message(9, second, 9_000 + second, number, data(256, NEW)));
+          arrived++;
+        }
+      }
+      assertThat(found.rows.size()).as("seed %d", seed).isEqualTo(arrived);
+    }
+  }
+
+  @Test
+  void aRestartProvesToBeNoneAfterTheCollectorsOwn() {
+    decode(1, message(9, 0, 9_000, 31_826, template(0, NEW)));
+    decode(1, message(9, 1, 9_001, 31_663, new byte[0]));
+    undergo("stops");
+    decode(1, message(9, 9, 9_009, 31_830, data(256, NEW)));
+    assertThat(found.rows).hasSize(1);
+  }
+
+  @Test
+  void aRestartedProcessDoesNotGoOnFromLostOrOvertakenMessages() {
+    for (int number : new int[] {1, 4, 2, 3, 5, 7, 8, 30}) {
+      decode(1, message(9, 0, 9_000, number, template(0, OLD)));
+    }
+    for (int number = 10; number < 40; number++) {
+      decode(1, message(9, number, 9_000 + number, number, data(256, NEW)));
+    }
+    assertThat(found.rows).isEmpty();
+  }
+
   @Test
   void aSecondRebootIsNoReturnToTheNumbersBeforeTheFirst() {
     decode(1, ipfix(NOON, 20, 0, template(2, OLD)));
@@ -103,6 +147,20 @@ class RebootsTest {
     decode(1, ipfix(NOON + 60, 0, 0, template(2, NEW)));
     assertThat(found.rows).isEmpty();
     assertThat(found.problems).singleElement().asString().contains("no_template");
+  }
+
+  @Test
+  void waitingDataIsNotReadByAnotherDevicesTemplate() {
+    decode(2, message(9, 0, 70_000, 500, template(0, OLD)));
+    decode(1, message(9, 1, 9_000, 5_000, template(0, NEW)));
+    decode(1, message(9, 60, 30, 2, data(256, NEW)));
+    decode(2, message(9, 61, 70_061, 501, template(0, OLD)));
+    assertThat(found.rows).as("the other announces").isEmpty();
+    decode(2, message(9, 62, 70_062, 100, new byte[0]));
+    decode(2, message(9, 63, 70_063, 502, new byte[0]));
+    assertThat(found.rows).as("the other's restart proves to be none").isEmpty();
+    decode(1, message(9, 64, 34, 3, template(0, NEW)));
+    assertThat(found.rows).map(row -> ((Flow) row).bytes()).containsExactly(60L);
   }
 
   @Test
