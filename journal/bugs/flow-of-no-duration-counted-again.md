@@ -32,3 +32,5 @@ Otherwise it counts as two flows.
 **Test.** In `RunningTotalsTest`, `aShortFlowWhoseStartMayHaveMovedIsHeld` and `equalFlowsThatHaveOnlyADurationAreHeldWhereIdleFlowsAreRepeated` show the fix.
 `aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove` is expected to fail.
 `anIdleFlowThatMayHaveResumedOnAnotherRouteIsHeld` and `aConnectionThatEndsOnTwoInterfacesAtOnceCountsForEach` show the third case and its ordinary twin.
+
+**The attempt to break it.** An independent model tester of the fixes found that [one connection that was metered twice got true retries held](retries-held-after-one-doubtful-pair.md).

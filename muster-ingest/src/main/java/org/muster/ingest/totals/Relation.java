@@ -51,12 +51,21 @@ enum Relation {
     return twins && !newer.getNamed() ? IN_DOUBT : SAME;
   }
 
-  /** Of two reports that may be one flow's, returns whether they show a vague exporter. */
+  /**
+   * Returns whether two of a sender's reports show by themselves that it is vague. Two places that
+   * meter one connection do not: they see it end together, or report it in one round.
+   */
   static boolean areVague(Report one, Report other) {
-    return haveOneSetOfLabels(one, other)
-        && (one.hasOwnStart()
-            ? !haveOneStart(one, other)
-            : lasts(one) && isQuiet(one, other) && !areSentTogether(one, other));
+    if (!haveOneSetOfLabels(one, other) || (one.hasOwnStart() && haveOneStart(one, other))) {
+      return false;
+    }
+    Relation relation = of(one, other, true, false);
+    boolean comesAgain =
+        relation != OTHER
+            && Math.abs(other.getExportMillis() - one.getExportMillis()) > JITTER_MILLIS;
+    return one.hasOwnStart()
+        ? relation == SAME || (comesAgain && Math.abs(end(other) - end(one)) > 2 * JITTER_MILLIS)
+        : comesAgain && lasts(one) && isQuiet(one, other);
   }
 
   static Volume totalsOf(Report report) {

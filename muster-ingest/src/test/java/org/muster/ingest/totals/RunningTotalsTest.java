@@ -509,6 +509,38 @@ class RunningTotalsTest {
     assertThat(sum()).isEqualTo(200 + 1000);
   }
 
+  @ParameterizedTest(name = "the second place reports {0} seconds later")
+  @ValueSource(ints = {1, 30})
+  void aConnectionThatIsMeteredTwiceShowsNoMovedStart(int later) {
+    report(0, 20, 6000, Map.of(SOURCE, 9));
+    exportSeconds += later;
+    report(1, 21, 6000, Map.of(SOURCE, 9));
+    for (int start : new int[] {40, 41}) {
+      exportSeconds++;
+      report(start, start, 60, Map.of());
+    }
+    assertHeld(6120, 6000);
+  }
+
+  @Test
+  void aConnectionThatIsMeteredTwiceShowsNoRepeatedIdleFlow() {
+    for (int duration : new int[] {10_000, 10_000, 0, 0}) {
+      exportSeconds += duration == 0 ? 64 : 1;
+      flow(Map.of(START_SECONDS, 0, SOURCE, 1 + duration, DURATION, duration, TOTAL_BYTES, 76));
+    }
+    assertExact(3 * 76);
+  }
+
+  @Test
+  void aFlowThatGoesOnShowsAMovedStartWithoutAPlace() {
+    report(0, 50, 100, Map.of(SOURCE, 9));
+    report(0, 0, 60, Map.of());
+    exportSeconds += 60;
+    report(1, 110, 200, Map.of(SOURCE, 9));
+    report(1, 80, 1000, Map.of());
+    assertHeld(1200, 160);
+  }
+
   private void reportALongFlowWhoseStartMoves() {
     report(0, 50, 100, Map.of(INTERFACE, 1, SOURCE, 9));
     exportSeconds += 60;
