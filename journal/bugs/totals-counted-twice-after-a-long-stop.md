@@ -16,3 +16,5 @@ Keeping every flow until retention was rejected, since each batch would then sea
 
 **Cost.** Two more columns, which a store gets when it is opened, and one more statement for each batch of totals. The flows that were open at the upgrade or at an exporter's
 retirement stay until retention drops them. An exporter that is heard must still report each open flow every four hours, or say that it goes on.
+
+**The attempt to break it.** An independent model tester of the fixes found that [totals still counted twice after the clock had gone back](totals-counted-twice-after-a-corrected-clock.md).

@@ -190,16 +190,21 @@ public final class TotalsTable {
     fold(now);
   }
 
-  /** An exporter that was not heard may have reported any of its flows meanwhile. */
+  /**
+   * An exporter that was not heard may have reported any of its flows meanwhile. Its entries' times
+   * move with the site's clock, also backwards, so the highest is always its latest hearing.
+   */
   private void discountPauses(Collection<Long> exporters, long nowMillis) throws SQLException {
     Database.execute(
         connection,
         """
-        UPDATE running_totals SET forget_at = forget_at + unheard
-        FROM (SELECT exporter AS paused, %d - max(heard_at) AS unheard FROM running_totals
-          WHERE exporter IN %s GROUP BY exporter HAVING unheard > 0)
-        WHERE exporter = paused AND heard_at IS NOT NULL"""
-            .formatted(nowMillis - LONGEST_HEARD_PAUSE.toMillis(), Sql.numbers(exporters)));
+        UPDATE running_totals SET forget_at = forget_at + unheard, heard_at = heard_at + unheard,
+          fold_at = fold_at + least(unheard, 0)
+        FROM (SELECT exporter AS paused, %d - max(heard_at) AS pause,
+            pause - least(greatest(pause, 0), %d) AS unheard
+          FROM running_totals WHERE exporter IN %s GROUP BY exporter)
+        WHERE exporter = paused AND unheard <> 0 AND heard_at IS NOT NULL"""
+            .formatted(nowMillis, LONGEST_HEARD_PAUSE.toMillis(), Sql.numbers(exporters)));
   }
 
   /**

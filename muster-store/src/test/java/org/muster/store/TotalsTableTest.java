@@ -96,6 +96,21 @@ class TotalsTableTest {
     assertThat(sums()).containsExactly(sum(2, 10, 10, 1), sum(1, 10, 20, 2));
   }
 
+  @ParameterizedTest(name = "it was {0} hours ahead")
+  @ValueSource(ints = {-24, 24})
+  void aClockThatIsCorrectedChangesNoFlowsWait(int hours) throws StoreException {
+    add(true, entry(1, 10, 4));
+    now += Duration.ofHours(hours).toMillis();
+    add(true, entry(2, 20, 4));
+    now -= Duration.ofHours(hours).toMillis();
+    add(true, entry(3, 30, 4));
+    now += Duration.ofHours(5).toMillis();
+    hear(ROUTER, 3);
+    assertThat(sums()).hasSize(3);
+    hear(ROUTER, 2);
+    assertThat(sums()).isEmpty();
+  }
+
   @Test
   void theLastReleasesEntriesGoOnAfterALongStop() throws Exception {
     add(true, entry(1, 10, 4), entry(2, 10, 4));
