@@ -10,6 +10,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A pattern lost, in silence, the files that came and were archived while the peer was down](pattern-passed-over-archived-files.md)
+- [Two numberings and one lost datagram stalled all of an exporter's flows](numberings-stalled-after-a-loss.md)
 - [A second device's equal lines were skipped in silence](second-devices-equal-lines-were-skipped.md)
 - [A raw NetFlow file ended at its first message that was filled with zeros](zero-filled-messages-ended-a-raw-file.md)
 - [Retyping a webhook's URL dropped its secret](retyped-webhook-lost-its-secret.md)
@@ -120,6 +122,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Waiting data was read with another device's template](waiting-data-read-by-another-devices-template.md)
+- [Running totals counted twice after the collector's clock was corrected](totals-counted-twice-after-a-corrected-clock.md)
+- [A followed ASA log stored outbound connections as inbound after a failure, a rotation or a restart](followers-forgot-asa-connections.md)
 - [Lines that waited in a followed file or a socket were no gap](waiting-lines-were-no-gap.md)
 - [A standing question lost the news of records that were stored late](ticks-ran-before-their-records.md)
 - [The ticks that fell during a long tick vanished](ticks-during-a-tick-vanished.md)
@@ -440,6 +445,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A surge leaves healthy sites out of answers](surge-leaves-healthy-sites-out.md)
+- [A starting peer on full cores replies late](starting-peer-replies-late.md)
+- [A scout used up the time that one pass needs](scout-used-up-the-time.md)
+- [One doubtful pair of reports got an exporter's true retries held](retries-held-after-one-doubtful-pair.md)
+- [3,000 sites do not carry 200 analysts](large-pact-does-not-carry-its-analysts.md)
+- [A join with every member's blocklist is refused only at its deadline](join-with-all-blocklists-is-refused-late.md)
+- [The excess of a first burst is turned away late](first-burst-is-turned-away-late.md)
+- [A later release's questions count no site of 0.1.0](askers-count-no-site-of-the-first-release.md)
 - [A failed import blocked undoing the earlier one](failed-import-blocked-an-undo.md)
 - [Sites that shared a slow disk multiplied its work, and answers queued behind it](slow-disk-multiplied-its-own-work.md)
 - [`POST /v1/tables/…` took no JSON lines](tables-took-no-json-lines.md)
