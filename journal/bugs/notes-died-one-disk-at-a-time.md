@@ -1,6 +1,6 @@
 # An absent site's notes died with disks that were lost one at a time
 
-**Known limit.** Lost data. It was found by an independent tester of the copies.
+**Partly fixed.** Lost data. It was found by an independent tester of the copies.
 
 **How it showed.** One of five sites was down while the other four lost their disks in turn, each being ready again before the next. It came back with an older disk, and was counted without an acknowledged batch. So it was with an empty disk, if a member was slow to return.
 
@@ -16,7 +16,7 @@ A site whose [anchor](older-disk-counted-without-its-batches.md) shows that its 
 
 **Test.** `RecoveryTest.aWitnessThatLosesItsDiskIsGivenTheNotesOfAbsentSitesAgain`, `aSiteIsNotClearedByWitnessesThatHaveAllLostItsNote` and `aSiteStillKnowsOfItsLostDiskWhenItsAnswersAreBackBeforeItsWitnesses`, which fail without the fix. So do `norWhenItHasLostItsWholeMachine`, `norWhenItWentBackToBeforeItsUpgrade`,
 `butNotByThatNoteIfTheSiteHasReasonToDoubtIt`, `norByNewcomersThatJoinedAfterItsWitnessesLostTheirDisks`, `norByNewcomersWhenItHasLostItsWholeMachine` and `norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks`.
-`anImageIsClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch` pins the limit.
+`anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch` is expected to fail.
 
 **Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply and a passed note each have a new field.
 A founder that first starts after most of its witnesses have lost their disks needs that command too. A witness that has lost a disk keeps eight bytes for each site of the pact in its notebook.

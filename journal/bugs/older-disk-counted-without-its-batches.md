@@ -1,6 +1,6 @@
 # An older or empty disk was counted without its acknowledged batches
 
-**Known limit.** Lost data. It was P1 and S7 in the review of f9e5d496.
+**Partly fixed.** Lost data. It was P1 and S7 in the review of f9e5d496.
 
 **How it showed.** A site came back with an older disk and was counted, if its witnesses were away, if two of them had lost their notes, or if the lost batch came from a source.
 
@@ -18,7 +18,7 @@ That wait was built, and it passed both open tests. But under the churn below on
 The older tests used to restore a machine without its marks, which the anchor would now give away, so they restore an image of it.
 An independent reader found that this also drops a demand of `randomLossesAmongRestartingWitnesses` and of the test of a founder with a disk from when it was alone, which were not wrong: a site that is restored on a new machine,
 and has lost nothing, used to be ready while a witness was away. That is a cost of the anchor. `randomLossesOfWholeMachinesAmongRestartingWitnesses` keeps the old faults, and demands the exact standing once that witness is back.
-`RecoveryTest.anImageIsCountedUntilTheWitnessThatWasCutOffWithItReturns` and `imagesOfIdleWitnessesAreBelievedUntilOneThatRemembersReturns` pin the limit, and demand that the loss is found once such a member is back.
+`RecoveryTest.anImageIsFoundOnceTheWitnessThatWasCutOffWithItReturns` and `imagesOfIdleWitnessesAreFoundOnceOneThatRemembersReturns` demand that the loss is found once such a member is back. `anImageIsNotCountedWhileItsOnlyWitnessIsAway` and `imagesOfIdleWitnessesAreNotBelieved` are expected to fail.
 
 **Cost.** In two simulated half hours of 120 sites under 5% churn a minute, 268 starts took 2.4 s at the median and 5.8 s at most, as before. Running sites waited for witnesses for 0.005% of the time, before and after.
 A site that has lost half of its witnesses for good while it was away needs `muster site accept-loss`, and the simulator's check of progress now gives it in just that case.

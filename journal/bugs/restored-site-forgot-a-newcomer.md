@@ -1,6 +1,6 @@
 # A site with an older disk forgot a newcomer, and an answer over more than half did not name it
 
-**Known limit.** Wrong answer. It came with [the restart of a bare majority](bare-majority-could-not-restart.md), and was found by two independent testers, of the promises and of the operator's guide.
+**Partly fixed.** Wrong answer. It came with [the restart of a bare majority](bare-majority-could-not-restart.md), and was found by two independent testers, of the promises and of the operator's guide.
 
 **How it showed.** A site joined through six of eleven members while five were cut off. One of the six was restored from a backup, and reached only those five. It was ready, and an answer covered six of eleven without naming the newcomer.
 
@@ -12,7 +12,7 @@ A pact of three has only those two guards. There, a site that was set back to an
 restarting while one is down, or this. The contract demands the first two, and they are everyday events.
 
 **Test.** `MembershipTest.aSiteWithAnOlderDiskIsNotReadyUntilItHasRelearned`, and `aNewcomerJoinsWhileSomeAreDown`. The first had missed the bug, since it took its backup as soon as the pact was ready.
-It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `RestoredMachineTest` fails without the anchor's part. `anImageInAPactOfThreeOverlooksANewcomerUntilTheCutHeals` and `soDoesAnImageFromBeforeAnExpulsionToo` pin the limit.
+It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `RestoredMachineTest` fails without the anchor's part. `anImageInAPactOfThreeOverlooksNoNewcomer` and `norDoesAnImageFromBeforeAnExpulsion` are expected to fail.
 
 **Cost.** A newcomer cannot finish joining an odd number of members, five or more, while only a bare majority answers: it needs four of five, or seven of eleven. The same holds for a site that has lost its marks with its disk. Nothing changes for an even number. A site whose marks were lost or copied needs more than half of the others at its next start.
 That narrows the promise that a site can join while more than half are up. An independent reader accepted the changed test as that cost, and not because its demand was wrong.

@@ -1,6 +1,6 @@
 # Sites that were all restored from backups were counted without their batches
 
-**Known limit.** Lost data. It was found by an independent tester of the copies.
+**Partly fixed.** Lost data. It was found by an independent tester of the copies.
 
 **How it showed.** Three sites lost their state folders together, and were restored from older backups. None was `recovering`, and an answer had 30 of their 3,030 acknowledged rows.
 
@@ -13,7 +13,7 @@ A tool that skips unchanged files, such as `rsync -a`, leaves the anchor alone. 
 That gives the file equal times of modification and of change. Such a tool must put it back, and the copy's times differ. A peer that finds them different changes its anchor, and so knows that it was put back.
 
 **Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`, and so does `aPactThatIsRestoredFromBackupsOfAnEarlierReleaseIsNotCountedUnasked`.
-`TripwireTest` fails without the tripwire. `RecoveryTest.aPactThatIsSetBackToImagesPassesForOneThatRestarts` pins the limit.
+`TripwireTest` fails without the tripwire. `RecoveryTest.aPactThatIsSetBackToImagesIsNotCounted` is expected to fail.
 
 **Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. The tripwire adds a change of one inode, without a sync, after each write that it covers, on a thread of its own. At first the writer made that change, and so [waited for the key's disk](stalled-key-disk-stopped-all-writes.md). A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
 

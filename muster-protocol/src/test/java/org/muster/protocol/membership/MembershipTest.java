@@ -104,11 +104,11 @@ class MembershipTest {
   @ParameterizedTest
   @CsvSource({"3, false", "4, true", "5, false", "5, true", "6, true", "11, true"})
   void aSiteWithAnOlderDiskIsNotReadyUntilItHasRelearned(int founders, boolean marksGoBackToo) {
-    assertRelearnsANewcomer(founders, marksGoBackToo, false);
+    assertThat(overlooksANewcomer(founders, marksGoBackToo)).isFalse();
   }
 
-  private static void assertRelearnsANewcomer(
-      int founders, boolean marksGoBackToo, boolean isReadyBefore) {
+  /** Either way, it must know the newcomer once the cut has healed. */
+  private static boolean overlooksANewcomer(int founders, boolean marksGoBackToo) {
     RosterPeers pact = RosterPeers.founded(6, founders);
     Replica forgetful = pact.get(founders / 2);
     pact.world.runFor(10_000);
@@ -127,26 +127,37 @@ class MembershipTest {
     }
     cut.cancel();
     cut = pact.world.network().partition(pact.names(founders / 2, founders));
+    boolean overlooks = false;
     for (int start = 0; start < 2; start++) {
       forgetful.restart();
-      assertThat(pact.world.runUntil(60_000, forgetful::isReady) && hasJoined)
-          .isEqualTo(isReadyBefore);
+      overlooks |= pact.world.runUntil(60_000, forgetful::isReady) && hasJoined;
     }
     assertThat(forgetful.knows(newcomer)).isFalse();
 
     cut.cancel();
     assertThat(pact.eventually(60_000, one -> one.isReady() && one.knows(newcomer))).isTrue();
+    return overlooks;
   }
 
-  /** A known limit: so look two of three that restart while the third is down. */
   @Test
-  void anImageInAPactOfThreeOverlooksANewcomerUntilTheCutHeals() {
-    assertRelearnsANewcomer(3, true, true);
+  void imagesLearnOfANewcomerOnceTheCutHeals() {
+    var _ = overlooksANewcomer(3, true);
+    var _ = overlooksANewcomerAfterAnExpulsion();
   }
 
-  /** A known limit: both records are on only three of the five that the image knows. */
   @Test
-  void soDoesAnImageFromBeforeAnExpulsionToo() {
+  @ExpectedFailure("restored-site-forgot-a-newcomer")
+  void anImageInAPactOfThreeOverlooksNoNewcomer() {
+    assertThat(overlooksANewcomer(3, true)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("restored-site-forgot-a-newcomer")
+  void norDoesAnImageFromBeforeAnExpulsion() {
+    assertThat(overlooksANewcomerAfterAnExpulsion()).isFalse();
+  }
+
+  private static boolean overlooksANewcomerAfterAnExpulsion() {
     RosterPeers pact = RosterPeers.founded(6, 5);
     Replica forgetful = pact.get(2);
     pact.world.runFor(10_000);
@@ -170,10 +181,11 @@ class MembershipTest {
     forgetful.restart();
     boolean isReady = pact.world.runUntil(60_000, forgetful::isReady);
 
-    assertThat(hasJoined && isReady && !forgetful.knows(newcomer)).isTrue();
+    boolean overlooks = hasJoined && isReady && !forgetful.knows(newcomer);
 
     pact.world.network().heal();
     assertThat(pact.world.runUntil(60_000, () -> forgetful.knows(newcomer))).isTrue();
+    return overlooks;
   }
 
   @ParameterizedTest

@@ -29,6 +29,7 @@ import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.Statement;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.muster.testkit.ModelNotary;
@@ -769,19 +770,28 @@ class RecoveryTest {
     assertThat(site.standing()).isEqualTo(losesABatch ? RECOVERING : INTACT);
   }
 
-  /** A known limit: so looks a loss of power at both sites. */
   @Test
-  void anImageIsCountedUntilTheWitnessThatWasCutOffWithItReturns() {
+  @ExpectedFailure("older-disk-counted-without-its-batches")
+  void anImageIsNotCountedWhileItsOnlyWitnessIsAway() {
     Site site = startPact();
-    Site companion = site.witnesses().getFirst();
+    assertThat(restoreAfterACutWith(site.witnesses().getFirst(), site)).isNotEqualTo(INTACT);
+  }
+
+  private Standing restoreAfterACutWith(Site companion, Site site) {
     Backup old = site.backUp();
     Cancellable cut = world.network().partition(List.of(site.name, companion.name));
     site.ingest();
     companion.host.crash();
     site.restore(old);
     mendOnceItsFramesAreLost(cut);
-    assertThat(site.restart()).isEqualTo(INTACT);
+    return site.restart();
+  }
 
+  @Test
+  void anImageIsFoundOnceTheWitnessThatWasCutOffWithItReturns() {
+    Site site = startPact();
+    Site companion = site.witnesses().getFirst();
+    var _ = restoreAfterACutWith(companion, site);
     companion.boot();
     assertThat(world.runUntil(20_000, () -> site.standing() == RECOVERING)).isTrue();
   }
@@ -982,9 +992,9 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
 
-  /** A known limit: so looks a loss of power at all three, in which one disk dies. */
   @Test
-  void anImageIsClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch() {
+  @ExpectedFailure("notes-died-one-disk-at-a-time")
+  void anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
     site.ingest();
@@ -1000,7 +1010,7 @@ class RecoveryTest {
     holder.boot();
     absent.boot();
     world.runFor(10_000);
-    assertThat(site.restart()).isEqualTo(INTACT);
+    assertThat(site.restart()).isNotEqualTo(INTACT);
   }
 
   /** Something shows the site that it has gone back, or that this witness has missed a batch. */
@@ -1206,9 +1216,9 @@ class RecoveryTest {
     assertThat(all).noneMatch(site -> site.standing() == INTACT);
   }
 
-  /** A known limit: every byte is what a loss of power would have left. */
   @Test
-  void aPactThatIsSetBackToImagesPassesForOneThatRestarts() {
+  @ExpectedFailure("sites-restored-together-were-counted")
+  void aPactThatIsSetBackToImagesIsNotCounted() {
     roster = SeededPact.of(3).roster();
     startPact();
     List<Site> all = List.copyOf(sites.values());
@@ -1222,7 +1232,7 @@ class RecoveryTest {
     }
     all.forEach(Site::boot);
     world.runFor(10_000);
-    assertThat(all).allMatch(site -> site.standing() == INTACT);
+    assertThat(all).noneMatch(site -> site.standing() == INTACT);
   }
 
   @Test
@@ -1266,14 +1276,21 @@ class RecoveryTest {
     assertThat(site.standing()).isEqualTo(CHECKING);
   }
 
-  /** A known limit: so looks a loss of power at the site and all its witnesses. */
   @Test
-  void imagesOfIdleWitnessesAreBelievedUntilOneThatRemembersReturns() {
+  @ExpectedFailure("older-disk-counted-without-its-batches")
+  void imagesOfIdleWitnessesAreNotBelieved() {
+    Site site = startPact();
+    rollBackWithMostWitnesses(site, false, 0).forEach(Site::boot);
+    world.runFor(60_000);
+    assertThat(site.standing()).isNotEqualTo(INTACT);
+  }
+
+  @Test
+  void imagesOfIdleWitnessesAreFoundOnceOneThatRemembersReturns() {
     Site site = startPact();
     Site remembering = site.witnesses().getLast();
     rollBackWithMostWitnesses(site, false, 0).forEach(Site::boot);
     world.runFor(60_000);
-    assertThat(site.standing()).isEqualTo(INTACT);
 
     remembering.boot();
     assertThat(world.runUntil(20_000, () -> site.standing() == RECOVERING)).isTrue();
