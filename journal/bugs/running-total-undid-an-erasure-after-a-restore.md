@@ -6,10 +6,11 @@
 
 **Cause.** The totals went back with the store, and collectors knew only of this run's erasures.
 
-**Fix.** They learn of all the journal's erasures at the start.
+**Fix.** They learn of all the journal's erasures at the start. The first report of a flow that began before one is held.
+The first version of this fix missed that totals take another path, and its test sent none. A tester who ran the original script found that.
 
-**Test.** `RemovalHistoriesTest.anErasureReachesACollectorAfterARestore`.
+**Test.** `RunningTotalsTest.aFirstReportThatMayHaveErasedBytesIsHeld` and `RemovalHistoriesTest.anErasureReachesACollectorAfterARestore`.
 
-**Cost.** That report's new bytes are left out with the erased ones.
+**Cost.** That report's new bytes are held with the erased ones, since the journal has no totals. The tester's script wants them stored.
 
 **Attempt to break it**, by an independent model tester of the fixes. If the clock had ever been ahead, collectors dropped the address's records until that date. They now go by the clock of the erasure: `WithdrawalTest.aClockThatWasAheadDoesNotExtendAnErasure`.

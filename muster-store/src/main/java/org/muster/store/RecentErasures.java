@@ -28,7 +28,7 @@ public final class RecentErasures {
     return erasedAtMillis.isEmpty() ? batch : batch.without(this::reach);
   }
 
-  private boolean reach(Row row) {
+  public boolean reach(Row row) {
     return switch (row) {
       case Flow flow -> flow.timeMillis() <= erasedAt(flow.source(), flow.destination());
       case FirewallEvent event ->

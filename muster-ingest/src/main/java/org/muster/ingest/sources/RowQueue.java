@@ -242,6 +242,7 @@ final class RowQueue implements RecordSink, Closeable {
       reports.add(totals.remove());
     }
     if (!reports.isEmpty()) {
+      reports.doubt(store.recentErasures()::reach);
       enqueue(reports::commit);
     }
     if (taken.size() == LARGEST_BATCH || reports.isFull()) {

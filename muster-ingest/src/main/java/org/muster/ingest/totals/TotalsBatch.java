@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
@@ -41,6 +42,7 @@ public final class TotalsBatch {
 
   private final List<RunningTotal> totals = new ArrayList<>();
   private final List<FileSpan> spans = new ArrayList<>();
+  private Predicate<Flow> beganBeforeAnErasure = _ -> false;
   private final List<Report> adopted = new ArrayList<>();
 
   /** Throws {@link IllegalArgumentException} unless the bytes are from {@link #toBytes}. */
@@ -110,7 +112,11 @@ public final class TotalsBatch {
     try {
       known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
       counter =
-          new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)), vague);
+          new TotalsCounter(
+              known,
+              new Senders(Iterables.concat(storedSpans(table), spans)),
+              vague,
+              beganBeforeAnErasure);
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
     }
@@ -135,6 +141,11 @@ public final class TotalsBatch {
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);
     appender.append(origin.importId() == null ? batch : ErasedRows.leftOutOf(batch, transaction));
     table.settle(counter.settlements());
+  }
+
+  /** Has the first report of such flows held, since its totals may include what was erased. */
+  public void doubt(Predicate<Flow> flows) {
+    beganBeforeAnErasure = flows;
   }
 
   /** An earlier format dated a flow's rows by its first report. */

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.RowText;
 import org.muster.store.HeldRecord;
@@ -29,11 +30,17 @@ final class TotalsCounter {
   private final KnownFlows known;
   private final Senders senders;
   private final VagueExporters vague;
+  private final Predicate<Flow> beganBeforeAnErasure;
   private final List<Flow> rows = new ArrayList<>();
   private final List<HeldRecord> held = new ArrayList<>();
   private final Set<Settlement> settlements = new LinkedHashSet<>();
 
-  TotalsCounter(KnownFlows known, Senders senders, VagueExporters vague) {
+  TotalsCounter(
+      KnownFlows known,
+      Senders senders,
+      VagueExporters vague,
+      Predicate<Flow> beganBeforeAnErasure) {
+    this.beganBeforeAnErasure = beganBeforeAnErasure;
     this.known = known;
     this.senders = senders;
     this.vague = vague;
@@ -142,6 +149,8 @@ final class TotalsCounter {
     Volume added = sure.plus(deltas);
     if (report.getLacksOptions()) {
       hold(HoldCause.MISSING_OPTIONS, "", total, flow, added);
+    } else if (before.equals(report) && beganBeforeAnErasure.test(total.flow())) {
+      hold(HoldCause.POSSIBLY_ERASED, "", total, flow, added);
     } else if (!added.isEmpty()) {
       rows.addAll(total.rowsOf(added, flow.state().getStartMillis()));
     }

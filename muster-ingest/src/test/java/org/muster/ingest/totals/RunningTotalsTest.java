@@ -710,6 +710,16 @@ class RunningTotalsTest {
   }
 
   @Test
+  void aFirstReportThatMayHaveErasedBytesIsHeld() throws IOException {
+    store.withdraw(Withdrawal.ofAddress(IpAddress.ipv4(1)));
+    flow(Map.of(TOTAL_BYTES, 1000));
+    exportSeconds += 60;
+    flow(Map.of(TOTAL_BYTES, 1100));
+    assertThat(sum()).isEqualTo(100);
+    assertThat(store.head().heldRecords()).isOne();
+  }
+
+  @Test
   void theNextReportDoesNotBringBackWhatWasErased() throws IOException {
     flow(Map.of(TOTAL_BYTES, 1000));
     store.withdraw(Withdrawal.ofAddress(IpAddress.ipv4(1)));
@@ -829,6 +839,7 @@ class RunningTotalsTest {
     TotalsBatch batch = new TotalsBatch();
     found.totals.forEach(batch::add);
     found.totals.clear();
+    batch.doubt(store.recentErasures()::reach);
     assertDoesNotThrow(
         () ->
             store.transact(
