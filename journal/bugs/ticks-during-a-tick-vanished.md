@@ -7,7 +7,7 @@ event said so.
 
 **Cause.** Missed ticks were counted from the end of the last tick, in the belief that a slow tick misses nothing.
 
-**Fix.** They are counted from its start.
+**Fix.** They are counted from its start, which the tick itself keeps: a renewal zeroes the shared one, which gave a skip since 1970.
 
 **Test.** `StandingQuestionTest.ticksThatFallDuringAStalledTickAreMadeUp`.
 

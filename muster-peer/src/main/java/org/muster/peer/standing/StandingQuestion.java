@@ -265,6 +265,7 @@ final class StandingQuestion {
     final ReportedRows reported;
     final long asOf;
     final boolean isRepeat;
+    final long beganAtMillis = now();
     volatile @Nullable Answer draft;
     volatile ReportedRows.@Nullable News news;
     volatile String objection = "";
@@ -316,7 +317,7 @@ final class StandingQuestion {
   }
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
-    state.nextAsOfMillis = state.tickedAtMillis + settings.everyMillis();
+    state.nextAsOfMillis = tick.beganAtMillis + settings.everyMillis();
     // A tick that was turned away cost nothing, which says nothing about the next one.
     if (result.verdict() instanceof Verdict.Overloaded) {
       state.overloadsInARow++;

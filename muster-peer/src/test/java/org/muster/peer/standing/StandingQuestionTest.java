@@ -493,6 +493,14 @@ class StandingQuestionTest {
   }
 
   @Test
+  void askingForATickDuringAnotherSkipsNothing() throws Exception {
+    pact.whileAsked = question::tickSoon;
+    pass(2);
+
+    assertThat(posted).isEmpty();
+  }
+
+  @Test
   void ticksThatFallDuringAStalledTickAreMadeUp() throws Exception {
     pact.rowsAsOf.put(now + 4 * MINUTE, SCAN);
     pact.whileAsked = () -> now += 10 * MINUTE;
