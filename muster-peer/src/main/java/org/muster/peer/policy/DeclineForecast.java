@@ -26,7 +26,10 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
         return Optional.empty();
       }
       long rows = mostRowsSent(query.getPlan(), disclosure);
-      if (rows == MOST_ROWS && !new PlanBounds(query.getPlan()).sitesSendMoreThanShows()) {
+      PlanBounds bounds = new PlanBounds(query.getPlan());
+      if (bounds.result().hasValueOfAnyLength()
+          && rows >= bounds.result().rows()
+          && !bounds.sitesSendMoreThanShows()) {
         // A LIMIT holds the sites' rows, and the plan cannot tell how long their texts are.
         return Optional.empty();
       }

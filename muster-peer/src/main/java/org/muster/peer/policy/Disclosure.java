@@ -39,6 +39,10 @@ final class Disclosure {
       return count == 0 ? new Size(0, 0) : new Size(bits * count, identifying * count);
     }
 
+    Size atLeast(Size other) {
+      return new Size(Math.max(bits, other.bits), Math.max(identifying, other.identifying));
+    }
+
     /** The default budgets allow twice as many bits in all as identifying ones. */
     double burden() {
       return Math.max(bits, 2 * identifying);
@@ -123,9 +127,11 @@ final class Disclosure {
   private Size sizeOf(Bundle contribution) throws Declined {
     Size sent = new Size(0, 0);
     for (Batch batch : contribution.getBatchesList()) {
-      Size rows = rowOf(bounds.sentOn(batch.getExchange())).times((double) batch.getRows());
-      if (Double.isInfinite(rows.bits())) {
-        rows = ofPacked(batch.getData().size());
+      RowBound relation = bounds.sentOn(batch.getExchange());
+      Size rows = shortestRowOf(relation).times((double) batch.getRows());
+      if (relation.hasValueOfAnyLength()) {
+        // The bytes alone would not do: the addresses of a sweep pack into a few bits each.
+        rows = rows.atLeast(ofPacked(batch.getData().size()));
       }
       // The number of rows tells something too, even if they have no columns.
       sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
@@ -163,6 +169,12 @@ final class Disclosure {
   private static Size ofPacked(int bytes) {
     Weight encoded = Weight.packed(8.0 * bytes, Weight.Detail.IDENTITY);
     return new Size(encoded.bits(), encoded.identifying());
+  }
+
+  /** What a row carries however short its texts are. Each can be an address, written out. */
+  private Size shortestRowOf(RowBound relation) {
+    return rowOf(
+        relation.withTextsAs(bounds.recodesAddresses() ? Weight.ADDRESS : Weight.CONSTANT));
   }
 
   private Size rowOf(RowBound relation) {

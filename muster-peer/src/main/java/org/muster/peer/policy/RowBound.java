@@ -23,7 +23,13 @@ record RowBound(double rows, List<Weight> columns) {
   }
 
   boolean hasValueOfAnyLength() {
-    return columns.stream().anyMatch(weight -> Double.isInfinite(weight.bits()));
+    return columns.stream().anyMatch(Weight::hasAnyLength);
+  }
+
+  /** The same rows, with this weight for each value of any length. */
+  RowBound withTextsAs(Weight text) {
+    return new RowBound(
+        rows, columns.stream().map(each -> each.hasAnyLength() ? text : each).toList());
   }
 
   Weight column(int position) throws Declined {

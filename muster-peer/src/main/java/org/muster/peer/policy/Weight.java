@@ -77,6 +77,7 @@ record Weight(
 
   static final Weight CONSTANT = new Weight(0, 0, 0, 0, false, Detail.SUMMARY);
   static final Weight COUNT = new Weight(COUNT_BITS, 0, COUNT_BITS, 0, true, Detail.SUMMARY);
+  static final Weight ADDRESS = new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.IDENTITY);
   static final Weight SITE = new Weight(12, 0, 0, 0, false, Detail.SUMMARY);
 
   /** One text can name thousands of addresses, so only a length in bytes bounds it. */
@@ -94,8 +95,7 @@ record Weight(
       case "duration_ms" -> new Weight(32, 0, SHORT_SUM_BITS, 0, false, Detail.SIZE);
       case "ts", "added_at" -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);
       case "src_port" -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
-      case "src_ip", "dst_ip", "network" ->
-          new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.IDENTITY);
+      case "src_ip", "dst_ip", "network" -> ADDRESS;
       default -> FREE_TEXT;
     };
   }
@@ -139,6 +139,10 @@ record Weight(
   /** The base 2 logarithm, or 0 for anything below 1. */
   static double log2(double number) {
     return Math.log(Math.max(1, number)) / Math.log(2);
+  }
+
+  boolean hasAnyLength() {
+    return Double.isInfinite(bits);
   }
 
   /** A value that is either this one or the other. */

@@ -226,6 +226,29 @@ class DisclosureTest {
     assertThat(cost.get(Resource.DISCLOSED_ROWS)).isBetween(100L, 400L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+           500 | SELECT network, site, reason FROM blocklist
+          1500 | SELECT ts, src_ip, dst_ip, rule FROM firewall
+          1000 | SELECT src_ip, dst_ip, max(rule) FROM firewall GROUP BY 1, 2
+          1000 | SELECT DISTINCT coalesce(host(src_ip), rule), coalesce(host(dst_ip), rule) FROM firewall
+          1000 | SELECT DISTINCT concat(src_ip::text, rule), concat(dst_ip::text, rule) FROM firewall
+          """)
+  void addressesBesideFreeTextAreChargedHoweverWellTheyPack(long rows, String sql) throws Declined {
+    Plan plan = plan(sql);
+    Bundle.Builder sweep = bundle(plan, 1_000).toBuilder();
+    sweep.getBatchesBuilder(0).setData(ByteString.copyFrom(new byte[250]));
+    Disclosure disclosure = new Disclosure(Query.newBuilder().setPlan(plan).build());
+
+    assertThat(disclosure.ofReleasing(sweep.build()))
+        .containsEntry(Resource.DISCLOSED_ROWS, rows + 1);
+    assertThat(disclosure.ofShowing(sweep.build()))
+        .containsEntry(Resource.DISCLOSED_ROWS, rows + 1);
+  }
+
   @Test
   void wideRowsAreChargedForEachColumn() throws Declined {
     String lags = repeated("lag(src_ip, %1$d) OVER w, lag(dst_ip, %1$d) OVER w", 20);
