@@ -400,6 +400,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [Free text lifted the limit on addresses](free-text-lifted-the-limit-on-addresses.md)
 - [A root could name itself the only reducer](root-could-name-itself-the-only-reducer.md)
 - [Signing out left the last analyst's questions and rows](signing-out-left-questions-behind.md)
 - [A private draft came back addressed to the pact](private-draft-went-to-the-pact.md)
