@@ -155,6 +155,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [undoing-and-replacing.md](undoing-and-replacing.md): undoing and replacing an import
 - [incident-policy.md](incident-policy.md): warnings, and a policy that lasts through an incident
 - [standing-removals.md](standing-removals.md): removals as standing rules
+- [widespread-totals.md](widespread-totals.md): a budget for totals of widespread addresses
+- [promises-after-the-fixes.md](promises-after-the-fixes.md): where the outside check and the fixes disagree
 - [patterns.md](patterns.md): a pattern as one source
 - [losses-are-gaps.md](losses-are-gaps.md): a gap for every loss
 - [shippers.md](shippers.md): taking batches from log shippers

@@ -20,3 +20,5 @@ An import reads each file ahead, and awaits only options that will come, so no f
 - Running totals. They are counted as they come, and cannot be read again. To hold them would leave an hour of flows to the operator.
   `FirstOptionsTest.aRunningTotalAwaitsItsExportersFirstBootTime` is expected to fail.
 - Flows with dates that name no sampler. Nothing tells them from an unsampled exporter's, and their `sampling` is NULL, which means unknown.
+
+**Attempt to break it**, by an independent model tester of the fixes. An exporter that fell silent left its flows held. The collector's clock now ends the hour too: `aSilentExportersWaitEndsByTheCollectorsClock`.

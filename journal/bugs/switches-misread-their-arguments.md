@@ -6,7 +6,7 @@
 
 **Cause.** The first took only words that begin with t for true. The second ignored its argument, and toggled.
 
-**Fix.** `set_config` reads its flag as settings are read. A shell command that takes nothing rejects an argument.
+**Fix.** `set_config` reads its flag as settings are read. A shell command that takes nothing rejects an argument. A piped script went on after that, so nothing is asked after a failed `\local` or `\only`.
 
 **Test.** `PostgresServerTest.aLocalSetConfigEndsWithItsTransaction`, and `ShellIT`.
 

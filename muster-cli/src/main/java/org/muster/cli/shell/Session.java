@@ -41,6 +41,7 @@ final class Session {
   private Format format = Format.TABLE;
   private @Nullable Answer last;
   private boolean withContext;
+  private boolean isScopeInDoubt;
 
   /** Whom questions go to when they are no longer local. */
   private Addressees inPact = new Addressees.All();
@@ -54,6 +55,10 @@ final class Session {
   }
 
   void ask(String sql) throws IOException {
+    if (isScopeInDoubt) {
+      throw new IllegalArgumentException(
+          "Nothing was asked, since the last \\local or \\only failed. Give one again.");
+    }
     long start = System.nanoTime();
     // After a failure, \manifest must not show an earlier question's sites as if they were its own.
     last = null;
@@ -81,6 +86,7 @@ final class Session {
   }
 
   void obey(Command command, String argument) throws IOException {
+    isScopeInDoubt |= command == Command.LOCAL || command == Command.ONLY;
     command.check(argument);
     switch (command) {
       case TABLES -> out.print(catalogue.describe(argument));
@@ -184,6 +190,7 @@ final class Session {
   }
 
   private void address(Addressees addressees) {
+    isScopeInDoubt = false;
     if (!(terms.addressees() instanceof Addressees.Local)) {
       inPact = terms.addressees();
     }

@@ -13,6 +13,10 @@ final class FirstOptions {
   private static final class Wait {
     final long sinceMillis;
     boolean isOver;
+
+    /** By the collector's own clock. */
+    long endsAtMillis = Long.MAX_VALUE;
+
     int held;
 
     Wait(long sinceMillis) {
@@ -76,6 +80,20 @@ final class FirstOptions {
   /** Takes note of the options that another decoder has found further on. */
   void foresee(FirstOptions ahead) {
     foreseen.putAll(ahead.announcers.asMap());
+  }
+
+  /** A sender that has fallen silent cannot show that its hour is over. */
+  void expire(long nowMillis) {
+    waits
+        .asMap()
+        .forEach(
+            (sender, wait) -> {
+              wait.endsAtMillis =
+                  Math.min(wait.endsAtMillis, nowMillis + RunningTotal.LONGEST_PAUSE_MILLIS);
+              if (!wait.isOver && nowMillis > wait.endsAtMillis) {
+                end(sender, wait);
+              }
+            });
   }
 
   void endAll() {

@@ -176,6 +176,12 @@ public final class NetflowDecoder {
     numbering.endFile();
   }
 
+  /** Ends the waits for first options that have lasted an hour by this clock. */
+  public void giveUpOnOptions(long nowMillis) {
+    first.expire(nowMillis);
+    releaseSettled();
+  }
+
   /** Gives up all that is awaited, since no more input will come. */
   public void finish() {
     giveUpWaiting(Long.MAX_VALUE);

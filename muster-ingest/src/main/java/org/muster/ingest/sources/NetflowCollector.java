@@ -153,6 +153,7 @@ final class NetflowCollector {
 
   private synchronized void giveUpWaiting(RowQueue source) {
     decoder.giveUpWaiting(nowMillis() - TEMPLATE_PATIENCE.toMillis());
+    decoder.giveUpOnOptions(nowMillis());
     decoder.reportGaps(nowMillis() - SequenceGaps.PATIENCE_MILLIS);
     source.undecoded(decoder.awaitingTemplates().stream().toList());
   }

@@ -83,6 +83,16 @@ class FirstOptionsTest {
     decoder.restoreTemplates(saved);
   }
 
+  @Test
+  void aSilentExportersWaitEndsByTheCollectorsClock() {
+    send(0, 0, BY_UPTIME);
+    decoder.giveUpOnOptions(0);
+    decoder.giveUpOnOptions(3_000_000);
+    assertThat(settled).isEmpty();
+    decoder.giveUpOnOptions(3_700_000);
+    assertThat(settled).hasSize(1);
+  }
+
   private void send(int second, int domain, byte[] sets) {
     decoder.decode(
         "192.0.2.1",

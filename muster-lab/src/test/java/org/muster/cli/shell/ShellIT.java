@@ -100,8 +100,6 @@ class ShellIT {
     see("Cancelled.");
     await().atMost(PATIENCE).until(() -> RunningPact.total(living, "roots_held") == 0);
 
-    type("\\local on", "Enter");
-    see("takes nothing after it");
     type("\\coverage 0.6", "Enter");
     type("SELECT count(*) FROM flows;", "Enter");
     see("unreachable: site-0002");
@@ -116,6 +114,15 @@ class ShellIT {
     assertThat(inAnotherLocale.out()).contains("1 letter", "not text in UTF-8", "has no semicolon");
     assertThat(piped("SELECT concat(6 * 7, $$ found$$);", "").out()).contains("42 found");
     assertThat(piped("SELECT 1;\\n", "> /dev/full").exit()).isNotZero();
+  }
+
+  @Test
+  void nothingIsAskedAfterAScopeThatFailed() throws Exception {
+    for (String scope : List.of("local on", "only typo")) {
+      assertThat(piped("\\\\" + scope + "\\nSELECT concat(6 * 7, $$ found$$);", "").out())
+          .contains("Nothing was asked")
+          .doesNotContain("42 found");
+    }
   }
 
   /** The input is a format for printf. */

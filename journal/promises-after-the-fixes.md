@@ -1,0 +1,18 @@
+# The outside check of the promises, after the fixes
+
+**The problem.** The checker was written for 0.2.0, and some fixes change what it demands. On 045c16adf, with seed 8821, it called 37 of 89 promises broken.
+One row that its model gets wrong fails every check of exactness, so it could no longer show a real fault.
+
+| it demands | the product now | why we keep that |
+| --- | --- | --- |
+| A 400 for a shipment with a bad record, and a 507 on a full disk | 200, and 503 | Real shippers stall on the first, and drop their batch on the second |
+| No gap at a site without listeners or followed files | Held and malformed records are gaps | They gave false all-clears |
+| Erased records are stored if they come again | They stay out | [Standing removals](standing-removals.md) |
+| The retry of a batch of one record gets the first reply | It is held, unless it has a key | It may be another record of the same instant |
+
+**What we did.** We taught a copy those four, and ran it on e03e4ab97's merge with seed 9134. It first failed 32: three rows that were erased before a disk was lost had stayed out,
+which its model forgot with the disk, and it did not yet know the 503. With those two corrected, the same record passed 88, and no answer was wrong.
+The last failure is the checker's own: it missed the forgery "erased lines read again", as the unchanged one had.
+
+**It is less strict.** An independent model reader of the first version found three ways. It excuses any gap of held or malformed records at a site with an operator.
+It gives each shipment of one record a key. And it knows an erased record without its ports. The last two corrections have had no reader.
