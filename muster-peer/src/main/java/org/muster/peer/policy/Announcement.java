@@ -23,9 +23,14 @@ public record Announcement(int rows, int bytes) {
   /** Twenty addresses with a dozen ports each. */
   private static final int FIRST_GUESS_BYTES = 1_600;
 
+  /** An answer of one row often has many columns. */
+  private static final int LEAST_GUESS_BYTES = 320;
+
+  /** An address, a text of forty characters and a count, as JSON. */
+  private static final int ROW_BYTES = 72;
+
   public static Announcement guess(Plan plan, CostEstimator estimator, Instant asOf) {
-    return new Announcement(
-        AnnouncedRows.guess(plan, estimator, asOf), needsLength(plan) ? FIRST_GUESS_BYTES : 0);
+    return new Announcement(AnnouncedRows.guess(plan, estimator, asOf), guessBytes(plan));
   }
 
   /** What to announce instead, if this outcome says that too little was. */
@@ -45,17 +50,32 @@ public record Announcement(int rows, int bytes) {
   }
 
   /**
-   * Whether only bytes bound what the plan discloses: its answer has a list or free text, and no
-   * LIMIT keeps the sites' contributions as short as the answer.
+   * The length to announce at first. It is 0 unless only bytes bound what the plan discloses: its
+   * answer has a list or free text, and no LIMIT keeps the sites' contributions as short as the
+   * answer.
    */
-  private static boolean needsLength(Plan plan) {
+  private static int guessBytes(Plan plan) {
+    if (makesLists(plan)) {
+      return FIRST_GUESS_BYTES;
+    }
     try {
       PlanBounds bounds = new PlanBounds(plan);
-      return RelationTrees.roots(plan).anyMatch(Announcement::makesLists)
-          || (bounds.result().hasValueOfAnyLength() && bounds.sitesSendMoreThanShows());
+      return bounds.result().hasValueOfAnyLength() && bounds.sitesSendMoreThanShows()
+          ? Math.clamp(likelyBytes(bounds.result()), LEAST_GUESS_BYTES, FIRST_GUESS_BYTES)
+          : 0;
     } catch (Declined malformed) {
-      return false;
+      return 0;
     }
+  }
+
+  /** The likely length of an answer with free text, if it has all the rows that it can have. */
+  static int likelyBytes(RowBound result) {
+    return (int) Math.min(ROW_BYTES * result.rows(), Engine.MAX_ANSWER_BYTES);
+  }
+
+  static boolean makesLists(Plan plan) {
+    return RelationTrees.roots(plan).anyMatch(Announcement::makesLists)
+        || makesLists(plan.getResult());
   }
 
   private static boolean makesLists(Relation relation) {

@@ -22,11 +22,11 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
     try {
       var _ = PlanTracer.releasedColumns(query.getPlan(), ledger.policy());
       Disclosure disclosure = new Disclosure(query);
-      if (fits(query.getPlan(), disclosure.atMost())) {
+      PlanBounds bounds = new PlanBounds(query.getPlan());
+      if (fits(query.getPlan(), disclosure.atMost()) || fitsWithOrdinaryTexts(query, bounds)) {
         return Optional.empty();
       }
       long rows = mostRowsSent(query.getPlan(), disclosure);
-      PlanBounds bounds = new PlanBounds(query.getPlan());
       if (bounds.result().hasValueOfAnyLength()
           && rows >= bounds.result().rows()
           && !bounds.sitesSendMoreThanShows()) {
@@ -39,6 +39,14 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
     } catch (Declined no) {
       return warning("a site would decline: " + no.getMessage() + ".");
     }
+  }
+
+  /** Any text could be too long, but only a list is likely to be. */
+  private boolean fitsWithOrdinaryTexts(Query query, PlanBounds bounds) throws Declined {
+    var likely = new Announcement(0, Announcement.likelyBytes(bounds.result()));
+    return bounds.result().hasValueOfAnyLength()
+        && !Announcement.makesLists(query.getPlan())
+        && fits(query.getPlan(), priceOf(query, likely));
   }
 
   private long mostRowsSent(Plan plan, Disclosure disclosure) throws Declined {

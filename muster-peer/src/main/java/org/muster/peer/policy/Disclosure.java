@@ -27,6 +27,9 @@ final class Disclosure {
    */
   private static final Size OUTCOME = new Size(128, 128);
 
+  /** The shortest that an address is in a text, with what parts it from the next: "1.2.3.4 ". */
+  private static final double WRITTEN_ADDRESS_BYTES = 8;
+
   static final double MOST_RESULT_ROWS = 100_000;
 
   /** All the bits of some rows, and how many of them can say who or when. */
@@ -66,7 +69,7 @@ final class Disclosure {
     int announced = query.getTerms().getAnnouncedRows();
     rows = announced > 0 ? Math.min(rows, announced) : rows;
     Size byRows = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
-    Size byBytes = ofPacked(query.getTerms().getAnnouncedBytes());
+    Size byBytes = ofAnswer(rows, query.getTerms().getAnnouncedBytes());
     result =
         query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.burden()
             ? byBytes
@@ -163,6 +166,17 @@ final class Disclosure {
     return bits < row.bits()
         ? new Size(bits, Math.min(row.identifying(), packed.identifying()))
         : row;
+  }
+
+  /** A text that shows as it is stored names no more addresses than can be written out in it. */
+  private Size ofAnswer(double rows, int bytes) {
+    Size packed = ofPacked(bytes);
+    if (bounds.result().hasBuiltText()) {
+      return packed;
+    }
+    double selected = shortestRowOf(bounds.result()).times(rows).identifying();
+    double written = Weight.IDENTIFIER * bytes / WRITTEN_ADDRESS_BYTES;
+    return new Size(packed.bits(), Math.min(packed.identifying(), selected + written));
   }
 
   /** Bytes that a plan can have filled as it likes. */

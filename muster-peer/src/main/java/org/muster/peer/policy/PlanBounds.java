@@ -198,7 +198,7 @@ final class PlanBounds {
     for (int position : scan.getColumnsList()) {
       Declined.unlessWellFormed(position >= 0 && position < stored.size());
       Weight column = Weight.of(stored.get(position));
-      readsIdentity |= column.detail() == Detail.IDENTITY;
+      readsIdentity |= column.detail() == Detail.IDENTITY || column.detail() == Detail.TEXT;
       columns.add(column);
     }
     return new RowBound(
@@ -277,7 +277,7 @@ final class PlanBounds {
               ? argument.aggregated().orNull()
               : argument.aggregated();
       case SUM -> argument.summed(measure.getType());
-      case STRING_AGG -> Weight.packed(RowBound.UNLIMITED, argument.detail());
+      case STRING_AGG -> Weight.packed(RowBound.UNLIMITED, argument.detail().and(Detail.SUMMARY));
       default -> Weight.packed(Weight.capacity(measure.getType()), argument.aggregated().detail());
     };
   }

@@ -26,6 +26,12 @@ record RowBound(double rows, List<Weight> columns) {
     return columns.stream().anyMatch(Weight::hasAnyLength);
   }
 
+  /** Whether the plan has built a value of any length, which it can have filled as it likes. */
+  boolean hasBuiltText() {
+    return columns.stream()
+        .anyMatch(each -> each.hasAnyLength() && each.detail() != Weight.Detail.TEXT);
+  }
+
   /** The same rows, with this weight for each value of any length. */
   RowBound withTextsAs(Weight text) {
     return new RowBound(

@@ -32,11 +32,15 @@ record Weight(
     SIZE,
     /** A record's time, exactly as it is stored. */
     TIME,
-    /** An address or a source port, or anything made from one or from an exact time. */
+    /** A record's free text, exactly as it is stored. */
+    TEXT,
+    /**
+     * An address or a source port, or anything made from one, from an exact time or from free text.
+     */
     IDENTITY;
 
     boolean identifies() {
-      return this == TIME || this == IDENTITY;
+      return this == TIME || this == TEXT || this == IDENTITY;
     }
 
     /** Of a value that can be either. */
@@ -81,7 +85,7 @@ record Weight(
   static final Weight SITE = new Weight(12, 0, 0, 0, false, Detail.SUMMARY);
 
   /** One text can name thousands of addresses, so only a length in bytes bounds it. */
-  static final Weight FREE_TEXT = packed(Double.POSITIVE_INFINITY, Detail.IDENTITY);
+  static final Weight FREE_TEXT = packed(Double.POSITIVE_INFINITY, Detail.TEXT);
 
   /** A column that is not listed here is taken to hold anything, as free text does. */
   static Weight of(StoredColumn column) {

@@ -98,6 +98,20 @@ class AuditedPolicyTest {
   }
 
   @Test
+  void aDeclineIsForeseenForFreeTextOnlyIfTheAnswerIsLikelyToBeLong() {
+    assertThat(isForeseen("SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 LIMIT 10"))
+        .isFalse();
+    assertThat(isForeseen("SELECT * FROM firewall ORDER BY ts LIMIT 1000")).isFalse();
+    assertThat(isForeseen("SELECT * FROM firewall ORDER BY ts LIMIT 5000")).isTrue();
+    assertThat(isForeseen("SELECT string_agg(rule, ',') FROM firewall")).isTrue();
+  }
+
+  private boolean isForeseen(String sql) {
+    Query query = Query.newBuilder().setPlan(SampleQuestions.plan(sql)).build();
+    return new DeclineForecast("isp", ledger).of(query).isPresent();
+  }
+
+  @Test
   void norByRestartsUnderAFastClock() throws IOException {
     for (int page = 0; page < 5; page++) {
       ask(question("isp"));

@@ -211,11 +211,16 @@ class DisclosureTest {
       delimiter = '|',
       textBlock =
           """
-          100000 | 1600 | SELECT rule, count(DISTINCT src_ip) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 30
-          100000 | 1600 | SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 10
-             100 |    0 | SELECT * FROM firewall ORDER BY ts DESC LIMIT 100
+          100000 | 1600 | 100 | SELECT rule, count(DISTINCT src_ip) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 30
+          100000 |  720 |  45 | SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 10
+          100000 |  720 |  50 | SELECT src_ip, rule, count(*) FROM firewall GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
+          100000 |  720 |  50 | SELECT src_ip, max(rule), count(*) FROM firewall GROUP BY 1 ORDER BY 3 DESC LIMIT 10
+          100000 |  720 | 180 | SELECT replace(rule, '.', ''), count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 10
+          100000 | 1600 | 400 | SELECT string_agg(rule, ',') FROM firewall
+             100 |    0 | 151 | SELECT * FROM firewall ORDER BY ts DESC LIMIT 100
           """)
-  void aShortAnswerWithFreeTextIsCheap(int rowsSent, int bytes, String sql) throws Declined {
+  void aShortAnswerWithFreeTextIsCheap(int rowsSent, int bytes, long rows, String sql)
+      throws Declined {
     Plan plan = plan(sql);
     Announcement announced = Announcement.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW);
     Query.Builder query = Query.newBuilder().setPlan(plan);
@@ -223,7 +228,7 @@ class DisclosureTest {
     Map<Resource, Long> cost = new Disclosure(query.build()).ofReleasing(bundle(plan, rowsSent));
 
     assertThat(announced.bytes()).isEqualTo(bytes);
-    assertThat(cost.get(Resource.DISCLOSED_ROWS)).isBetween(100L, 400L);
+    assertThat(cost.get(Resource.DISCLOSED_ROWS)).isEqualTo(rows);
   }
 
   @ParameterizedTest
