@@ -19,6 +19,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.engine.rows.QueryException;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
@@ -85,6 +86,20 @@ final class SqlFilesTest {
             each.check(SqlFile.Kind.FAILS, e);
           }
         });
+  }
+
+  @TestFactory
+  Stream<DynamicTest> theDescribedColumnsAreThePlannedOnes() throws IOException {
+    Planner planner = new Planner();
+    return SqlFile.tests(
+        SqlFile.Case::hasRows,
+        each ->
+            assertThat(planner.columns(each.sql(), Attachments.none(), SampleLogs.AS_OF))
+                .map(column -> column.getKey() + " " + column.getValue())
+                .isEqualTo(
+                    planner.plan(each.sql(), SampleLogs.AS_OF).getColumnsList().stream()
+                        .map(column -> column.getName() + " " + column.getTypeName())
+                        .toList()));
   }
 
   @TestFactory

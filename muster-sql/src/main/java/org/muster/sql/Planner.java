@@ -152,6 +152,22 @@ public final class Planner {
         sql, (statement, _) -> QueryBinder.parameterTypes(statement, asOf, attachments, values));
   }
 
+  /**
+   * The names and types of the columns that the statement would give. NULL may stand for any value
+   * that is not known yet. It throws as {@link #parameterTypes} does.
+   */
+  public List<Map.Entry<String, SqlType>> columns(
+      String sql, Attachments attachments, Instant asOf) {
+    return read(
+        sql,
+        (statement, kind) -> {
+          var columns = QueryBinder.columns(statement, asOf, attachments);
+          return kind == Request.Kind.RUN
+              ? columns
+              : List.of(Map.entry(Explanation.COLUMN, SqlType.TEXT));
+        });
+  }
+
   private static Request.Kind checkLocal(Request.Kind kind) {
     if (kind == Request.Kind.EXPLAIN_ANALYZE) {
       throw new Rejection(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.postgres.PreparedStatements.Description;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
+import org.muster.peer.postgres.statement.AnswerParameters;
 import org.muster.peer.postgres.statement.CopyOut;
 import org.muster.peer.postgres.statement.Cursors;
 import org.muster.peer.postgres.statement.Interpreter;
@@ -43,6 +44,9 @@ final class QueryProtocol {
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
   private final Cursors cursors;
+
+  /** Those of the statement that the client has just been told to prepare again. */
+  private AnswerParameters answersToDescribe = AnswerParameters.NONE;
 
   /**
    * True after an error in the extended protocol, when all messages are ignored until the next
@@ -127,7 +131,9 @@ final class QueryProtocol {
     long bytes = 2L * sql.length() + parts.stream().mapToLong(SqlText::bytes).sum();
     for (SqlText statement : parts) {
       makeRoom(bytes);
-      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes, new Description());
+      Portal portal =
+          new Portal(
+              statement, List.of(), Formats.TEXT, bytes, new Description(), AnswerParameters.NONE);
       try {
         if (!portal.fields().isEmpty()) {
           output.fields(portal.fields(), Formats.TEXT);
@@ -178,11 +184,18 @@ final class QueryProtocol {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many open portals.");
     }
     memory.awaitPeer();
-    SqlText bound =
-        interpreter.byDeadline(() -> parameters.bind(new SqlText(prepared.sql()), interpreter));
+    SqlText written = new SqlText(prepared.sql());
+    SqlText bound = interpreter.byDeadline(() -> parameters.bind(written, interpreter));
     memory.awaitClient();
     portals.put(
-        name, new Portal(bound, parameters.lists(), message.formats(), 0, prepared.description()));
+        name,
+        new Portal(
+            bound,
+            parameters.lists(),
+            message.formats(),
+            0,
+            prepared.description(),
+            parameters.answersIn(written)));
     output.signal(Signal.BOUND);
   }
 
@@ -198,14 +211,15 @@ final class QueryProtocol {
     Prepared prepared = statements.get(name);
     makeRoom(BYTES_PER_CHARACTER * prepared.sql().length());
     memory.awaitPeer();
+    SqlText written = answersToDescribe.writeInto(new SqlText(prepared.sql()));
+    answersToDescribe = AnswerParameters.NONE;
     SqlText statement =
-        interpreter.byDeadline(
-            () -> Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter));
+        interpreter.byDeadline(() -> Parameters.withNulls(written, prepared.types(), interpreter));
     makeRoom(statement.bytes());
-    List<ResultColumn> fields = fieldsOf(statement);
+    List<ResultColumn> fields =
+        AnswerParameters.areIn(written) ? List.of() : fieldsOf(statement, List.of());
     List<Integer> types =
-        interpreter.byDeadline(
-            () -> interpreter.describeParameters(new SqlText(prepared.sql()), prepared.types()));
+        interpreter.byDeadline(() -> interpreter.describeParameters(written, prepared.types()));
     memory.awaitClient();
     Collections.copy(prepared.describedTypes(), types);
     output.parameterTypes(types);
@@ -213,13 +227,13 @@ final class QueryProtocol {
     sendFields(fields, Formats.TEXT);
   }
 
-  private List<ResultColumn> fieldsOf(SqlText statement) throws SqlError {
+  private List<ResultColumn> fieldsOf(SqlText statement, List<AttachedList> lists) throws SqlError {
     if (statement.isEmpty() || CopyOut.covers(statement)) {
       return List.of();
     }
     return Cursors.covers(statement)
         ? cursors.describe(statement)
-        : interpreter.describe(statement);
+        : interpreter.describe(statement, lists);
   }
 
   private void sendFields(List<ResultColumn> fields, Formats formats) throws IOException {
@@ -260,6 +274,7 @@ final class QueryProtocol {
     private final Formats formats;
     private final long bytesOfRequest;
     private final Description description;
+    private final AnswerParameters answers;
     private boolean isDescribed;
     private @Nullable Result result;
     private @Nullable CopyOut copy;
@@ -274,7 +289,9 @@ final class QueryProtocol {
         List<AttachedList> lists,
         Formats formats,
         long bytesOfRequest,
-        Description description) {
+        Description description,
+        AnswerParameters answers) {
+      this.answers = answers;
       this.description = description;
       this.bytesOfRequest = bytesOfRequest;
       this.lists = lists;
@@ -343,11 +360,27 @@ final class QueryProtocol {
       sendFields(fields, formats);
     }
 
+    /** This comes before the question, so that a driver's second try does not ask it twice. */
+    private void checkColumnsOfAnswers() throws SqlError {
+      memory.awaitPeer();
+      List<ResultColumn> fields = fieldsOf(statement, lists);
+      memory.awaitClient();
+      try {
+        description.check(fields);
+      } catch (SqlError changed) {
+        answersToDescribe = answers;
+        throw changed;
+      }
+    }
+
     /** Sends up to so many rows. A limit of 0 sends all that are left. */
     void execute(int limit) throws IOException, SqlError {
       if (statement.isEmpty()) {
         output.signal(Signal.EMPTY_QUERY);
         return;
+      }
+      if (result == null && !answers.isEmpty()) {
+        checkColumnsOfAnswers();
       }
       Result whole = result();
       if (copy != null) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -228,36 +230,46 @@ class PostgresServerTest {
     assertThat(pact.asked.getLast().terms().getMinCoverage()).isOne();
   }
 
-  /** Each bar starts a new request, and each % stands for the setting of the minimum coverage. */
+  /**
+   * Each bar starts a new request, and each % stands for the setting of the minimum coverage. Then
+   * come the value that it is left with, and what becomes of the next question.
+   */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SET % = 1|BEGIN|SET % = 0.5|ROLLBACK",
-        "SET % = 1|BEGIN|RESET ALL|ABORT",
-        "SET % = 1|BEGIN|SAVEPOINT s|SET LOCAL % = 0.5|ROLLBACK TO s",
-        "SET % = 1|BEGIN|SAVEPOINT s|SET % = 0.5|SAVEPOINT s|RELEASE s|ROLLBACK TO s|COMMIT",
-        "SET % = 1|BEGIN|SET LOCAL % TO DEFAULT|COMMIT",
-        "SET % = 1|SET % = 0.5; SHOW nothing",
-        "SET % = 1|BEGIN|SET % = 0.5|SHOW nothing|COMMIT",
-        "SET % = 1|BEGIN|COMMIT AND CHAIN|SET % = 0.5|ROLLBACK",
-        "BEGIN|SET % = 1|ROLLBACK",
-        "BEGIN|SAVEPOINT s|SET LOCAL % = 1|SHOW nothing|ROLLBACK WORK TO SAVEPOINT s",
-        "SET % = 1|BEGIN|DISCARD ALL|ROLLBACK AND CHAIN",
-        "SET % = 1|SET % = 0.5; BEGIN|ROLLBACK",
-        "SET % = 1|SET LOCAL % = 0.5",
-        "SET SESSION \"Muster\".MIN_COVERAGE TO /* all */ $$1$$|DISCARD PLANS",
-        "SET % = 1; SHOW nothing"
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "SET % = 1|BEGIN|SET % = 0.5|ROLLBACK # 1 # MU004",
+        "SET % = 1|BEGIN|RESET ALL|ABORT # 1 # MU004",
+        "SET % = 1|BEGIN|SAVEPOINT s|SET LOCAL % = 0.5|ROLLBACK TO s # 1 # MU004",
+        "SET % = 1|BEGIN|SAVEPOINT s|SET % = 0.5|SAVEPOINT s|RELEASE s|ROLLBACK TO s|COMMIT # 1 # MU004",
+        "SET % = 1|BEGIN|SET LOCAL % TO DEFAULT|COMMIT # 1 # asked",
+        "SET % = 1|SET % = 0.5; SHOW nothing # 1 # MU004",
+        "SET % = 1|BEGIN|SET % = 0.5|SHOW nothing|COMMIT # 0.5 # MU004",
+        "SET % = 1|BEGIN|COMMIT AND CHAIN|SET % = 0.5|ROLLBACK # 1 # MU004",
+        "BEGIN|SET % = 1|ROLLBACK # 0.9 # MU004",
+        "BEGIN|SAVEPOINT s|SET LOCAL % = 1|SHOW nothing|ROLLBACK WORK TO SAVEPOINT s # 0.9 # MU004",
+        "SET % = 1|BEGIN|DISCARD ALL|ROLLBACK AND CHAIN # 1 # MU004",
+        "SET % = 1|SET % = 0.5; BEGIN|ROLLBACK # 1 # MU004",
+        "SET % = 1|SET LOCAL % = 0.5 # 1 # asked",
+        "SET SESSION \"Muster\".MIN_COVERAGE TO /* all */ $$1$$|DISCARD PLANS # 1 # asked",
+        "SET % = 1; SHOW nothing # 0.9 # MU004"
       })
-  void noRollbackLowersTheCoverage(String requests) throws IOException {
+  void noRollbackLowersTheCoverage(String requests, String value, String outcome)
+      throws IOException {
     String output =
         psql("")
             .run(
-                (requests + "|SELECT * FROM flows")
+                (requests + "|SHOW %|SELECT * FROM flows")
                     .replace("%", "muster.min_coverage")
                     .split("\\|"));
-    assertThat(pact.asked)
-        .hasSize(output.contains("MU004") ? 0 : 1)
-        .allMatch(asked -> asked.terms().getMinCoverage() == 1);
+    assertThat(output.lines()).containsSequence("muster.min_coverage", value);
+    if (outcome.equals("asked")) {
+      assertThat(output).doesNotContain("MU004").contains("(3 rows)");
+      assertThat(pact.asked).map(asked -> asked.terms().getMinCoverage()).containsExactly(1.0);
+    } else {
+      assertThat(output).containsOnlyOnce("ERROR:  " + outcome);
+      assertThat(pact.asked).isEmpty();
+    }
   }
 
   @ParameterizedTest
@@ -701,6 +713,92 @@ class PostgresServerTest {
       // The table and the column's number come before its type, which is 701 for a double.
       assertThat(client.readUntil('Z')).contains("quotient" + "\0".repeat(9) + "\2");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      date_trunc(?, ts) FROM flows WHERE ts > ? GROUP BY 1; text timestamptz; timestamptz
+      date_part(?, ts) FROM flows; text; float8
+      ts AT TIME ZONE ? FROM flows; text; timestamptz
+      to_char(ts, ?) || to_char(bytes, ?) FROM flows; text text; text
+      host(src_ip) ~ ? FROM flows; text; bool
+      site LIKE ? ESCAPE ? FROM flows; text text; bool
+      regexp_replace(site, ?, ?, ?) FROM flows; text text text; text
+      (regexp_match(site, ?, ?))[?] FROM flows; text text int4; text
+      format(?, site, lpad(site, ?, ?)) FROM flows; text int4 text; text
+      round(avg(bytes), ?) FROM flows; int4; numeric
+      width_bucket(bytes, ?, ?, ?) FROM flows; float8 float8 int4; int4
+      string_agg(site, ? ORDER BY site) FROM flows; text; text
+      percentile_disc(?) WITHIN GROUP (ORDER BY bytes) FROM flows; float8; int8
+      percentile_disc(?::float8[]) WITHIN GROUP (ORDER BY bytes) FROM flows; _float8; _int8
+      lag(bytes, ? + 1) OVER (ORDER BY ts) FROM flows; int4; int8
+      ntile(?) OVER (ORDER BY ts) FROM flows; int4; int4
+      count(*) OVER (ORDER BY ts ROWS ? PRECEDING) FROM flows; int8; int8
+      count(*) OVER (ORDER BY ts RANGE ? PRECEDING) FROM flows; interval; int8
+      * FROM generate_series(1, 1000000, ?); int4; int4
+      * FROM generate_series(now() - INTERVAL '1 day', now(), ?); interval; timestamptz
+      * FROM unnest(?::inet[]); _inet; inet
+      * FROM unnest(?); _text; text
+      count(*) FROM as_networks(?), country_networks(?); int8 text; int8
+      """)
+  void aParameterIsDescribedWhereAConstantIsNeeded(String select, String parameters, String column)
+      throws SQLException {
+    try (var connection = connect("secret", "");
+        PreparedStatement statement = connection.prepareStatement("SELECT " + select)) {
+      var described = statement.getParameterMetaData();
+      StringJoiner types = new StringJoiner(" ");
+      for (int number = 1; number <= described.getParameterCount(); number++) {
+        types.add(described.getParameterTypeName(number));
+      }
+      assertThat(types).hasToString(parameters);
+      assertThat(statement.getMetaData().getColumnTypeName(1)).isEqualTo(column);
+    }
+    assertThat(pact.asked).isEmpty();
+  }
+
+  @Test
+  void aStatementIsDescribedAgainWithTheAnswerThatItWasGiven() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      for (String outcome : List.of("RevalidateCachedQuery", "9007199254740993")) {
+        assertThat(pact.asked).isEmpty();
+        client.send('P', "\0SELECT * FROM muster_answer($1) WHERE yes\0\0\0");
+        client.send('D', "S\0");
+        client.send('B', "\0\0\0\0\0\1\0\0\0\16answer_as_list\0\0");
+        client.send('E', "\0\0\0\0\0");
+        client.send('S', "");
+        assertThat(client.readUntil('C')).contains(outcome);
+      }
+    }
+    assertThat(pact.asked).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("answer-as-a-parameter-has-no-columns")
+  void aParameterBesideAnUnknownAnswerHasItsType() throws SQLException {
+    String sql =
+        "SELECT 1 FROM flows WHERE bytes > ? AND src_ip IN (SELECT ip FROM muster_answer(?))";
+    try (var connection = connect("secret", "");
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int8");
+    }
+  }
+
+  @Test
+  void closingACursorThatFailedGivesNoSecondError() throws IOException {
+    assertThat(
+            psql("")
+                .run(
+                    "BEGIN",
+                    "DECLARE c CURSOR FOR SELECT * FROM muster_answer('x')",
+                    "CLOSE c",
+                    "COMMIT",
+                    "CLOSE c"))
+        .containsSubsequence("not an answer's ID", "CLOSE CURSOR", "COMMIT", "ERROR:  34000")
+        .containsOnlyOnce("34000");
   }
 
   /** The driver describes a statement once, and reads all its later results by that. */

@@ -71,7 +71,7 @@ final class ScriptedPact implements Questions {
 
   @Override
   public boolean isAnswerId(String text) {
-    return text.startsWith("answer-");
+    return text.startsWith("answer");
   }
 
   @Override
@@ -81,6 +81,10 @@ final class ScriptedPact implements Questions {
   }
 
   private CompletableFuture<Optional<ByteString>> textOf(String id) {
+    if (id.equals("answer_as_list")) {
+      String json = ANSWER.toStringUtf8().replace("answer-1", id).replaceAll("[0-9]{39}", "1");
+      return CompletableFuture.completedFuture(Optional.of(ByteString.copyFromUtf8(json)));
+    }
     if (id.equals("answer-of-text")) {
       String json = ANSWER.toStringUtf8().replace("bigint", "text");
       return CompletableFuture.completedFuture(Optional.of(ByteString.copyFromUtf8(json)));

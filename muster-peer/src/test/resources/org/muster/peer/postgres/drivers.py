@@ -4,6 +4,7 @@
 # pyright: reportMissingImports=false, reportMissingModuleSource=false
 
 import asyncio
+import contextlib
 import datetime
 import io
 import ipaddress
@@ -50,6 +51,9 @@ def use_psycopg() -> None:
     file = io.StringIO()
     psycopg2.connect(URL).cursor().copy_to(file, "sites", columns=["site"])
     assert sorted(file.getvalue().split()) == SITES
+    with contextlib.suppress(psycopg2.ProgrammingError), psycopg2.connect(URL).cursor("named") as mistaken:
+        mistaken.execute("SELECT nothing FROM flows")
+        raise AssertionError("there is no such column")
 
 
 async def use_asyncpg() -> None:
@@ -67,6 +71,11 @@ async def use_asyncpg() -> None:
             2,
         )
         assert [row["site"] for row in rows] == SITES[1:3]
+        assert await pool.fetchval("SELECT min(site) FROM sites WHERE site ~ $1", "2$") == SITES[2]
+        for column, value in [("min(site)", SITES[0]), ("count(*)", len(SITES))]:
+            answer = await pool.fetchval(f"SELECT {column} AS x, muster_answer_id() FROM sites", column=1)
+            assert await pool.fetchval("SELECT * FROM muster_answer($1)", answer) == value
+            assert await pool.fetchval("SELECT x FROM muster_answer($1) LIMIT $2::bigint", answer, 1) == value
         async with pool.acquire() as connection, connection.transaction():
             cursor = await connection.cursor(ALL_SITES)
             assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]

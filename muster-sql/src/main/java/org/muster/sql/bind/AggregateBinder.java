@@ -86,7 +86,7 @@ final class AggregateBinder {
         name.startsWith("percentile_") && children.size() == 1 && isArray(children.getFirst());
     List<Term> terms;
     if (hasFractions) {
-      terms = binder.array(children.getFirst(), List.of());
+      terms = binder.array(children.getFirst(), List.of(Constant.nullOf(SqlType.UNKNOWN)));
     } else if (tableRow.isEmpty()) {
       terms = binder.bindAll(countsRows ? children.getFirst().children("children") : children);
     } else {
@@ -232,7 +232,7 @@ final class AggregateBinder {
 
   private Term stringAggregate() {
     Term value = arguments.text(0);
-    return joined(value, value, arguments.constant(1, SqlType.TEXT), SqlType.TEXT);
+    return joined(value, value, arguments.constant(1, SqlType.TEXT, ","), SqlType.TEXT);
   }
 
   private Term arrayAggregate() {
@@ -287,7 +287,7 @@ final class AggregateBinder {
   }
 
   private Term percentile(String name, Term value, int index) {
-    Constant fraction = arguments.constant(index, SqlType.DOUBLE);
+    Constant fraction = arguments.constant(index, SqlType.DOUBLE, "0.5");
     if (fraction.asDecimal().signum() < 0 || fraction.asDecimal().compareTo(BigDecimal.ONE) > 0) {
       throw new Rejection("a percentile lies between 0 and 1");
     }

@@ -73,7 +73,7 @@ final class ConstantTables {
   private static SqlType elementType(Syntax array) {
     return array.is("class", "CAST") && CastBinder.isToArray(array)
         ? CastBinder.cast(Constant.nullOf(SqlType.UNKNOWN), CastBinder.TypeName.of(array)).type()
-        : SqlType.INTEGER;
+        : SqlType.TEXT;
   }
 
   private static QueryTree column(List<Term> values, SqlType typeIfEmpty, String name) {
@@ -100,7 +100,12 @@ final class ConstantTables {
             : Conversions.timestampOf(SqlType.TIMESTAMPTZ, ends.getFirst());
     Term first = Folding.fold(Conversions.coerce(ends.getFirst(), type));
     Term last = Folding.fold(Conversions.coerce(ends.getLast(), type));
-    long step = step(stepTerm, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
+    Term typedStep =
+        Folding.fold(Conversions.read(stepTerm, type.isInteger() ? type : SqlType.INTERVAL));
+    if (scope.statement().typesOnly() && typedStep instanceof Constant given && given.isNull()) {
+      return column(List.of(), type, name);
+    }
+    long step = step(typedStep, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
     if (!(first instanceof Constant start && last instanceof Constant end)) {
       return ComputedSeries.of(subqueries.attach(Node.Values.ONE_ROW), first, last, step, name);
     }

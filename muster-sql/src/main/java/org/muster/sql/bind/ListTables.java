@@ -66,7 +66,9 @@ final class ListTables {
   private static String key(NetworkDirectory.Function function, Syntax argument, NameScope scope) {
     boolean isCountry = function == NetworkDirectory.Function.COUNTRY_NETWORKS;
     Constant value =
-        TermBinder.constant(argument, scope, isCountry ? SqlType.TEXT : SqlType.BIGINT);
+        isCountry
+            ? TermBinder.constant(argument, scope, SqlType.TEXT, "ZZ")
+            : TermBinder.constant(argument, scope, SqlType.BIGINT, "0");
     String key = Ascii.toUpperCase(String.valueOf(value.value()));
     if (!key.matches(isCountry ? "[A-Z]{2}" : "[0-9]+")) {
       throw argument.reject(

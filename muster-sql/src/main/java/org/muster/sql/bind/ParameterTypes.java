@@ -45,7 +45,9 @@ final class ParameterTypes {
     SqlType type = types.get(number(use));
     SqlType element =
         type == null ? null : Objects.requireNonNullElse(type.element(), SqlType.TEXT);
-    return (array.isNull() ? ifNull : LiteralBinder.array(array))
+    List<Term> given = array.isNull() ? ifNull : LiteralBinder.array(array);
+    // The type shows only when an element is read.
+    return (given.isEmpty() ? List.of(Constant.nullOf(SqlType.UNKNOWN)) : given)
         .stream().map(each -> typed(use, (Constant) each, element, SqlType::arrayOf)).toList();
   }
 

@@ -1,5 +1,6 @@
 package org.muster.sql.bind;
 
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,19 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static QueryTree bind(Syntax statement, Instant asOf, Attachments attachments) {
-    return ZoneErasure.erase(bind(statement, asOf, attachments, new ParameterTypes(Map.of())));
+    return ZoneErasure.erase(
+        bind(statement, asOf, attachments, new ParameterTypes(Map.of()), false));
+  }
+
+  /** The names and types of the statement's columns. */
+  public static List<Map.Entry<String, SqlType>> columns(
+      Syntax statement, Instant asOf, Attachments attachments) {
+    QueryTree query = bind(statement, asOf, attachments, new ParameterTypes(Map.of()), true);
+    return Streams.zip(
+            query.names().stream(),
+            query.columns().stream(),
+            (name, column) -> Map.entry(name, column.type().erased()))
+        .toList();
   }
 
   /** The types that the statement gives to those of these parameters that it reads. */
@@ -27,13 +40,18 @@ public final class QueryBinder {
       Attachments attachments,
       Map<Integer, Optional<String>> values) {
     ParameterTypes parameters = new ParameterTypes(values);
-    var _ = bind(statement, asOf, attachments, parameters);
+    var _ = bind(statement, asOf, attachments, parameters, true);
     return parameters.found();
   }
 
   private static QueryTree bind(
-      Syntax statement, Instant asOf, Attachments attachments, ParameterTypes parameters) {
-    NameScope scope = NameScope.of(new StatementContext(statement, asOf, attachments, parameters));
+      Syntax statement,
+      Instant asOf,
+      Attachments attachments,
+      ParameterTypes parameters,
+      boolean typesOnly) {
+    NameScope scope =
+        NameScope.of(new StatementContext(statement, asOf, attachments, parameters, typesOnly));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }

@@ -17,6 +17,7 @@ final class StatementContext {
   private static final int MAX_QUERY_BLOCKS = 300;
 
   private final ParameterTypes parameters;
+  private final boolean typesOnly;
   private final Constant now;
   private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
@@ -24,7 +25,12 @@ final class StatementContext {
   private int queryBlocks;
 
   StatementContext(
-      Syntax statement, Instant asOf, Attachments attachments, ParameterTypes parameters) {
+      Syntax statement,
+      Instant asOf,
+      Attachments attachments,
+      ParameterTypes parameters,
+      boolean typesOnly) {
+    this.typesOnly = typesOnly;
     this.parameters = parameters;
     this.attachments = attachments;
     statement.findAll("table_name").forEach(table -> tableUses.add(table.text("table_name")));
@@ -41,6 +47,11 @@ final class StatementContext {
 
   ParameterTypes parameters() {
     return parameters;
+  }
+
+  /** Whether the statement will not be run, so that NULL may stand for a value yet to come. */
+  boolean typesOnly() {
+    return typesOnly;
   }
 
   Constant now() {

@@ -15,6 +15,7 @@ import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.TreeMemory;
+import org.muster.sql.tree.ValueText;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.typing.Conversions;
 
@@ -53,6 +54,14 @@ final class TermBinder {
       return constant;
     }
     throw syntax.reject("a constant is needed here");
+  }
+
+  /** The same where NULL is not valid. The stand-in is as in {@link Arguments#constant}. */
+  static Constant constant(Syntax syntax, NameScope scope, SqlType type, String standIn) {
+    Constant constant = constant(syntax, scope, type);
+    return constant.isNull() && scope.statement().typesOnly()
+        ? ValueText.parse(standIn, type)
+        : constant;
   }
 
   NameScope scope() {
@@ -114,7 +123,7 @@ final class TermBinder {
   }
 
   Arguments arguments(String function, List<Term> terms) {
-    return new Arguments(function, terms, scope.statement().now());
+    return new Arguments(function, terms, scope.statement().now(), scope.statement().typesOnly());
   }
 
   Term condition(Syntax syntax) {

@@ -162,10 +162,11 @@ final class Windows {
               List.of(Conversions.settle(given.get(0)));
           case "nth_value/2" -> List.of(Conversions.settle(given.get(0)), positive(given, 1));
           case "lag/2", "lead/2" ->
-              List.of(Conversions.settle(given.get(0)), given.constant(1, SqlType.INTEGER));
+              List.of(Conversions.settle(given.get(0)), given.constant(1, SqlType.INTEGER, "1"));
           case "lag/3", "lead/3" -> {
             List<Term> values = Conversions.unify(List.of(given.get(0), given.get(2)));
-            yield List.of(values.getFirst(), given.constant(1, SqlType.INTEGER), values.getLast());
+            yield List.of(
+                values.getFirst(), given.constant(1, SqlType.INTEGER, "1"), values.getLast());
           }
           default ->
               throw new Rejection(
@@ -182,7 +183,7 @@ final class Windows {
   }
 
   private static Constant positive(Arguments arguments, int index) {
-    Constant number = arguments.constant(index, SqlType.INTEGER);
+    Constant number = arguments.constant(index, SqlType.INTEGER, "1");
     if (number.asLong() <= 0) {
       throw new Rejection(arguments.function() + " takes a number greater than zero");
     }
@@ -206,7 +207,8 @@ final class Windows {
         TermBinder.constant(
             call.child(side + "_expr"),
             binder.scope(),
-            kind.endsWith("ROWS") ? SqlType.BIGINT : distanceType(order));
+            kind.endsWith("ROWS") ? SqlType.BIGINT : distanceType(order),
+            "0");
     if (distance.isNull() || distance.asDecimal().signum() < 0) {
       throw new Rejection("the offset of a frame must not be NULL or negative");
     }

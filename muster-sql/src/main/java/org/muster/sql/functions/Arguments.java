@@ -6,14 +6,17 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
+import org.muster.sql.tree.ValueText;
 import org.muster.sql.typing.Conversions;
 
 /**
  * The arguments of a call, converted on request to what the function takes.
  *
  * @param now the statement's one instant
+ * @param typesOnly whether the statement is bound just for its types, so that NULL may stand for a
+ *     value that is yet to come
  */
-public record Arguments(String function, List<Term> terms, Constant now) {
+public record Arguments(String function, List<Term> terms, Constant now, boolean typesOnly) {
   public int size() {
     return terms.size();
   }
@@ -60,14 +63,20 @@ public record Arguments(String function, List<Term> terms, Constant now) {
     return term.type().isAddress() ? term : as(index, SqlType.INET);
   }
 
-  public Constant constant(int index, SqlType type) {
-    if (Folding.fold(as(index, type)) instanceof Constant constant && !constant.isNull()) {
-      return constant;
+  /**
+   * An argument whose value the planner must know.
+   *
+   * @param standIn any valid value, which serves to find the types while there is none
+   */
+  public Constant constant(int index, SqlType type, String standIn) {
+    if (Folding.fold(as(index, type)) instanceof Constant constant
+        && (typesOnly || !constant.isNull())) {
+      return constant.isNull() ? ValueText.parse(standIn, type) : constant;
     }
     throw new Rejection("argument " + (index + 1) + " of " + function + " must be a constant");
   }
 
-  String constantText(int index) {
-    return constant(index, SqlType.TEXT).asText();
+  String constantText(int index, String standIn) {
+    return constant(index, SqlType.TEXT, standIn).asText();
   }
 }

@@ -32,7 +32,7 @@ final class NumberFormats {
     if (number.type().equals(SqlType.DOUBLE)) {
       throw new Rejection("to_char takes a numeric; write to_char(x::numeric, ...)");
     }
-    String template = call.constantText(1);
+    String template = call.constantText(1, "9");
     int decimals;
     try {
       decimals = NumberTemplate.parse(template).fraction().length();

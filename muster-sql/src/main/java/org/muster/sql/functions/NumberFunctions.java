@@ -126,7 +126,7 @@ final class NumberFunctions {
       return Arithmetic.toDigits(
           operator,
           number,
-          call.size() == 1 ? 0 : (int) call.constant(1, SqlType.INTEGER).asLong());
+          call.size() == 1 ? 0 : (int) call.constant(1, SqlType.INTEGER, "0").asLong());
     }
     if (call.size() == 2) {
       throw new Rejection(
@@ -195,9 +195,9 @@ final class NumberFunctions {
   }
 
   private static Term widthBucket(Arguments call) {
-    Constant low = call.constant(1, SqlType.DOUBLE);
-    Constant high = call.constant(2, SqlType.DOUBLE);
-    Constant count = call.constant(3, SqlType.INTEGER);
+    Constant low = call.constant(1, SqlType.DOUBLE, "-1e308");
+    Constant high = call.constant(2, SqlType.DOUBLE, "1e308");
+    Constant count = call.constant(3, SqlType.INTEGER, "1");
     if (low.asDecimal().compareTo(high.asDecimal()) >= 0 || count.asLong() <= 0) {
       throw new Rejection(
           "width_bucket needs a low bound below the high one, and at least one bucket");

@@ -43,10 +43,10 @@ public final class PatternFunctions {
   public static Term matchElement(Arguments call, long position) {
     if (call.size() < 2
         || call.size() > 3
-        || (call.size() == 3 && !call.constantText(2).matches("i?"))) {
+        || (call.size() == 3 && !call.constantText(2, "").matches("i?"))) {
       throw new Rejection("regexp_match takes a text, a pattern, and perhaps the flag i");
     }
-    return captured(call, position, call.size() == 3 && call.constantText(2).equals("i"));
+    return captured(call, position, call.size() == 3 && call.constantText(2, "").equals("i"));
   }
 
   /** The group at this position, counted from 1. A pattern without groups counts as one group. */
@@ -69,7 +69,7 @@ public final class PatternFunctions {
   }
 
   private static Term like(Arguments call, boolean anyCase) {
-    String escape = call.size() > 2 ? call.constantText(2) : "\\";
+    String escape = call.size() > 2 ? call.constantText(2, "!") : "\\";
     if (!escape.matches("\\p{Punct}")) {
       throw new Rejection("ESCAPE takes one punctuation mark");
     }
@@ -79,13 +79,13 @@ public final class PatternFunctions {
   }
 
   private static Term matches(Arguments call, boolean anyCase) {
-    String pattern = RegularExpression.of(call.constantText(1)).inRe2(anyCase);
+    String pattern = RegularExpression.of(call.constantText(1, "a")).inRe2(anyCase);
     return Terms.test(Operator.REGEX_MATCH, call.text(0), Constant.text(pattern));
   }
 
   private static Term replace(Arguments call) {
-    String flags = call.size() > 3 ? call.constantText(3) : "";
-    String replacement = call.constantText(2);
+    String flags = call.size() > 3 ? call.constantText(3, "") : "";
+    String replacement = call.constantText(2, "");
     if (!flags.matches("[gi]*") || !replacement.matches("(?s)(?:[^\\\\]++|\\\\[1-9&\\\\])*+")) {
       throw new Rejection(
           "regexp_replace supports the flags g and i, and \\1 to \\9 and \\& in the replacement");
@@ -114,7 +114,7 @@ public final class PatternFunctions {
 
   /** PostgreSQL takes the longest of several possible matches, and the engine the first. */
   private static RegularExpression unambiguous(Arguments call, boolean readsGroups) {
-    RegularExpression pattern = RegularExpression.of(call.constantText(1));
+    RegularExpression pattern = RegularExpression.of(call.constantText(1, "a"));
     if (pattern.hasChoice()) {
       throw new Rejection(
           "alternatives, optional groups and lazy repeats are supported only with ~; use CASE");

@@ -123,7 +123,8 @@ final class TextFunctions {
   }
 
   private static Term format(Arguments call) {
-    List<String> pieces = Splitter.on("%s").splitToList(call.constantText(0));
+    List<String> pieces =
+        Splitter.on("%s").splitToList(call.constantText(0, "%s".repeat(call.size() - 1)));
     if (pieces.size() != call.size()
         || pieces.stream().anyMatch(piece -> piece.replace("%%", "").contains("%"))) {
       throw new Rejection("format supports only the specifier s, once for each argument");
@@ -174,8 +175,8 @@ final class TextFunctions {
   }
 
   private static Term pad(Operator operator, Arguments call) {
-    Constant width = call.constant(1, SqlType.INTEGER);
-    String filler = call.size() > 2 ? call.constantText(2) : " ";
+    Constant width = call.constant(1, SqlType.INTEGER, "1");
+    String filler = call.size() > 2 ? call.constantText(2, " ") : " ";
     if (width.asLong() < 0 || width.asLong() > MAX_PADDING || filler.isEmpty()) {
       throw new Rejection(
           call.function()

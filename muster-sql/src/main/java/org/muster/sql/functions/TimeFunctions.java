@@ -117,7 +117,7 @@ final class TimeFunctions {
   }
 
   private static Term truncate(Arguments call) {
-    String unit = call.constantText(0).toLowerCase(Locale.ROOT);
+    String unit = call.constantText(0, "hour").toLowerCase(Locale.ROOT);
     if (call.get(1).type().isInterval()) {
       if (ValueText.unit(unit) > IntervalText.DAY) {
         throw new Rejection("an interval has no " + unit);
@@ -134,7 +134,7 @@ final class TimeFunctions {
   }
 
   private static Term extract(Arguments call) {
-    String field = call.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
+    String field = call.constantText(0, "hour").toLowerCase(Locale.ROOT).replaceFirst("s$", "");
     boolean ofInterval = call.get(1).type().isInterval();
     Term time = ofInterval ? call.get(1) : call.timestamp(1);
     Term total = Arithmetic.microseconds(ofInterval ? time : Arithmetic.subtract(time, EPOCH));
@@ -165,7 +165,7 @@ final class TimeFunctions {
   }
 
   private static Term format(Arguments call) {
-    String written = call.constantText(1);
+    String written = call.constantText(1, "YYYY");
     StringBuilder format = new StringBuilder();
     Matcher part = FORMAT_PART.matcher(written);
     int end = 0;

@@ -44,7 +44,7 @@ final class TimeZone {
   static Term convert(Arguments call) {
     Term time = call.timestamp(1);
     boolean toLocal = time.type().equals(SqlType.TIMESTAMPTZ);
-    boolean isUtc = call.constantText(0).matches("(?i)(Etc/)?(UTC|GMT)");
+    boolean isUtc = call.constantText(0, "UTC").matches("(?i)(Etc/)?(UTC|GMT)");
     if (time.type().equals(SqlType.FROM_NOW)) {
       if (isUtc) {
         return time;
@@ -59,7 +59,7 @@ final class TimeZone {
   }
 
   private static Term shifted(Arguments call, Term time, boolean toLocal) {
-    TimeZone zone = new TimeZone(rulesOf(call.constantText(0)), toLocal);
+    TimeZone zone = new TimeZone(rulesOf(call.constantText(0, "UTC")), toLocal);
     long centre =
         time instanceof Constant constant && !constant.isNull()
             ? constant.asLong()

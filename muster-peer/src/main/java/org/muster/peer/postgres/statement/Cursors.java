@@ -75,6 +75,7 @@ public final class Cursors {
   }
 
   private final Map<String, Cursor> open = new HashMap<>();
+  private boolean transactionHadError;
 
   public static boolean covers(SqlText statement) {
     return statement.kind(0) == Lexeme.Kind.WORD && WORDS.contains(statement.value(0));
@@ -94,12 +95,14 @@ public final class Cursors {
     } else if (statement.has(0, "close", "all")) {
       open.clear();
       return Result.of("CLOSE CURSOR ALL");
-    }
-    Cursor cursor = namedLast(statement);
-    if (statement.has(0, "close")) {
-      open.values().remove(cursor);
+    } else if (statement.has(0, "close")) {
+      // psycopg2 closes a cursor whose DECLARE failed, and a second error would hide the first.
+      if (open.remove(lastWord(statement)) == null && !transactionHadError) {
+        throw unknown(lastWord(statement));
+      }
       return Result.of("CLOSE CURSOR");
     }
+    Cursor cursor = namedLast(statement);
     List<List<@Nullable String>> rows = move(cursor, statement);
     return statement.has(0, "move")
         ? Result.of("MOVE " + rows.size())
@@ -128,7 +131,12 @@ public final class Cursors {
         .sum();
   }
 
+  void noteError() {
+    transactionHadError = true;
+  }
+
   public void endTransaction() {
+    transactionHadError = false;
     open.values().removeIf(cursor -> !cursor.outlivesTransaction);
   }
 
@@ -179,12 +187,19 @@ public final class Cursors {
   }
 
   private Cursor namedLast(SqlText statement) throws SqlError {
-    String name = statement.value(statement.size() - 1);
-    Cursor cursor = open.get(name);
+    Cursor cursor = open.get(lastWord(statement));
     if (cursor == null) {
-      throw new SqlError(State.UNKNOWN_PORTAL, "There is no cursor \"" + name + "\".")
-          .withHint("A cursor ends with its transaction, unless it is declared WITH HOLD.");
+      throw unknown(lastWord(statement));
     }
     return cursor;
+  }
+
+  private static String lastWord(SqlText statement) {
+    return statement.value(statement.size() - 1);
+  }
+
+  private static SqlError unknown(String name) {
+    return new SqlError(State.UNKNOWN_PORTAL, "There is no cursor \"" + name + "\".")
+        .withHint("A cursor ends with its transaction, unless it is declared WITH HOLD.");
   }
 }

@@ -71,7 +71,7 @@ public final class Interpreter {
   }
 
   /** Returns the columns that running the statement would give, without asking the pact. */
-  public List<ResultColumn> describe(SqlText given) throws SqlError {
+  public List<ResultColumn> describe(SqlText given, List<AttachedList> lists) throws SqlError {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.describe(statement);
@@ -88,7 +88,7 @@ public final class Interpreter {
     }
     return Catalogue.covers(statement)
         ? catalogue.query(statement).fields()
-        : pact.describe(statement, List.of());
+        : pact.describe(statement, lists);
   }
 
   /**
@@ -113,7 +113,7 @@ public final class Interpreter {
       }
     }
     Map<Integer, ValueType> found = new HashMap<>();
-    if (Catalogue.covers(statement)) {
+    if (Catalogue.covers(statement) || AnswerParameters.areIn(statement)) {
       found.putAll(Catalogue.parameterTypes(statement));
     } else if (!open.isEmpty()) {
       parameterTypes(statement.bind(literals), List.of(), open)
@@ -153,6 +153,7 @@ public final class Interpreter {
   /** Notes that the client is given an error, which fails its transaction. */
   public void noteError() {
     session.noteError();
+    cursors.noteError();
   }
 
   public void endOfRequest() throws SqlError {

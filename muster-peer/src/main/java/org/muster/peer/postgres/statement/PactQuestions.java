@@ -61,14 +61,18 @@ final class PactQuestions {
     this.analyst = analyst;
   }
 
-  /** Plans the question, and does not ask it. */
+  /** Finds the question's columns, and does not ask it. */
   List<ResultColumn> describe(SqlText statement, List<AttachedList> lists) throws SqlError {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     CompletableFuture<Boolean> planned = new CompletableFuture<>();
     try {
-      List<ResultColumn> fields =
-          new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists, planned))));
+      Attachments attachments = attachmentsOf(sql, lists, planned);
+      List<ResultColumn> fields = new ArrayList<>();
+      for (var column : planning(asOf -> new Planner().columns(sql, attachments, asOf))) {
+        fields.add(
+            new ResultColumn(column.getKey(), ValueType.ofColumn(column.getValue().toString())));
+      }
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {

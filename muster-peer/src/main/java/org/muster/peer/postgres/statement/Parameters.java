@@ -97,6 +97,10 @@ public final class Parameters {
         .bind(interpreter, List.of());
   }
 
+  public AnswerParameters answersIn(SqlText statement) {
+    return AnswerParameters.of(statement, texts);
+  }
+
   public List<AttachedList> lists() {
     return List.copyOf(lists.values());
   }

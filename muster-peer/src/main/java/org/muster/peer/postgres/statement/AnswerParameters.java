@@ -1,0 +1,67 @@
+package org.muster.peer.postgres.statement;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.sql.lists.AnswerReferences;
+import org.muster.sql.syntax.Lexeme;
+
+/**
+ * The IDs that one execution of a statement gave to {@code muster_answer($1)}.
+ *
+ * <p>Without them the statement's columns cannot be known, so it is described as having none. Its
+ * execution then tells the driver to prepare it again, and it is described with these IDs.
+ */
+public final class AnswerParameters {
+  public static final AnswerParameters NONE = new AnswerParameters(HashCode.fromInt(0), Map.of());
+
+  private final HashCode digest;
+  private final Map<Integer, String> literalsByPlace;
+
+  private AnswerParameters(HashCode digest, Map<Integer, String> literalsByPlace) {
+    this.digest = digest;
+    this.literalsByPlace = literalsByPlace;
+  }
+
+  static AnswerParameters of(SqlText statement, List<@Nullable String> values) {
+    Map<Integer, String> literals = new TreeMap<>();
+    for (int place : placesIn(statement)) {
+      literals.put(
+          place, ParameterLiterals.of(0, values.get(Integer.parseInt(statement.value(place)) - 1)));
+    }
+    return literals.isEmpty() ? NONE : new AnswerParameters(digestOf(statement), literals);
+  }
+
+  public static boolean areIn(SqlText statement) {
+    return placesIn(statement).length > 0;
+  }
+
+  public boolean isEmpty() {
+    return literalsByPlace.isEmpty();
+  }
+
+  /** The statement with the IDs written out, if it is the one to which they were given. */
+  public SqlText writeInto(SqlText statement) {
+    if (isEmpty() || !digest.equals(digestOf(statement))) {
+      return statement;
+    }
+    SqlText.Edit edit = statement.edit();
+    literalsByPlace.forEach((place, literal) -> edit.replace(place, place + 1, literal));
+    return edit.result();
+  }
+
+  private static int[] placesIn(SqlText statement) {
+    return IntStream.range(2, statement.size())
+        .filter(place -> statement.kind(place) == Lexeme.Kind.PARAMETER)
+        .filter(place -> statement.has(place - 2, AnswerReferences.FUNCTION, "("))
+        .toArray();
+  }
+
+  private static HashCode digestOf(SqlText statement) {
+    return Hashing.sha256().hashUnencodedChars(statement.toString());
+  }
+}
