@@ -16,21 +16,25 @@ import org.muster.core.schema.IpAddress;
  * as in {@code host10.1.2.3:22} or {@code src:2001:db8::1}, so every position is tried.
  */
 final class AddressesInText {
+  private static final String OPENING = "[\\[({\\\\]?";
+  private static final String CLOSING = "[\\])}]?";
+  private static final String DOT = OPENING + "[._-]" + CLOSING;
+
   /**
    * Names of rules and objects often have underscores or hyphens for the dots and colons. Reports
    * bracket a dot, and patterns escape it.
    */
   private static final Pattern IPV4 =
       Pattern.compile(
-          "(?<!\\d)%1$s%2$s([._-])%3$s%1$s%2$s\\2%3$s%1$s%2$s\\2%3$s%1$s(?!\\d)((?i)\\.in-addr\\.arpa)?"
-              .formatted("(\\d{1,3})", "[\\[({\\\\]?", "[\\])}]?"));
+          "(?<!\\d)%1$s%2$s([._-])%3$s%1$s%2$s\\2%3$s%1$s%2$s\\2%3$s%1$s(?!\\d)((?i)%4$sin%4$saddr%4$sarpa)?"
+              .formatted("(\\d{1,3})", OPENING, CLOSING, DOT));
 
   private static final int[] OCTET_GROUPS = {1, 3, 4, 5};
   private static final int REVERSE_ZONE_GROUP = 6;
   private static final Pattern IPV6_CANDIDATE =
       Pattern.compile("\\p{XDigit}{0,4}([:_-])\\p{XDigit}{0,4}\\1(?:[\\p{XDigit}.]|\\1){0,40}");
   private static final Pattern REVERSED_IPV6 =
-      Pattern.compile("(?i)((?:\\p{XDigit}\\.){32})ip6\\.arpa");
+      Pattern.compile("(?i)((?:\\p{XDigit}%1$s){32})ip6%1$sarpa".formatted(DOT));
 
   private record Found(IpAddress replacement, int end) {}
 
@@ -43,7 +47,7 @@ final class AddressesInText {
   static String replace(String text, Function<IpAddress, Optional<IpAddress>> replacement) {
     Interruption.check();
     // IPv6 goes first, because one of its forms ends in an IPv4 address.
-    String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
+    String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(text, match, replacement));
     partly = replace(partly, REVERSED_IPV6, match -> reversedIpv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
   }
@@ -80,34 +84,68 @@ final class AddressesInText {
       }
       bits = bits << 8 | octet;
     }
-    bits = match.group(REVERSE_ZONE_GROUP) == null ? bits : Integer.reverseBytes(bits);
-    return replacement.apply(IpAddress.ipv4(bits)).map(other -> new Found(other, match.end()));
+    Optional<Found> reversed =
+        match.group(REVERSE_ZONE_GROUP) == null
+            ? Optional.empty()
+            : replacement
+                .apply(IpAddress.ipv4(Integer.reverseBytes(bits)))
+                .map(other -> new Found(other, match.end()));
+    IpAddress asWritten = IpAddress.ipv4(bits);
+    return reversed.or(
+        () ->
+            replacement
+                .apply(asWritten)
+                .map(other -> new Found(other, match.end(OCTET_GROUPS[3]))));
   }
 
   private static Optional<Found> reversedIpv6(
       Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
-    CharSequence digits = new StringBuilder(match.group(1).replace(".", "")).reverse();
+    CharSequence digits = new StringBuilder(match.group(1).replaceAll("\\P{XDigit}", "")).reverse();
     return replacement
         .apply(IpAddress.of(HexFormat.of().parseHex(digits)))
         .map(other -> new Found(other, match.end()));
   }
 
-  /**
-   * Returns the longest prefix of the match that is an address. The rest may be a port or a word.
-   */
   private static Optional<Found> ipv6(
-      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+      String text, Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
     String candidate = match.group().replace(match.group(1), ":");
-    // No address has three colons in a row.
-    int triple = candidate.indexOf(":::");
-    for (int length = triple < 0 ? candidate.length() : triple + 2; length > 1; length--) {
-      String beginning = candidate.substring(0, length);
-      if ((length == candidate.length() || !Character.isDigit(candidate.charAt(length)))
-          && InetAddresses.isInetAddress(beginning)) {
-        int end = match.start() + length;
-        return replacement.apply(IpAddress.parse(beginning)).map(other -> new Found(other, end));
+    for (int length : readings(candidate, text, match.start())) {
+      Optional<IpAddress> other =
+          replacement.apply(IpAddress.parse(candidate.substring(0, length)));
+      if (other.isPresent()) {
+        return Optional.of(new Found(other.get(), match.start() + length));
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The lengths of the candidate's prefixes that may be the address, since a port or a word may
+   * follow it. Those that split no word come first, and of each kind the longest.
+   */
+  private static List<Integer> readings(String candidate, String text, int start) {
+    List<Integer> whole = new ArrayList<>();
+    List<Integer> splitting = new ArrayList<>();
+    // No address has three colons in a row.
+    int triple = candidate.indexOf(":::");
+    for (int length = triple < 0 ? candidate.length() : triple + 2; length > 1; length--) {
+      char next = length == candidate.length() ? ' ' : candidate.charAt(length);
+      if ((whole.isEmpty() ? !Character.isDigit(next) : next == ':')
+          && InetAddresses.isInetAddress(candidate.substring(0, length))) {
+        (splitsWord(text, start + length) ? splitting : whole).add(length);
+      }
+    }
+    whole.addAll(splitting);
+    return whole;
+  }
+
+  /** A new word starts after a digit, and at a capital that follows a small letter. */
+  private static boolean splitsWord(String text, int at) {
+    if (at == text.length() || !Character.isLetter(text.charAt(at))) {
+      return false;
+    }
+    char last = text.charAt(at - 1);
+    return !Character.isDigit(last)
+        && !(Character.isLowerCase(last) && Character.isUpperCase(text.charAt(at)));
   }
 }

@@ -124,11 +124,25 @@ class PseudonymsTest {
     "1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2.ip6.arpa, 2001:db8::1, %s",
     "H_2001_db8_77__5_in 2001-db8-77--5, 2001:db8:77::5, H_%1$s_in %1$s",
     "2001:db8::5:abcdDROP, 2001:db8::5:abcd, %sDROP",
+    "2001:db8::5:deny 2001:db8::5:accept, 2001:db8::5, %1$s:deny %1$s:accept",
+    "H_2001_db8__5_allow 2001:db8::5DROP, 2001:db8::5, H_%1$s_allow %1$sDROP",
+    "2001:db8::abcdreject, 2001:db8::abcd, %sreject",
+    "10.1.2.3.in-addr.arpa, 10.1.2.3, %s.in-addr.arpa",
+    "3.2.1.10.in-addr[.]arpa 3_2_1_10_in_addr_arpa, 10.1.2.3, %1$s %1$s",
+    "1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2[.]ip6[.]arpa, 2001:db8::1, %s",
     "2001:db8::1:12345, 2001:db8::1, %s:12345",
     "110.1.2.3 at 12:30:45 2001:db9::1, 10.1.2.3, 110.1.2.3 at 12:30:45 2001:db9::1"
   })
   void addressesInTextAreMasked(String text, String host, String expected) {
     assertThat(site.show(text)).isEqualTo(expected.formatted(shown(host)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({":deny", ":443", ":add", ":443:accept"})
+  void aHostIsMaskedThoughALongerReadingIsNotOwn(String rest) {
+    Pseudonyms small = pseudonyms("secret", "2001:db8:77::/112");
+    assertThat(small.show("2001:db8:77::5" + rest))
+        .isEqualTo(shown(small, IpAddress.parse("2001:db8:77::5")) + rest);
   }
 
   @Test
