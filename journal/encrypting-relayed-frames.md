@@ -11,14 +11,13 @@ Confining relays to a question's scope had already [left healthy sites out](bugs
 | Convert the roster's Ed25519 keys to X25519 | It needs no round trip. But it uses one key for two purposes, a stolen key opens all past frames, and it does not tell which peers can decrypt |
 | A key for each run, carried in every relayed frame | The origin already signs those frames. Release 0.2.0 ignores the field, and relays the frame unchanged |
 
-**The construction.** X25519 between the two runs' keys, HKDF-SHA256 with both public keys for one key in each direction, and AES-256-GCM, all through the JDK.
+**The construction.** X25519 between the two runs' keys, HKDF-SHA256 with both sites' names and public keys for one key in each direction, and AES-256-GCM, all through the JDK.
 Nonces are random, since a machine that resumes from a snapshot would repeat a counter. The signature's serial number already stops replays.
 Probes stay in the clear. One introduces two peers, and a frame for a run that has ended is repaired like any lost frame.
 
 **What could not be deleted.** The plan was to delete the rules that confine relays. A peer of 0.2.0 cannot decrypt, and must still be reached, so they stay for the way to such a peer.
 They can go with that release: `Dht.mayRelay`, `readableBy` and `hasNoWayTo`, and the copies for relays in `Delivery`.
 
-**Downgrades.** A site that has shown a key is not taken for an old peer again while this peer runs. Just after a restart, a relay could replay a frame from before the other site's upgrade.
-Until a newer frame comes, it is then treated as a relay to a peer of 0.2.0: confined, logged and charged.
+**Downgrades.** A site that has shown a key is not taken for an old peer again while this peer runs. Nor is a site taken for one [on the word of an old frame](bugs/replayed-frame-turned-encryption-off.md).
 
 **In the simulator** envelopes have the real length, and open only at the right run, but hide nothing, since the network must weigh the rows in them. `CallsTest` uses the real ones.

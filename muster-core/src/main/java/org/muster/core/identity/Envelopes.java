@@ -7,8 +7,11 @@ import java.util.Optional;
 public interface Envelopes {
   ByteString publicKey();
 
-  /** Empty if that is no sound key. */
-  Optional<Channel> with(ByteString publicKey);
+  /**
+   * A channel between two sites, or empty if the other's key is not sound. Anybody can claim a
+   * public key, so a message opens only if both ends name the same two sites.
+   */
+  Optional<Channel> with(String self, String other, ByteString otherKey);
 
   /** One peer's end. Messages may be lost, and may overtake one another. */
   interface Channel {

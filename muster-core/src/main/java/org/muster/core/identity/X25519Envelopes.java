@@ -49,18 +49,24 @@ final class X25519Envelopes implements Envelopes {
   }
 
   @Override
-  public Optional<Channel> with(ByteString publicKey) {
+  public Optional<Channel> with(String self, String other, ByteString otherKey) {
     try {
-      var encoded = new X509EncodedKeySpec(publicKey.toByteArray());
+      var encoded = new X509EncodedKeySpec(otherKey.toByteArray());
       KeyAgreement agreement = KeyAgreement.getInstance("X25519", PROVIDER);
       agreement.init(pair.getPrivate());
       agreement.doPhase(KeyFactory.getInstance("X25519", PROVIDER).generatePublic(encoded), true);
       byte[] secret = agreement.generateSecret();
+      ByteString here = endOf(self, ownKey);
+      ByteString there = endOf(other, otherKey);
       return Optional.of(
-          new Keys(derive(secret, ownKey, publicKey), derive(secret, publicKey, ownKey), random));
+          new Keys(derive(secret, here, there), derive(secret, there, here), random));
     } catch (GeneralSecurityException unsound) {
       return Optional.empty();
     }
+  }
+
+  private static ByteString endOf(String site, ByteString key) {
+    return ByteString.copyFromUtf8(site + "\0" + key.size() + "\0").concat(key);
   }
 
   private static SecretKey derive(byte[] secret, ByteString from, ByteString to)

@@ -19,6 +19,18 @@ class EnvelopesTest {
   }
 
   @Test
+  void aSiteThatClaimsTheSendersKeyCannotPassOffItsMessage() {
+    var fromRelay = receiver.with("b", "relay", sender.publicKey()).orElseThrow();
+    assertThat(fromRelay.decrypt(encrypted)).isEmpty();
+  }
+
+  @Test
+  void aMessageForASiteThatClaimsTheReceiversKeyDoesNotOpenAtTheReceiver() {
+    var toRelay = sender.with("a", "relay", receiver.publicKey()).orElseThrow();
+    assertThat(channel(receiver, sender).decrypt(toRelay.encrypt(TEXT))).isEmpty();
+  }
+
+  @Test
   void equalMessagesLookDifferent() {
     assertThat(channel(sender, receiver).encrypt(TEXT)).isNotEqualTo(encrypted);
   }
@@ -34,11 +46,15 @@ class EnvelopesTest {
   void anUnsoundKeyIsRejected() {
     ByteString ofSmallOrder =
         sender.publicKey().substring(0, 12).concat(ByteString.copyFrom(new byte[32]));
-    assertThat(receiver.with(ofSmallOrder)).isEmpty();
-    assertThat(receiver.with(TEXT)).isEmpty();
+    assertThat(receiver.with("b", "a", ofSmallOrder)).isEmpty();
+    assertThat(receiver.with("b", "a", TEXT)).isEmpty();
   }
 
-  private static Envelopes.Channel channel(Envelopes own, Envelopes other) {
-    return own.with(other.publicKey()).orElseThrow();
+  private Envelopes.Channel channel(Envelopes own, Envelopes other) {
+    return own.with(nameOf(own), nameOf(other), other.publicKey()).orElseThrow();
+  }
+
+  private String nameOf(Envelopes end) {
+    return end.equals(sender) ? "a" : "b";
   }
 }

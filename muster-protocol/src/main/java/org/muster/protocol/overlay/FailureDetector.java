@@ -690,7 +690,7 @@ public final class FailureDetector {
   }
 
   /** Sends a probe that only asks whether the route works. */
-  private void tryRoute(Route route) {
+  void tryRoute(Route route) {
     sendProbe(route, UNTIMED, List.of());
   }
 

@@ -22,21 +22,28 @@ import org.muster.core.transport.Messages;
  * bears, under the signature of {@link OriginProofs}. Probes and their replies are never encrypted,
  * so one of each introduces two peers, and does so again after a restart.
  *
- * <p>A peer of release 0.2.0 shows no key, and is written to in the clear. A site that has once
- * shown a key is never taken for such a peer, or a relay could bring that about with an old frame.
+ * <p>A peer of release 0.2.0 shows no key, and is written to in the clear. A relay may have kept
+ * frames from before a site's upgrade. So a site is taken for such a peer only if it has never
+ * shown a key, and has answered a probe of this run: the probe names a call that does not exist,
+ * and every release echoes its number.
  */
 final class RelaySecrecy {
   private record Partner(ByteString key, Envelopes.Channel channel) {}
 
+  private final String self;
+  private final long challenge;
   private final Supplier<Envelopes> own;
   private final Consumer<String> onIntroduction;
   private final Map<String, Partner> partners = new HashMap<>();
   private final Set<String> introduced = new HashSet<>();
 
   /**
+   * @param challenge a random number of this run
    * @param onIntroduction hears of each site's first relayed frame, and of each new key
    */
-  RelaySecrecy(Notary notary, Consumer<String> onIntroduction) {
+  RelaySecrecy(String self, long challenge, Notary notary, Consumer<String> onIntroduction) {
+    this.self = self;
+    this.challenge = challenge;
     this.own = Suppliers.memoize(notary::newEnvelopes);
     this.onIntroduction = onIntroduction;
   }
@@ -57,13 +64,19 @@ final class RelaySecrecy {
         partner != null && (frame.hasRequest() || frame.hasReply())
             ? Frame.newBuilder().setEncrypted(partner.channel().encrypt(Messages.serialize(frame)))
             : frame.toBuilder();
+    if (frame.hasProbe() && !introduced.contains(destination)) {
+      outer.getProbeBuilder().addCalls(challenge);
+    }
     return Messages.serialize(outer.setExchangeKey(own.get().publicKey()).build());
   }
 
   /** A frame for an earlier run of this peer comes out empty, and is repaired like a lost one. */
   Frame unwrap(String origin, ByteString bytes) throws InvalidProtocolBufferException {
     Frame outer = Messages.parse(Frame.parser(), bytes);
-    learn(origin, outer.getExchangeKey());
+    if (!outer.getExchangeKey().isEmpty()
+        || outer.getProbeReply().getUnknownCallsList().contains(challenge)) {
+      learn(origin, outer.getExchangeKey());
+    }
     if (!outer.hasEncrypted()) {
       return outer;
     }
@@ -78,7 +91,9 @@ final class RelaySecrecy {
     Partner known = partners.get(origin);
     boolean isNewKey = !key.isEmpty() && (known == null || !known.key().equals(key));
     if (isNewKey) {
-      own.get().with(key).ifPresent(channel -> partners.put(origin, new Partner(key, channel)));
+      own.get()
+          .with(self, origin, key)
+          .ifPresent(channel -> partners.put(origin, new Partner(key, channel)));
     }
     if (introduced.add(origin) || isNewKey) {
       onIntroduction.accept(origin);

@@ -339,6 +339,31 @@ class CallsTest {
   }
 
   @Test
+  void framesFromBeforeAnUpgradeGetNoReplyInTheClear() {
+    var oldRun = new OriginProofs(caller, ModelNotary.of(roster, caller), () -> roster, 1);
+    host(caller).crash();
+    world.runFor(10_000);
+    Frame.Builder probeReply = Frame.newBuilder();
+    probeReply.getProbeReplyBuilder().addUnknownCalls(1);
+    Frame.Builder request = Frame.newBuilder();
+    request.getRequestBuilder().setProcedure(ECHO.name()).setCall(1).setLifetimeMillis(9_000);
+    for (Frame.Builder frame : List.of(probeReply, request)) {
+      ByteString bytes = frame.build().toByteString();
+      Frame.Builder outer = Frame.newBuilder();
+      outer
+          .getFromRelayBuilder()
+          .setSite(caller)
+          .setFrame(bytes)
+          .setProof(oldRun.sign(callee, bystander, bytes));
+      host(bystander).transport().send(callee, outer.build(), 0, () -> {});
+    }
+    world.runFor(2_000);
+    assertThat(handled).isZero();
+    assertThat(overlay(callee).links().secrecy().awaitsIntroduction(new Route(caller, bystander)))
+        .isTrue();
+  }
+
+  @Test
   void aRelayedCallOutlastsTheCalleesChangeOfKey() {
     findRelay();
     host(callee).crash();

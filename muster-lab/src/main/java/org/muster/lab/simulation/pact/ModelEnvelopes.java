@@ -25,7 +25,7 @@ record ModelEnvelopes(ByteString publicKey) implements Envelopes {
   }
 
   @Override
-  public Optional<Channel> with(ByteString other) {
+  public Optional<Channel> with(String self, String other, ByteString otherKey) {
     if (publicKey.isEmpty()) {
       return Optional.empty();
     }
@@ -33,7 +33,7 @@ record ModelEnvelopes(ByteString publicKey) implements Envelopes {
         new Channel() {
           @Override
           public ByteString encrypt(ByteString message) {
-            return other.substring(0, LABEL_BYTES).concat(message);
+            return otherKey.substring(0, LABEL_BYTES).concat(message);
           }
 
           @Override
