@@ -400,6 +400,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [A replayed frame of 0.2.0 turned encryption off](replayed-frame-turned-encryption-off.md)
+- [A relay could pass off another site's encrypted frame as its own](relay-could-pass-off-an-envelope-as-its-own.md)
+- [An own address before a word got another host's pseudonym, or none](own-address-before-a-word-was-misread.md)
 - [Free text lifted the limit on addresses](free-text-lifted-the-limit-on-addresses.md)
 - [A root could name itself the only reducer](root-could-name-itself-the-only-reducer.md)
 - [Signing out left the last analyst's questions and rows](signing-out-left-questions-behind.md)
@@ -446,6 +449,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A ranking that showed `rule` used up the hour](ranking-by-rule-used-up-the-hour.md)
+- [A statement that was described first rejected its parameters](described-statement-rejected-its-parameters.md)
+- [An answer whose ID is a parameter has no columns to describe](answer-as-a-parameter-has-no-columns.md)
 - [A surge leaves healthy sites out of answers](surge-leaves-healthy-sites-out.md)
 - [A starting peer on full cores replies late](starting-peer-replies-late.md)
 - [A scout used up the time that one pass needs](scout-used-up-the-time.md)
