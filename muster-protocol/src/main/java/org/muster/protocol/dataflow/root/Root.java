@@ -61,8 +61,7 @@ final class Root implements Cancellable {
   /** The layout is fixed once this share of the members is sealed. */
   private static final double SAMPLE = 1 / 8.0;
 
-  /** A scout may go on without this share of the members, rounded up, if they are slow. */
-  private static final double SCOUTS_MAY_LACK = 1 / 4.0;
+  
 
   /**
    * How long a split group's old aggregator is kept, so that its sites go on computing until the
@@ -228,7 +227,7 @@ final class Root implements Cancellable {
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose() || hasScoutedEnough())) {
+        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose() )) {
       decide(choose());
     }
   }
@@ -245,20 +244,6 @@ final class Root implements Cancellable {
       }
     }
     return silent <= FewSites.among(sitesOf(offers()));
-  }
-
-  /**
-   * A site that is slow for a scout is as slow for the pass that answers, and may have time for
-   * only one.
-   */
-  private boolean hasScoutedEnough() {
-    if (!query.getScout()) {
-      return false;
-    }
-    int members = context.addressed(query).size();
-    return members - sitesOf(offers()) <= Math.ceil(SCOUTS_MAY_LACK * members)
-        && turn.hasAwaitedTheSlowest()
-        && choose().objection(query.getTerms()).isEmpty();
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
