@@ -223,6 +223,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (progress() > 0) {
       return Turn.countLate(job, best().orElseThrow().report.getMissingList());
     }
+    if (!starting.isEmpty()) {
+      // The role is going round sites that are starting, which no shorter queue would hasten.
+      return 0;
+    }
     // An aggregator says nothing until half of its sites have replied. It may also be slow by
     // itself.
     return job.context().admission().wasBusySince(appointedAt)

@@ -61,8 +61,6 @@ final class Root implements Cancellable {
   /** The layout is fixed once this share of the members is sealed. */
   private static final double SAMPLE = 1 / 8.0;
 
-  
-
   /**
    * How long a split group's old aggregator is kept, so that its sites go on computing until the
    * new aggregators have asked.
@@ -226,8 +224,7 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING
-        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose() )) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
