@@ -219,8 +219,7 @@ class ShippersIT {
 
   /** See journal/bugs/misspelt-mapping-gave-null.md. */
   @Test
-  void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAwaitTheCorrection()
-      throws Exception {
+  void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAreHeld() throws Exception {
     String path = "logs/jsonl?map=ts=@timestamp,src_ip=source.ip,rule=";
     HttpResponse<String> reply = post(path + "polcy", ruled(event(14, 1)));
     assertThat(reply.statusCode()).isEqualTo(200);
@@ -236,7 +235,7 @@ class ShippersIT {
     post(path + "rare%7C:", event(14, 4));
     assertThat(troubleOf("jsonl over HTTP")).isEmpty();
     assertThat(peer.ask("SELECT count(*), count(rule) FROM firewall WHERE dst_port = 14"))
-        .isEqualTo("4 2");
+        .isEqualTo("3 1");
   }
 
   @Test

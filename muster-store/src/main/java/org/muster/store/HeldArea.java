@@ -145,12 +145,23 @@ record HeldArea(DuckDBConnection connection) {
         .toList();
   }
 
-  List<Map.Entry<String, String>> subjects(HoldCause cause) throws SQLException {
+  /** Returns the batches that stored and held nothing but these records. */
+  List<Long> wholeBatches(Filter filter) throws SQLException {
+    String sql =
+        """
+        SELECT batch FROM (SELECT batch, count(*) AS records FROM held WHERE %s GROUP BY batch)
+        JOIN ledger ON sequence = batch AND row_count = 0 AND newly_held = records"""
+            .formatted(filter.condition());
+    return Sql.list(connection, sql, row -> row.getLong(1), filter.parameters().toArray());
+  }
+
+  List<String> sources(HoldCause cause, String subject) throws SQLException {
     return Sql.list(
         connection,
-        "SELECT DISTINCT source, subject FROM held WHERE cause = ?",
-        row -> Map.entry(row.getString(1), row.getString(2)),
-        cause.name());
+        "SELECT DISTINCT source FROM held WHERE cause = ? AND subject = ?",
+        row -> row.getString(1),
+        cause.name(),
+        subject);
   }
 
   /** Removes the earliest records, and returns them as they came. */

@@ -25,7 +25,7 @@ public enum HoldCause {
   POSSIBLY_ERASED(
       "Each is either an erased record that was read in another zone or year, or a similar one."),
   UNMATCHED_MAPPING(
-      "The map names a field that no record has had. Correct it, or add |: if the field is only rare. Stored, they lack that column."),
+      "The map names a field that no record has had. If it is misspelt, correct it, drop these, and import their file. If it is only rare, add |: and store these."),
 
   RUNNING_TOTAL("These totals may continue flows that have been counted already."),
 

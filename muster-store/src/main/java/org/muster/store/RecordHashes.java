@@ -75,6 +75,12 @@ public final class RecordHashes {
     }
   }
 
+  void forget(Collection<Long> batches) throws SQLException {
+    if (!batches.isEmpty()) {
+      TABLE.withdrawBatches(connection, "batch IN (" + Sql.numbers(batches) + ")");
+    }
+  }
+
   /** Finds the records of other logs that were not skipped, and lie in any of the ranges. */
   public List<RecordHash> originals(
       Collection<Long> hashes,

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -139,9 +138,9 @@ public final class Transaction {
     return withdrawals;
   }
 
-  /** Returns each pair of a source and a subject that has records held for this cause. */
-  public List<Map.Entry<String, String>> heldSubjects(HoldCause cause) throws SQLException {
-    return heldArea().subjects(cause);
+  /** Returns the sources that hold records which this would settle. */
+  public List<String> sourcesAwaiting(Settlement evidence) throws SQLException {
+    return heldArea().sources(evidence.cause(), evidence.subject());
   }
 
   /**
@@ -202,6 +201,12 @@ public final class Transaction {
   /** Stores or drops held records. That takes a batch. Returns false if there are none. */
   boolean settleHeld(Filter filter, boolean stores) throws SQLException {
     Head earlier = head;
+    if (!stores) {
+      // No other reading has stored these, so an import under the right map must find them new.
+      new RecordHashes(this)
+          .forget(
+              heldArea().wholeBatches(filter.and("cause = ?", HoldCause.UNMATCHED_MAPPING.name())));
+    }
     takeHeld(filter, stores);
     if (head.sequence() == earlier.sequence() && !head.equals(earlier)) {
       Head after = head.afterDroppingHeld(Hashing.sha256().hashLong(head.heldRecords()));

@@ -390,7 +390,7 @@ final class FileFollower implements Closeable {
                 new TimeSettings(
                     opener.options().clock().getZone(),
                     opener.format().timeFields(opener.options())),
-                mapping.judge(records, file.mappingMatches()),
+                mapping.judge(records, file.mappingMatches(), store),
                 finished),
             bookmarks);
     committed = history.position();

@@ -13,35 +13,29 @@ final class FollowedMapping {
   private final UnmappedRecords unmapped;
   private boolean allHaveMatched;
 
-  /** At first it is due, since the map may have been corrected. */
-  private boolean isReleaseDue = true;
-
   FollowedMapping(SourceStatus ofSource, LineOptions options) {
     status = ofSource;
-    unmapped = new UnmappedRecords(ofSource.name(), options);
+    unmapped = new UnmappedRecords(ofSource.name(), options.columns());
   }
 
-  /** Returns the records, which are held if no record so far has had one of the map's fields. */
-  List<FileRecord> judge(List<FileRecord> records, Map<String, Boolean> matches) {
+  /**
+   * Returns the records, which are held if no record so far has had one of the map's fields. Those
+   * that waited for it are released first, so that a crash cannot lose the evidence.
+   */
+  List<FileRecord> judge(List<FileRecord> records, Map<String, Boolean> matches, SiteStore store)
+      throws StoreException {
     if (matches.isEmpty() || records.stream().allMatch(record -> record.rows().isEmpty())) {
       return records;
     }
     status.mapped(status.name(), matches);
     List<String> unmatched =
-        matches.keySet().stream().filter(mapping -> !hasMatched(mapping)).toList();
-    isReleaseDue |= unmatched.isEmpty() && !allHaveMatched;
+        matches.keySet().stream()
+            .filter(mapping -> !status.hasMatched(status.name(), mapping))
+            .toList();
+    if (unmatched.isEmpty() && !allHaveMatched) {
+      unmapped.release(store, status);
+    }
     allHaveMatched = unmatched.isEmpty();
     return records.stream().map(unmapped.holding(unmatched)).toList();
-  }
-
-  void releaseIfDue(SiteStore store) throws StoreException {
-    if (isReleaseDue) {
-      unmapped.readAgain(store, status, this::hasMatched);
-      isReleaseDue = false;
-    }
-  }
-
-  private boolean hasMatched(String mapping) {
-    return status.hasMatched(status.name(), mapping);
   }
 }

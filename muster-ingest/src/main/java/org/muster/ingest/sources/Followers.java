@@ -111,21 +111,17 @@ final class Followers implements Closeable {
     private void followFile() {
       FileFollower file =
           parts.register(logs.newFollower(source, source.path(), statusOf(source, true)));
-      FollowedMapping mapping = newMapping();
-      file.share(mapping);
       SingleLog log = new SingleLog(source.path(), file);
       parts.register(logs.store().unstoredGaps().show(log::unstoredGaps)::run);
       step =
           () -> {
-            mapping.releaseIfDue(logs.store());
             return log.step();
           };
     }
 
     private void followPattern() {
       PatternFollower pattern = parts.register(new PatternFollower(source, logs));
-      FollowedMapping mapping = newMapping();
-      pattern.share(mapping);
+      pattern.share(new FollowedMapping(statusOf(source, false), source.options()));
       parts.register(logs.store().unstoredGaps().show(pattern::unstoredGaps)::run);
       try {
         pattern.listFolder();
@@ -134,7 +130,6 @@ final class Followers implements Closeable {
       }
       step =
           () -> {
-            mapping.releaseIfDue(logs.store());
             if (!pattern.isAmidRound() && System.nanoTime() - listAtNanos >= 0) {
               pattern.listFolder();
               listAtNanos = System.nanoTime() + LIST_EVERY.toNanos();
@@ -146,10 +141,6 @@ final class Followers implements Closeable {
             } while (pattern.isAmidRound() && System.nanoTime() - began < TURN.toNanos());
             return more;
           };
-    }
-
-    private FollowedMapping newMapping() {
-      return new FollowedMapping(statusOf(source, false), source.options());
     }
 
     void start() {

@@ -121,7 +121,7 @@ public final class Shipment {
     } else {
       readLines(body);
     }
-    unmapped = new UnmappedRecords(shipper.name(), options);
+    unmapped = new UnmappedRecords(shipper.name(), options.columns());
     records.replaceAll(unmapped.holding(neverMatched()));
   }
 
@@ -170,7 +170,7 @@ public final class Shipment {
    */
   public Stored store(SiteStore store, RequestKey key, boolean isSendersKey) throws IOException {
     if (shipper.format() == LogFormat.JSONL && rows > 0 && neverMatched().isEmpty()) {
-      unmapped.readAgain(store, status, _ -> true);
+      unmapped.release(store, status);
     }
     Origin origin = Origin.source(status.name());
     AtomicBoolean isNew = new AtomicBoolean();

@@ -27,6 +27,8 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.SenderMemory;
+import org.muster.store.HeldSelection;
+import org.muster.store.HoldCause;
 import org.muster.store.Period;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
@@ -172,20 +174,34 @@ class ShipmentTest {
   }
 
   @Test
-  void recordsUnderAMisspeltMapAreHeldAndReadAgainUnderItsCorrectionAlone() throws Exception {
-    LineOptions misspelt = mapping(Map.of("dst_port", "dprot"));
-    Receipt first = ship(flow("\"dport\":22"), LogFormat.JSONL, null, misspelt);
+  void onlyTheVerySameMapReleasesRecordsThatAwaitAField() throws Exception {
+    LineOptions rare = mapping(Map.of("dst_port", "to"));
+    Receipt first = ship(flow("\"n\":1"), LogFormat.JSONL, null, rare);
     assertThat(List.of(first.rows(), first.heldRecords())).containsExactly(0L, 1L);
 
-    LineOptions ofAnotherLog = mapping(Map.of("dst_port", "to", "packets", ":1"));
-    ship(flow("\"to\":23"), LogFormat.JSONL, null, ofAnotherLog);
+    ship(flow("\"n\":2"), LogFormat.JSONL, null, at(now));
+    ship(flow("\"n\":3"), LogFormat.JSONL, null, mapping(Map.of("dst_port", "n")));
     assertThat(store.head().heldRecords()).isOne();
 
-    ship(flow("\"dport\":24"), LogFormat.JSONL, null, mapping(Map.of("dst_port", "dport")));
+    ship(flow("\"to\":4"), LogFormat.JSONL, null, rare);
+    hasOnlyPorts("0", "0", "3", "4");
+  }
+
+  @Test
+  void recordsUnderAMisspeltMapCanBeDroppedAndShippedAgain() throws Exception {
+    String record = flow("\"dport\":22");
+    ship(record, LogFormat.JSONL, null, mapping(Map.of("dst_port", "dprot")));
+    store.settleHeld(new HeldSelection(null, HoldCause.UNMATCHED_MAPPING), false);
+    ship(record + "\n", LogFormat.JSONL, null, mapping(Map.of("dst_port", "dport")));
+    store.settleHeld(new HeldSelection(null, HoldCause.REPEATED_RECORDS), true);
+    hasOnlyPorts("22");
+  }
+
+  private void hasOnlyPorts(String... ports) throws Exception {
     assertThat(store.head().heldRecords()).isZero();
     try (Snapshot snapshot = store.pin()) {
-      assertThat(SampleRows.select(snapshot, "dst_port", Table.FLOWS))
-          .containsExactlyInAnyOrder("22", "23", "24");
+      assertThat(SampleRows.select(snapshot, "coalesce(dst_port, 0)", Table.FLOWS))
+          .containsExactlyInAnyOrder(ports);
     }
   }
 

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,17 +36,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.ZeekLog;
+import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.BatchEntry;
+import org.muster.store.HeldSelection;
+import org.muster.store.HoldCause;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.Withdrawal;
 
 @Timeout(60)
 class SourcesTest {
@@ -353,25 +361,71 @@ class SourcesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a.json, dport, 22", "*.json, dport, 22", "*.json, dprot|:, 0"})
-  void aFinishedFileUnderAMisspeltMapIsHeldUntilThatIsCorrected(
-      String name, String field, String port) throws Exception {
-    Path logs = Files.createDirectory(folder.resolve("logs"));
-    Files.writeString(
-        logs.resolve("a.json"),
-        "{\"ts\":%d,\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":60,\"dport\":22}\n"
-            .formatted(EXPORT_SECONDS));
-    followWithPort(logs.resolve(name), "dprot");
+  @CsvSource({"a.json", "*.json"})
+  void aFileUnderAMisspeltMapIsHeldAndCanBeDroppedAndImported(String name) throws Exception {
+    Path file = holdOneRecord(name, "dprot");
+    followWithPort(file.resolveSibling(name), "dport");
+    addRecord(file, "dport", 23);
+    await(() -> count(store, Table.FLOWS) > 0);
+    assertThat(ports()).containsExactly("23");
+
+    store.settleHeld(new HeldSelection(null, HoldCause.UNMATCHED_MAPPING), false);
+    importWithPort(file, "dport");
+    assertThat(ports()).containsExactlyInAnyOrder("22", "23");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.json, a.json", "*.json, b.json"})
+  void aRareFieldReleasesTheRecordsThatAwaitedIt(String name, String next) throws Exception {
+    addRecord(holdOneRecord(name, "rare").resolveSibling(next), "rare", 23);
+    await(() -> count(store, Table.FLOWS) == 2);
+    assertThat(ports()).containsExactlyInAnyOrder("0", "23");
+  }
+
+  @Test
+  @ExpectedFailure("withdrawn-released-rows-count-as-stored")
+  void anImportBringsBackReleasedRowsThatWereWithdrawn() throws Exception {
+    Path file = holdOneRecord("a.json", "rare");
+    addRecord(file, "rare", 23);
+    await(() -> count(store, Table.FLOWS) == 2);
+    store.withdraw(
+        Withdrawal.ofBatches(
+            store.batches(Long.MAX_VALUE, 100, null).stream()
+                .filter(batch -> batch.rows() > 0)
+                .map(BatchEntry::sequence)
+                .toList()));
+    importWithPort(file, "rare");
+    assertThat(ports()).containsExactlyInAnyOrder("0", "23");
+  }
+
+  private Path holdOneRecord(String followed, String field) throws Exception {
+    Path file = Files.createDirectory(folder.resolve("logs")).resolve("a.json");
+    addRecord(file, "dport", 22);
+    followWithPort(file.resolveSibling(followed), field);
     await(() -> store.head().heldRecords() + count(store, Table.FLOWS) > 0);
     assertThat(count(store, Table.FLOWS)).isZero();
+    return file;
+  }
 
-    followWithPort(logs.resolve(name), "dpotr");
-    followWithPort(logs.resolve(name), field);
-    await(() -> store.head().heldRecords() == 0);
+  private static void addRecord(Path file, String field, int port) throws IOException {
+    Files.writeString(
+        file,
+        "{\"ts\":%d,\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":60,\"%s\":%d}\n"
+            .formatted(EXPORT_SECONDS, field, port),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
+  private List<String> ports() throws Exception {
     try (Snapshot snapshot = store.pin()) {
-      assertThat(SampleRows.select(snapshot, "coalesce(dst_port, 0)", Table.FLOWS))
-          .containsExactly(port);
+      return SampleRows.select(snapshot, "coalesce(dst_port, 0)", Table.FLOWS);
     }
+  }
+
+  private void importWithPort(Path file, String field) throws IOException {
+    Importer importer = new Importer(LogFormat.JSONL, new LocalSite(store), _ -> {});
+    importer.read(file, OPTIONS.withColumns(ColumnMapping.of(Map.of("dst_port", field))));
+    importer.finish();
   }
 
   private void followWithPort(Path path, String field) {

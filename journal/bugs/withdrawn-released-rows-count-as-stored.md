@@ -1,0 +1,14 @@
+# Released rows that were withdrawn count as stored
+
+**Open.** Wrong answer. An independent model tester of the fixes found it at 2fa091d94.
+
+**How it showed.** A followed JSON file had a mapped field first in line 11, so ten records were [held and then released](misspelt-mapping-gave-null.md). The operator withdrew the batches that had rows, and imported the file.
+The import said "10 already stored", and answers had 1 row of 11, with no gap. `--replace` of such a file is refused. 0.2.0 did not hold these records, and passes.
+
+**Cause.** A record's hash stays with the batch that held it, whatever the cause, and its rows go into a later one. Withdrawing that one forgets no hash.
+Records that are dropped as `unmatched_mapping` keep their hashes too, if their batch also held records for another cause, or has lost one to an erasure or to retention.
+
+**Tried.** Releasing by a `Settlement`, in place of parsing again, gives the same batches. A fix must move each hash with its rows, and a held record does not yet say which hash is its own.
+Until then, withdraw the batch that held them too.
+
+**Test.** `SourcesTest.anImportBringsBackReleasedRowsThatWereWithdrawn` is expected to fail.
