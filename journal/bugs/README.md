@@ -122,6 +122,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Released rows that were withdrawn count as stored](withdrawn-released-rows-count-as-stored.md)
 - [Waiting data was read with another device's template](waiting-data-read-by-another-devices-template.md)
 - [Running totals counted twice after the collector's clock was corrected](totals-counted-twice-after-a-corrected-clock.md)
 - [A followed ASA log stored outbound connections as inbound after a failure, a rotation or a restart](followers-forgot-asa-connections.md)
@@ -449,6 +450,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [Starting sites were taken for overload](starting-sites-were-taken-for-overload.md)
 - [A ranking that showed `rule` used up the hour](ranking-by-rule-used-up-the-hour.md)
 - [A statement that was described first rejected its parameters](described-statement-rejected-its-parameters.md)
 - [An answer whose ID is a parameter has no columns to describe](answer-as-a-parameter-has-no-columns.md)
