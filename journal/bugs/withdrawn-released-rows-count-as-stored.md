@@ -8,6 +8,8 @@ The import said "10 already stored", and answers had 1 row of 11, with no gap. `
 **Cause.** A record's hash stays with the batch that held it, whatever the cause, and its rows go into a later one. Withdrawing that one forgets no hash.
 Records that are dropped as `unmatched_mapping` keep their hashes too, if their batch also held records for another cause, or has lost one to an erasure or to retention.
 
+An import also counts records as stored while they are still held, but answers then have a gap.
+
 **Tried.** Releasing by a `Settlement`, in place of parsing again, gives the same batches. A fix must move each hash with its rows, and a held record does not yet say which hash is its own.
 Until then, withdraw the batch that held them too.
 
