@@ -31,6 +31,9 @@ public final class Stragglers {
   /** A question that allows this many times as long as those it missed waits for it after all. */
   private static final double CLEARLY_LONGER = 1.25;
 
+  /** Shorter trials, one after another, could keep a slow engine busy and never see it finish. */
+  private static final long SHORTEST_RETRIAL_MILLIS = 15_000;
+
   /** The collections that one site has missed since its last reply. */
   private static final class Misses {
     final long since;
@@ -108,6 +111,9 @@ public final class Stragglers {
    * as a further miss if no reply comes. The queries that go on without it cancel theirs, so a site
    * that is only slow could never show that it works. The request costs the site nothing, since the
    * question that it missed may only have been heavy.
+   *
+   * <p>The request is renewed until the site replies or leaves the pact. Otherwise its recovery
+   * would be noticed only after a question had gone on without it.
    */
   public void keepOnTrial(Dht dht, String site, ContributeRequest request, long millis) {
     Misses record = misses.computeIfAbsent(site, _ -> new Misses(overlay.loop().now()));
@@ -115,7 +121,12 @@ public final class Stragglers {
       return;
     }
     record.onTrial = true;
-    ContributeRequest trial = request.toBuilder().setTrial(true).build();
+    tryUntilItReplies(dht, site, request.toBuilder().setTrial(true).build(), record, millis);
+    overlay.loop().schedule(millis, () -> record.add(millis));
+  }
+
+  private void tryUntilItReplies(
+      Dht dht, String site, ContributeRequest trial, Misses record, long millis) {
     Cancellable call =
         dht.call(site, Procedures.CONTRIBUTE, trial, Long.MAX_VALUE, _ -> replied(site));
     overlay
@@ -124,8 +135,12 @@ public final class Stragglers {
             millis,
             () -> {
               call.cancel();
-              record.onTrial = false;
-              record.add(millis);
+              record.onTrial =
+                  record.equals(misses.get(site)) && overlay.roster().find(site).isPresent();
+              if (record.onTrial) {
+                long next = Math.max(millis, SHORTEST_RETRIAL_MILLIS);
+                tryUntilItReplies(dht, site, trial, record, next);
+              }
             });
   }
 
