@@ -450,6 +450,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A site whose engine worked again was still taken for mute](recovered-site-stayed-mute.md)
 - [Starting sites were taken for overload](starting-sites-were-taken-for-overload.md)
 - [A ranking that showed `rule` used up the hour](ranking-by-rule-used-up-the-hour.md)
 - [A statement that was described first rejected its parameters](described-statement-rejected-its-parameters.md)
