@@ -6,7 +6,7 @@
 
 **Cause.** A root counted each silent group as a late site, even while the role only went round members that said they were starting. Two roots reported that many were late, which cut the pact's credit.
 
-**Fix.** Such a group counts no site as late.
+**Fix.** Such a group counts no site as late. A first version spared only silent groups, and the test still failed: their first reports name the others as late.
 
 **Test.** `RestartsTest.noQuestionIsRefusedOnceEnoughSitesHaveBeenReadyForAMoment`, unchanged, on seed 7.
 

@@ -217,16 +217,13 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   /** How many running sites the group is waiting for, as far as the root can tell. */
   long lateSites() {
-    if (!isHeld() || !isAwaited()) {
+    if (!isHeld() || !isAwaited() || hasBeenStarting()) {
       return 0;
     }
     if (progress() > 0) {
       return Turn.countLate(job, best().orElseThrow().report.getMissingList());
     }
-    if (!starting.isEmpty()) {
-      // The role is going round sites that are starting, which no shorter queue would hasten.
-      return 0;
-    }
+
     // An aggregator says nothing until half of its sites have replied. It may also be slow by
     // itself.
     return job.context().admission().wasBusySince(appointedAt)
@@ -235,6 +232,13 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
                 .size(),
             2)
         : 1;
+  }
+
+  /**
+   * Whether the role has gone round sites that were starting, which no shorter queue would hasten.
+   */
+  boolean hasBeenStarting() {
+    return !starting.isEmpty();
   }
 
   /** Why a member of this group is missing, for as long as no report says so. */

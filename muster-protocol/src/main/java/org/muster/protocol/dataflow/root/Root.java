@@ -14,6 +14,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -246,7 +247,12 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    turn.miss(choice.manifest().getMissingList()).ifPresent(this::leaveQueue);
+    List<MissingSite> ofRunningGroups =
+        choice.manifest().getMissingList().stream()
+            .filter(site -> site.getReason() == MissingSite.Reason.LATE)
+            .filter(site -> !groupOf(Member.idOf(site.getSite())).hasBeenStarting())
+            .toList();
+    turn.miss(ofRunningGroups).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
       leaveQueue(Standing.SET_ASIDE);
 
