@@ -1,6 +1,6 @@
 # Removals that 0.2.0 made did not keep their rows out after the upgrade
 
-**Partly fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
+**Fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
 
 **How it showed.** With 0.2.0, import a file and erase an address. Upgrade, undo the import, and import again: all 30 erased rows were back.
 After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost an erased address's later lines.
@@ -14,5 +14,6 @@ After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost
 **Cost.** The erased rows are gone, so such an erasure bars all of its address's lines that are dated before it, even from a file that the site had not seen.
 If the store is lost before the upgrade's first start, the journal's last change must serve as the time.
 
-**What remains.** A backup from before a withdrawal that 0.2.0 made lets a followed file bring those lines back. Making their bars from the store was built, and failed:
-0.2.0 deleted their hashes. Barring them by the bookmarks' offsets has not been tried. `aWithdrawalOfTheLastReleaseOutlastsARestore` is expected to fail.
+**Withdrawals.** Making their bars from the store failed, since 0.2.0 deleted their hashes. But its ledger has each follower's bookmarks, so the first start saves the stretch of
+line numbers that each batch had. It holds for the same source and a file with the same first line, up to the stretch's newest time. See `aWithdrawalOfTheLastReleaseOutlastsARestore`.
+If the store is lost before that start, nothing is left that names those lines.

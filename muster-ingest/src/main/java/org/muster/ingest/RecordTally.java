@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class RecordTally {
   private final LongAdder stored = new LongAdder();
   private final LongAdder alreadyStored = new LongAdder();
+  private final LongAdder erased = new LongAdder();
   private final LongAdder held = new LongAdder();
   private final LongAdder expired = new LongAdder();
   private final LongAdder skipped = new LongAdder();
@@ -28,6 +29,14 @@ public final class RecordTally {
   /** Rows that the site did not store, because it had them already. */
   public void addAlreadyStored(long rows) {
     alreadyStored.add(rows);
+  }
+
+  public void addErased(long rows) {
+    erased.add(rows);
+  }
+
+  public long erased() {
+    return erased.sum();
   }
 
   /** Rows that the site took, and that its retention hides at once. */
@@ -91,19 +100,19 @@ public final class RecordTally {
             .collect(joining(", ", " (", ")"));
     return String.format(
         Locale.ROOT,
-        "%,d rows stored; %s%s%s%,d other records skipped; %,d malformed%s",
+        "%,d rows stored; %s%s%s%s%,d other records skipped; %,d malformed%s",
         stored(),
-        alreadyStored() == 0
-            ? ""
-            : String.format(
-                Locale.ROOT, "%,d already stored by an earlier import; ", alreadyStored()),
-        held() == 0 ? "" : String.format(Locale.ROOT, "%,d records held; ", held()),
-        expired() == 0
-            ? ""
-            : String.format(Locale.ROOT, "%,d older than the site retains; ", expired()),
+        ifAny(alreadyStored(), "already stored by an earlier import"),
+        ifAny(erased(), "left out as erased"),
+        ifAny(held(), "records held"),
+        ifAny(expired(), "older than the site retains"),
         skipped(),
         malformedInAll(),
         malformedInAll() > 0 ? reasons : "");
+  }
+
+  private static String ifAny(long count, String what) {
+    return count == 0 ? "" : String.format(Locale.ROOT, "%,d %s; ", count, what);
   }
 
   /** The last problem of each reason, with its place. */

@@ -1,15 +1,21 @@
 package org.muster.store;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
+import java.nio.ShortBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -26,7 +32,8 @@ record HeldArea(DuckDBConnection connection) {
   static final String COLUMNS =
       """
       batch BIGINT, source TEXT, import_id TEXT, cause TEXT, subject TEXT, held_at BIGINT,
-      dated BIGINT, of_blocklist BOOLEAN, bytes INTEGER, addresses TEXT, raw TEXT, rows BLOB""";
+      dated BIGINT, of_blocklist BOOLEAN, bytes INTEGER, addresses TEXT, raw TEXT, rows BLOB,
+      line BIGINT""";
 
   static final String DEFINITION = "CREATE TABLE held (" + COLUMNS + ")";
 
@@ -57,8 +64,26 @@ record HeldArea(DuckDBConnection connection) {
       String pattern =
           address.family() == 4
               ? "(^|[^0-9.])\\Q" + address + "\\E($|[^0-9])"
-              : "(?i)(^|[^0-9a-f:])\\Q" + address + "\\E($|[^0-9a-f:])";
+              : "(?i)(^|[^0-9a-f:])(" + spellings(address) + ")($|[^0-9a-f:])";
       return new Filter("regexp_matches(addresses || ' ' || raw, ?)", List.of(pattern));
+    }
+
+    /** With or without leading zeros, and with any one run of zero groups left out. */
+    private static String spellings(IpAddress address) {
+      ShortBuffer values = ByteBuffer.wrap(address.toBytes()).asShortBuffer();
+      List<String> groups =
+          IntStream.range(0, 8).mapToObj(i -> "0*%x".formatted(values.get(i))).toList();
+      List<String> all =
+          Lists.newArrayList(Pattern.quote(address.toString()), String.join(":", groups));
+      for (int from = 0; from < 8; from++) {
+        for (int last = from; last < 8 && values.get(last) == 0; last++) {
+          all.add(
+              String.join(":", groups.subList(0, from))
+                  + "::"
+                  + String.join(":", groups.subList(last + 1, 8)));
+        }
+      }
+      return String.join("|", all);
     }
 
     Filter and(String test, Object parameter) {
@@ -68,8 +93,12 @@ record HeldArea(DuckDBConnection connection) {
     }
   }
 
-  /** A row of a record that is no longer held. */
-  record Released(Origin origin, Row row) {}
+  /**
+   * A row that moves to a later batch, such as that of a record which is no longer held.
+   *
+   * @param line as in {@link HeldRecord}
+   */
+  record Released(Origin origin, Row row, long batch, long line) {}
 
   void add(long batch, Origin origin, Collection<HeldRecord> records, long nowMillis)
       throws SQLException, HeldAreaFullException {
@@ -98,6 +127,7 @@ record HeldArea(DuckDBConnection connection) {
             .append(held.addresses().map(IpAddress::toString).collect(joining(" ")))
             .append(held.raw())
             .append(rows)
+            .append(held.line())
             .endRow();
       }
       appender.flush();
@@ -128,7 +158,7 @@ record HeldArea(DuckDBConnection connection) {
       return 0;
     }
     Filter some = filter.and("rowid <= ?", last);
-    String sql = "SELECT source, import_id, rows FROM held WHERE " + some.condition();
+    String sql = "SELECT source, import_id, rows, batch, line FROM held WHERE " + some.condition();
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);
@@ -137,7 +167,7 @@ record HeldArea(DuckDBConnection connection) {
   /** Returns the rows of so many records at most, with the newest first. */
   List<Row> newestRows(Filter filter, int most) throws SQLException {
     String sql =
-        "SELECT source, import_id, rows FROM held WHERE %s ORDER BY dated DESC LIMIT %d"
+        "SELECT source, import_id, rows, batch, line FROM held WHERE %s ORDER BY dated DESC LIMIT %d"
             .formatted(filter.condition(), most);
     return Sql.list(connection, sql, HeldArea::released, filter.parameters().toArray()).stream()
         .flatMap(List::stream)
@@ -145,14 +175,13 @@ record HeldArea(DuckDBConnection connection) {
         .toList();
   }
 
-  /** Returns the batches that stored and held nothing but these records. */
-  List<Long> wholeBatches(Filter filter) throws SQLException {
-    String sql =
-        """
-        SELECT batch FROM (SELECT batch, count(*) AS records FROM held WHERE %s GROUP BY batch)
-        JOIN ledger ON sequence = batch AND row_count = 0 AND newly_held = records"""
-            .formatted(filter.condition());
-    return Sql.list(connection, sql, row -> row.getLong(1), filter.parameters().toArray());
+  /** Lets a later reading of their files find these records new. */
+  void forgetLines(Filter filter) throws SQLException {
+    Sql.update(
+        connection,
+        "DELETE FROM record_hashes WHERE (batch, number) IN (SELECT batch, line FROM held WHERE %s)"
+            .formatted(filter.condition()),
+        filter.parameters().toArray());
   }
 
   List<String> sources(HoldCause cause, String subject) throws SQLException {
@@ -226,9 +255,11 @@ record HeldArea(DuckDBConnection connection) {
 
   private static List<Released> released(ResultSet held) throws SQLException {
     Origin origin = new Origin(held.getString(1), held.getString(2));
+    long batch = held.getLong("batch");
+    long line = requireNonNullElse(Sql.nullableLong(held, "line"), HeldRecord.NO_LINE);
     try {
       return Remarks.decodeRows(EncodedRows.parseFrom(held.getBytes(3))).stream()
-          .map(row -> new Released(origin, row))
+          .map(row -> new Released(origin, row, batch, line))
           .toList();
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a held record is damaged", e);

@@ -16,9 +16,21 @@ import org.muster.core.schema.Row;
  * @param subject what later evidence will be about; empty if none can come. It holds no address
  * @param raw the record as it came, in hexadecimal if it is not text
  * @param rows what it gives if it is released
+ * @param line the number of the {@link RecordHash} in its batch that goes wherever its rows go
  */
-public record HeldRecord(HoldCause cause, String subject, String raw, List<? extends Row> rows)
+public record HeldRecord(
+    HoldCause cause, String subject, String raw, List<? extends Row> rows, long line)
     implements Remark {
+  static final long NO_LINE = -1;
+
+  public HeldRecord(HoldCause cause, String subject, String raw, List<? extends Row> rows) {
+    this(cause, subject, raw, rows, NO_LINE);
+  }
+
+  public HeldRecord asLine(long number) {
+    return new HeldRecord(cause, subject, raw, rows, number);
+  }
+
   /** The gap that is left if the record can be neither held nor stored. */
   public Gap asGap(GapCause why, long nowMillis) {
     return new Gap(null, times().min().orElse(nowMillis), times().max().orElse(nowMillis), why, 1L);

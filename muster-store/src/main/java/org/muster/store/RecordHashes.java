@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -75,10 +76,14 @@ public final class RecordHashes {
     }
   }
 
-  void forget(Collection<Long> batches) throws SQLException {
-    if (!batches.isEmpty()) {
-      TABLE.withdrawBatches(connection, "batch IN (" + Sql.numbers(batches) + ")");
-    }
+  /** Files records under another batch. The two lists give the batch and the number of each. */
+  void move(List<Long> batches, List<Long> numbers, long to) throws SQLException {
+    Sql.update(
+        connection,
+        "UPDATE record_hashes SET batch = %d WHERE batch BETWEEN %d AND %d AND (batch, number) IN (SELECT unnest(?), unnest(?))"
+            .formatted(to, Collections.min(batches), Collections.max(batches)),
+        connection.createArrayOf("BIGINT", batches.toArray()),
+        connection.createArrayOf("BIGINT", numbers.toArray()));
   }
 
   /** Finds the records of other logs that were not skipped, and lie in any of the ranges. */

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.muster.core.schema.IpAddress;
 
 /**
@@ -52,6 +53,14 @@ public final class SharedBatches {
         after.times().newestMillis(),
         sharer.source(),
         sharer.importId());
+  }
+
+  /** Has a batch shared by whoever shares those from which its rows come. */
+  void passOn(Collection<Long> batches, long heir) throws SQLException {
+    Database.execute(
+        connection,
+        "INSERT INTO shared_batches SELECT %d, max(newest_record), source, import_id FROM shared_batches WHERE batch IN %s GROUP BY source, import_id"
+            .formatted(heir, Sql.numbers(Set.copyOf(batches))));
   }
 
   /** Returns who shares any of the batches, with the followed sources first. */

@@ -18,13 +18,13 @@ final class SortedRemarks {
   private final List<Released> released = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
 
-  SortedRemarks(LogBatch batch) {
+  SortedRemarks(LogBatch batch, long sequence) {
     for (Remark remark : batch.remarks()) {
       switch (remark) {
         case Gap gap -> add(gap);
         case HeldRecord doubtful ->
             held.put(new Doubt(doubtful.cause(), doubtful.subject()), doubtful);
-        case Settlement evidence -> settle(evidence, batch.origin());
+        case Settlement evidence -> settle(evidence, batch.origin(), sequence);
       }
     }
   }
@@ -57,12 +57,14 @@ final class SortedRemarks {
     gaps.add(joins ? gaps.removeLast().and(gap) : gap);
   }
 
-  private void settle(Settlement evidence, Origin origin) {
+  private void settle(Settlement evidence, Origin origin, long sequence) {
     Doubt doubt = new Doubt(evidence.cause(), evidence.subject());
     firstSettlements.putIfAbsent(doubt, evidence);
     for (HeldRecord settled : held.removeAll(doubt)) {
       if (evidence.stores()) {
-        settled.rows().forEach(row -> released.add(new Released(origin, row)));
+        settled
+            .rows()
+            .forEach(row -> released.add(new Released(origin, row, sequence, settled.line())));
       }
     }
   }

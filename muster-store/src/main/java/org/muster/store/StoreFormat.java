@@ -43,7 +43,7 @@ final class StoreFormat {
         && withoutDirectory.isEmpty()
         && Database.number(
                 database.writer(),
-                "SELECT 1 FROM duckdb_columns() WHERE table_name = 'running_totals' AND column_name = 'heard_at'")
+                "SELECT 1 FROM duckdb_columns() WHERE table_name = 'held' AND column_name = 'line'")
             .isPresent()
         && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;
@@ -101,6 +101,9 @@ final class StoreFormat {
     for (SideTable table : SideTables.ALL) {
       database.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
+    }
+    for (String table : List.of(HeldArea.TABLE, new FormerListDoubts().name())) {
+      database.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS line BIGINT");
     }
     for (String column : TotalsTable.LATER_COLUMNS) {
       database.execute(

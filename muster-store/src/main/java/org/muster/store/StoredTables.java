@@ -104,11 +104,7 @@ final class StoredTables {
         connection,
         sql,
         row -> {
-          IpAddress address =
-              new IpAddress(
-                  row.getInt(1),
-                  Long.parseUnsignedLong(row.getString(2)),
-                  Long.parseUnsignedLong(row.getString(3)));
+          IpAddress address = StoredRows.address(row, "network");
           return new BlockedNetwork(
               new IpNetwork(address, row.getInt(4)),
               row.getString(5),

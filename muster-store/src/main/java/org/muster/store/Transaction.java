@@ -62,8 +62,8 @@ public final class Transaction {
       return append(
           LogBatch.of(Table.FLOWS, List.of()).withBookmark(batch.bookmark()).from(batch.origin()));
     }
-    SortedRemarks remarks = new SortedRemarks(batch);
     long sequence = nextSequence();
+    SortedRemarks remarks = new SortedRemarks(batch, sequence);
     boolean heldAny = head.heldRecords() > 0;
     if (batch.table() == Table.BLOCKLIST && heldAny) {
       countHeld(-FormerListDoubts.setAside(connection(), head.blocklistSequence()));
@@ -112,9 +112,17 @@ public final class Transaction {
     add(new Withdrawing(open.ledger(), connection(), head).outgrow(batch));
   }
 
+  void empty(long batch, List<Long> withdrawnLines) throws SQLException {
+    add(new Withdrawing(open.ledger(), connection(), head).empty(batch, withdrawnLines));
+  }
+
   /** Carries out a withdrawal that another copy of this store has made. */
   void repeat(SavedWithdrawal saved) throws SQLException, StoreException {
-    new Withdrawing(open.ledger(), connection(), head).repeat(saved).ifPresent(this::add);
+    WithdrawnRows found = new WithdrawnRows(this, saved);
+    new Withdrawing(open.ledger(), connection(), head)
+        .repeat(saved, found.wholeBatches())
+        .ifPresent(this::add);
+    found.takeFromMixedBatches();
     if (saved.getReplaced()) {
       new CutLines(this).forgetReplaced();
     } else {
@@ -203,9 +211,7 @@ public final class Transaction {
     Head earlier = head;
     if (!stores) {
       // No other reading has stored these, so an import under the right map must find them new.
-      new RecordHashes(this)
-          .forget(
-              heldArea().wholeBatches(filter.and("cause = ?", HoldCause.UNMATCHED_MAPPING.name())));
+      heldArea().forgetLines(filter.and("cause = ?", HoldCause.UNMATCHED_MAPPING.name()));
     }
     takeHeld(filter, stores);
     if (head.sequence() == earlier.sequence() && !head.equals(earlier)) {
@@ -317,11 +323,15 @@ public final class Transaction {
     } while (taken > 0);
   }
 
-  /** Rows keep their origin, so that undoing an import takes them back too. */
+  /** Rows keep their origin, sharers and hashes, so that removals treat them as any others. */
   private void writeReleased(List<Released> released) throws SQLException {
-    record Destination(Origin origin, Table table) {}
+    record Destination(Origin origin, Table table, boolean hasLines) {}
     var batches =
-        Multimaps.index(released, each -> new Destination(each.origin(), each.row().table()));
+        Multimaps.index(
+            released,
+            each ->
+                new Destination(
+                    each.origin(), each.row().table(), each.line() != HeldRecord.NO_LINE));
     for (Destination batch : batches.keySet()) {
       Iterable<Row> rows = Lists.transform(batches.get(batch), Released::row);
       Bookmark copied = null;
@@ -329,6 +339,15 @@ public final class Transaction {
         copied = new Bookmark(Withdrawing.COPIED_LIST, Long.toString(head.blocklistSequence()));
         rows =
             Iterables.concat(StoredTables.blocklist(connection(), head.blocklistSequence()), rows);
+      }
+      new SharedBatches(this)
+          .passOn(Lists.transform(batches.get(batch), Released::batch), nextSequence());
+      if (batch.hasLines()) {
+        new RecordHashes(this)
+            .move(
+                Lists.transform(batches.get(batch), Released::batch),
+                Lists.transform(batches.get(batch), Released::line),
+                nextSequence());
       }
       write(LogBatch.of(batch.table(), rows).withBookmark(copied).from(batch.origin()), 0);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
+import org.muster.store.WithdrawalMessages.Stretch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,7 @@ public final class WithdrawalJournal {
   private volatile @Nullable Path file;
   private volatile boolean isSettled = true;
   private volatile long sequenceAtOpening;
+  private volatile List<Stretch> formerStretches = List.of();
 
   WithdrawalJournal(SiteStore store) {
     this.store = store;
@@ -49,6 +51,11 @@ public final class WithdrawalJournal {
         LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
       }
     }
+  }
+
+  /** What release 0.2.0 withdrew of followed files. */
+  public List<Stretch> formerStretches() {
+    return formerStretches;
   }
 
   /** The last batch that the store had before {@link #open}. */
@@ -125,7 +132,12 @@ public final class WithdrawalJournal {
     }
     long written = Files.getLastModifiedTime(file).toMillis();
     List<SavedWithdrawal> completed =
-        store.onWriter(connection -> FormerErasures.completed(connection, found, written));
+        store.onWriter(
+            connection ->
+                FormerErasures.completed(
+                    connection, FormerWithdrawals.completed(connection, found), written));
+    formerStretches =
+        completed.stream().flatMap(saved -> saved.getStretchesList().stream()).toList();
     List<SavedWithdrawal> former = completed.stream().filter(SavedWithdrawal::getIsFormer).toList();
     if (!former.isEmpty()) {
       store.uphold(former);

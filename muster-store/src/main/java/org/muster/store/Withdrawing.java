@@ -69,7 +69,8 @@ final class Withdrawing {
 
   /** Withdraws batches whose records are about to be stored with other values. */
   Ledger.Line replace(Collection<Long> batches) throws SQLException {
-    saved.setReplaced(true).addBars(WithdrawnLines.barOf(connection, batches, false));
+    saved.setReplaced(true);
+    bar(batches, false);
     return line(batches(batches));
   }
 
@@ -77,6 +78,15 @@ final class Withdrawing {
   Ledger.Line outgrow(long batch) throws SQLException {
     spared = Set.of(CutLines.TABLE, SharedBatches.TABLE);
     return line(batches(List.of(batch)));
+  }
+
+  /** Takes all the rows of a batch, and whatever else it has of some lines. */
+  Ledger.Line empty(long batch, List<Long> lines) throws SQLException {
+    hide("batch = " + batch, Restriction.NONE, true);
+    String listed = " IN %s AND batch = %d".formatted(Sql.numbers(lines), batch);
+    heldRecords += new HeldArea(connection).drop(Filter.where("line" + listed));
+    RecordHashes.TABLE.withdrawBatches(connection, "number" + listed);
+    return line(Kind.WITHDRAWAL);
   }
 
   private Ledger.Line line(Kind kind) throws SQLException {
@@ -97,7 +107,7 @@ final class Withdrawing {
   }
 
   /** Carries out what concerns this store of another copy's withdrawal. It is never refused. */
-  Optional<Ledger.Line> repeat(SavedWithdrawal other) throws SQLException {
+  Optional<Ledger.Line> repeat(SavedWithdrawal other, List<Long> withItsLines) throws SQLException {
     isRepeat = true;
     if (!other.getAddress().isEmpty() && before.sequence() > 0) {
       IpAddress address = IpAddress.of(other.getAddress().toByteArray());
@@ -108,7 +118,7 @@ final class Withdrawing {
     identify(named.stream().map(SavedWithdrawal.Batch::getSequence).toList()).stream()
         .filter(named::contains)
         .forEach(batch -> here.add(batch.getSequence()));
-    here.addAll(WithdrawnLines.batchesWithin(connection, other.getBarsList()));
+    here.addAll(withItsLines);
     return here.isEmpty() ? Optional.empty() : Optional.of(line(batches(here)));
   }
 
@@ -128,9 +138,11 @@ final class Withdrawing {
         SELECT sequence FROM ledger
         WHERE sequence >= %d AND coalesce(import_id, source) IS NOT NULL AND sequence IN (%s)"""
             .formatted(firstLater, select("batch", naming(address), rowsOf(address)));
-    return "(batch < %d OR (batch%s AND ts <= %s))"
+    String remainders = "SELECT sequence FROM ledger WHERE source = ?";
+    return "(batch < %d OR batch%s OR (batch%s AND ts <= %s))"
         .formatted(
             firstLater,
+            in(Sql.list(connection, remainders, line -> line.getLong(1), WithdrawnRows.REMAINDER)),
             in(Sql.list(connection, ofFiles, line -> line.getLong(1))),
             StoredTables.timestamp(millis));
   }
@@ -170,8 +182,16 @@ final class Withdrawing {
     if (!withShared) {
       new SharedBatches(connection).checkUnshared(batches);
     }
-    saved.addBars(WithdrawnLines.barOf(connection, batches, true));
+    bar(batches, true);
     return batches(batches);
+  }
+
+  private void bar(Collection<Long> batches, boolean inAnyValues) throws SQLException {
+    saved.addBars(WithdrawnLines.barOf(connection, batches, inAnyValues));
+    WithdrawnRows.describe(
+        TableReader.ofWriter(connection, before),
+        WithdrawnLines.followed(connection, batches),
+        saved);
   }
 
   /** Adds the blocklists that are one of these and some of its held entries. */

@@ -1,13 +1,11 @@
 package org.muster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -31,8 +29,7 @@ public final class WithdrawnLines {
     }
     List<Long> hashes =
         records.stream().flatMap(line -> Stream.of(byPlace(line), byValues(line))).toList();
-    Set<Long> barred = Bars.among(transaction.connection(), hashes).keySet();
-    return line -> barred.contains(byPlace(line)) || barred.contains(byValues(line));
+    return namedBy(Bars.among(transaction.connection(), hashes).keySet());
   }
 
   /** Returns whether this is a withdrawn blocklist, whose files have not changed since. */
@@ -52,12 +49,7 @@ public final class WithdrawnLines {
       throws SQLException {
     String listed = Sql.numbers(batches);
     Bar.Builder bar = Bar.newBuilder().setUntilMillis(System.currentTimeMillis());
-    String followed =
-        """
-        SELECT sequence FROM ledger WHERE import_id IS NULL AND sequence IN %s
-        UNION SELECT batch FROM shared_batches WHERE import_id IS NULL AND batch IN %<s"""
-            .formatted(listed);
-    for (long batch : Sql.list(connection, followed, line -> line.getLong(1))) {
+    for (long batch : followed(connection, batches)) {
       // A retried packet's equal line may stay in another batch, and only its place tells it apart.
       String sql =
           """
@@ -99,31 +91,18 @@ public final class WithdrawnLines {
     return bar.addAllHashes(Iterables.transform(versions, WithdrawnLines::ofList)).build();
   }
 
-  /** Returns the followers' batches that have nothing but lines which these bars name. */
-  static List<Long> batchesWithin(Connection connection, List<Bar> bars) throws SQLException {
-    Set<Long> barred = bars.stream().flatMap(bar -> bar.getHashesList().stream()).collect(toSet());
-    if (barred.isEmpty()) {
-      return List.of();
-    }
-    Predicate<RecordHash> isBarred =
-        line -> line.fate() == RecordHash.Fate.NEW && barred.contains(byValues(line));
-    String lines =
-        "FROM record_hashes WHERE source <> 0 AND fate <> "
-            + RecordHashes.code(RecordHash.Fate.SKIPPED);
-    List<Long> batches = new ArrayList<>();
-    for (RecordHash first :
-        Sql.list(
-            connection,
-            "%s AND rowid IN (SELECT min(rowid) %<s GROUP BY batch)".formatted(lines),
-            RecordHashes::record)) {
-      if (isBarred.test(first)
-          && Sql.list(connection, lines + " AND batch = " + first.batch(), RecordHashes::record)
-              .stream()
-              .allMatch(isBarred)) {
-        batches.add(first.batch());
-      }
-    }
-    return batches;
+  /** Returns those of the batches whose records a source of the site's own has delivered. */
+  static List<Long> followed(Connection connection, Collection<Long> batches) throws SQLException {
+    String sql =
+        """
+        SELECT sequence FROM ledger WHERE import_id IS NULL AND sequence IN %s
+        UNION SELECT batch FROM shared_batches WHERE import_id IS NULL AND batch IN %<s"""
+            .formatted(Sql.numbers(batches));
+    return Sql.list(connection, sql, line -> line.getLong(1));
+  }
+
+  static Predicate<RecordHash> namedBy(Set<Long> barred) {
+    return line -> barred.contains(byPlace(line)) || barred.contains(byValues(line));
   }
 
   private static long byPlace(RecordHash line) {

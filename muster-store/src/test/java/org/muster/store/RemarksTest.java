@@ -23,8 +23,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Snapshots;
+import org.muster.core.schema.IpAddress;
 
 class RemarksTest {
   private static final long DAY = Duration.ofDays(1).toMillis();
@@ -189,5 +192,22 @@ class RemarksTest {
 
   private static Gap gap(long from, long to, @Nullable Long records) {
     return new Gap(Table.FLOWS, from, to, GapCause.QUEUE_FULL, records);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2001:0DB8:0000:0000:0001:0000:0000:0007",
+        "2001:db8:0:0:1::7",
+        "2001:db8::1:0:0:7"
+      })
+  void anErasureFindsItsAddressInHeldTextInAnySpelling(String spelling) throws Exception {
+    for (String text : List.of(spelling, spelling + "0")) {
+      remark("a", new HeldRecord(POSSIBLY_CUT, "", "NAT=" + text, held("").rows()));
+    }
+
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("2001:db8::1:0:0:7")));
+
+    assertThat(store.head().heldRecords()).isOne();
   }
 }

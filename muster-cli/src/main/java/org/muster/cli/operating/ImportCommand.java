@@ -221,7 +221,7 @@ public final class ImportCommand implements Callable<Integer> {
       if (tally.unreadable() > 0) {
         faults.add("The new blocklist lacks the entries of the malformed lines.");
       }
-    } else if (tally.stored() + tally.alreadyStored() + tally.held() == 0) {
+    } else if (tally.stored() + tally.alreadyStored() + tally.erased() + tally.held() == 0) {
       faults.add("Nothing was stored: " + whyNothing(known, tally) + ".");
     }
     return faults;

@@ -433,7 +433,8 @@ public final class Importer implements RecordSink {
   private void count(Admitted outcome) {
     tally.addStored(outcome.getRows() - outcome.getExpiredRows());
     tally.addExpired(outcome.getExpiredRows());
-    tally.addAlreadyStored(outcome.getSkippedRows());
+    tally.addAlreadyStored(outcome.getSkippedRows() - outcome.getErasedRows());
+    tally.addErased(outcome.getErasedRows());
     tally.addHeld(outcome.getHeldRecords());
     changedRecords += outcome.getChangedRecords();
     withdrawnRows += outcome.getWithdrawnRows();

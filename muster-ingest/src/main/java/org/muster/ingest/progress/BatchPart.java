@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.store.HeldRecord;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.RecordHash;
@@ -17,6 +18,16 @@ final class BatchPart {
   final List<Row> rows = new ArrayList<>();
   final List<Remark> remarks = new ArrayList<>();
   final List<RecordHash> hashes = new ArrayList<>();
+
+  /** A cut line's hash stays in its own batch, which the grown line withdraws. */
+  void add(FileRecord record) {
+    rows.addAll(record.rows());
+    boolean hashFollows = record.rows().isEmpty() && !record.cut();
+    for (Remark remark : record.remarks()) {
+      remarks.add(
+          hashFollows && remark instanceof HeldRecord held ? held.asLine(record.number()) : remark);
+    }
+  }
 
   /** Files the hashes under the transaction's next batch, and returns that batch. */
   LogBatch enter(Table table, Origin origin, Transaction transaction) throws SQLException {

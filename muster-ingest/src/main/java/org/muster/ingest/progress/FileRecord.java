@@ -15,6 +15,7 @@ import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
+import org.muster.store.HoldCause;
 import org.muster.store.Remark;
 
 /**
@@ -80,6 +81,11 @@ public record FileRecord(
       }
     }
     return all;
+  }
+
+  FileRecord heldAs(HoldCause cause) {
+    return new FileRecord(
+        number, text, cut, List.of(), List.of(new HeldRecord(cause, "", text, possibleRows())));
   }
 
   /** The table in whose batch it goes. */

@@ -18,7 +18,6 @@ import org.muster.core.schema.Row;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
 import org.muster.store.ErasedRows;
-import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Receipt;
@@ -123,7 +122,13 @@ public final class RecordIntake {
     new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
     write(
         offer,
-        sort(offer, formerError, judgement, transaction, outcome),
+        sort(
+            offer,
+            formerError,
+            judgement,
+            withdrawnOf(offer, bookmarks, judgement, transaction),
+            transaction,
+            outcome),
         bookmarks,
         transaction,
         outcome);
@@ -162,11 +167,24 @@ public final class RecordIntake {
         .setHeldRecords(outcome.getHeldRecords() + receipt.heldRecords());
   }
 
+  private Predicate<RecordHash> withdrawnOf(
+      Offer offer, List<Bookmark> bookmarks, Judgement judgement, Transaction transaction)
+      throws SQLException {
+    if (!offer.reader().follows()) {
+      return _ -> false;
+    }
+    Set<Long> former =
+        FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
+    return WithdrawnLines.among(transaction, judgement.records())
+        .or(line -> former.contains(line.number()));
+  }
+
   /** Sorts the records into batches, and counts those that are skipped. */
   private Map<Destination, BatchPart> sort(
       Offer offer,
       Duration formerError,
       Judgement judgement,
+      Predicate<RecordHash> isWithdrawn,
       Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException {
@@ -175,10 +193,7 @@ public final class RecordIntake {
         ErasedRows.among(
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
-    Predicate<RecordHash> isWithdrawn =
-        offer.reader().follows()
-            ? WithdrawnLines.among(transaction, judgement.records())
-            : _ -> false;
+
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
@@ -187,7 +202,9 @@ public final class RecordIntake {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
-      if (isWithdrawn.test(hash) || rows.stream().anyMatch(erased::includes)) {
+      boolean isErased = rows.stream().anyMatch(erased::includes);
+      outcome.setErasedRows(outcome.getErasedRows() + (isErased ? rows.size() : 0));
+      if (isErased || isWithdrawn.test(hash)) {
         hash = hash.with(Fate.SKIPPED, 0);
       }
       BatchPart part =
@@ -196,16 +213,15 @@ public final class RecordIntake {
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (rows.stream().anyMatch(erased::mayInclude)) {
-        part.remarks.add(new HeldRecord(HoldCause.POSSIBLY_ERASED, "", record.text(), rows));
+        part.add(record.heldAs(HoldCause.POSSIBLY_ERASED));
       } else if (hash.fate() == Fate.HELD && !rows.isEmpty()) {
-        part.remarks.add(new HeldRecord(HoldCause.REPEATED_RECORDS, "", record.text(), rows));
+        part.add(record.heldAs(HoldCause.REPEATED_RECORDS));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
-        part.remarks.add(new HeldRecord(HoldCause.BEFORE_UPGRADE, "", record.text(), rows));
+        part.add(record.heldAs(HoldCause.BEFORE_UPGRADE));
       } else {
-        part.rows.addAll(record.rows());
-        part.remarks.addAll(record.remarks());
+        part.add(record);
       }
       if (!(record.cut() && hash.fate() == Fate.SKIPPED)) {
         part.hashes.add(hash);

@@ -25,11 +25,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -53,6 +53,8 @@ class RemovalHistoriesTest {
     RENAME,
     BACK_UP,
     RESTORE,
+    /** Goes back to the store that the last restore, loss or crash left behind. */
+    UNDO_RESTORE,
     LOSE_DISK,
     CRASH,
     ERASE_WITHOUT_JOURNAL
@@ -66,6 +68,9 @@ class RemovalHistoriesTest {
   /** The backup's lines that have not been removed since. */
   private final Set<Integer> backedUp = new HashSet<>();
 
+  private final Set<Integer> leftBehind = new HashSet<>();
+
+  private Path formerFolder;
   private Path live;
   private Path folder;
   private Path backup;
@@ -88,6 +93,7 @@ class RemovalHistoriesTest {
   void start() throws Exception {
     live = top.resolve("fw.log");
     backup = top.resolve("none yet");
+    formerFolder = top.resolve("never used");
     Files.createDirectory(top.resolve("marks"));
     open(top.resolve("store"));
     for (Step step : List.of(Step.WRITE, Step.BACK_UP, Step.WRITE)) {
@@ -128,7 +134,6 @@ class RemovalHistoriesTest {
   }
 
   @Test
-  @ExpectedFailure("removals-of-0-2-0-left-no-bars")
   void aWithdrawalOfTheLastReleaseOutlastsARestore() throws Exception {
     restoreAfterAFormer(Step.WITHDRAW);
   }
@@ -137,7 +142,7 @@ class RemovalHistoriesTest {
     take(removal);
     Path journal = top.resolve("marks/withdrawals");
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearRows();
     Files.write(journal, saved.build().toByteArray());
     removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH, Step.RESTORE, Step.LOSE_DISK));
   }
@@ -174,15 +179,28 @@ class RemovalHistoriesTest {
     assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected)).hasSize(6);
   }
 
-  @Test
-  @ExpectedFailure("withdrawal-missed-another-backups-batch")
-  void andInABatchThatHasOtherLinesToo() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "ERASE", "WITHDRAW"})
+  void andInABatchThatHasOtherLinesToo(Step later) throws Exception {
     take(Step.LOSE_DISK);
     Path withOneBatch = copy(folder);
     take(Step.RESTORE);
     take(Step.WITHDRAW);
+    take(later);
+
     goBackTo(withOneBatch, Set.of());
-    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH, Step.WITHDRAW, Step.IMPORT));
+  }
+
+  @Test
+  void anImportDoesNotCallErasedRowsStored() throws Exception {
+    take(Step.ERASE);
+    Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {});
+
+    importer.read(live, Findings.OPTIONS);
+
+    assertThat(importer.tally().summary()).contains("8 already stored", "4 left out as erased");
   }
 
   @Test
@@ -240,7 +258,7 @@ class RemovalHistoriesTest {
         erase();
         IntStream.range(0, lines)
             .filter(line -> line % 3 == 1)
-            .forEach(line -> remove(line, erased));
+            .forEach(line -> remove(line, expected.contains(line) ? erased : withdrawn));
       }
       case WITHDRAW -> withdraw();
       case IMPORT -> {
@@ -256,6 +274,7 @@ class RemovalHistoriesTest {
         backedUp.addAll(expected);
       }
       case RESTORE -> goBackTo(copy(backup), backedUp);
+      case UNDO_RESTORE -> goBackTo(formerFolder, Set.copyOf(leftBehind));
       case LOSE_DISK -> goBackTo(Files.createTempDirectory(top, "empty"), Set.of());
       case CRASH -> goBackTo(copy(folder), Set.copyOf(expected));
       case ERASE_WITHOUT_JOURNAL -> {
@@ -303,6 +322,7 @@ class RemovalHistoriesTest {
     removed.add(line);
     expected.remove(line);
     backedUp.remove(line);
+    leftBehind.remove(line);
   }
 
   private long lastBatch() throws Exception {
@@ -323,6 +343,9 @@ class RemovalHistoriesTest {
 
   private void goBackTo(Path other, Set<Integer> itsLines) throws IOException {
     store.close();
+    formerFolder = folder;
+    leftBehind.clear();
+    leftBehind.addAll(expected);
     open(other);
     expected.removeAll(withdrawn);
     expected.addAll(itsLines);

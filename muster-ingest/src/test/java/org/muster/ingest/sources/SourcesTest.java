@@ -7,6 +7,7 @@ import static org.muster.ingest.Findings.OPTIONS;
 import static org.muster.ingest.Findings.SAMPLES;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -36,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
@@ -383,7 +383,6 @@ class SourcesTest {
   }
 
   @Test
-  @ExpectedFailure("withdrawn-released-rows-count-as-stored")
   void anImportBringsBackReleasedRowsThatWereWithdrawn() throws Exception {
     Path file = holdOneRecord("a.json", "rare");
     addRecord(file, "rare", 23);
@@ -453,5 +452,24 @@ class SourcesTest {
     while (!condition.call()) {
       Thread.sleep(20);
     }
+  }
+
+  @Test
+  void withdrawingTheBatchThatHeldReleasedRowsLetsNoImportDoubleThem() throws Exception {
+    Path file = holdOneRecord("a.json", "rare");
+    long holder =
+        store.batches(Long.MAX_VALUE, 100, null).stream()
+            .filter(batch -> batch.heldRecords() > 0)
+            .findFirst()
+            .orElseThrow()
+            .sequence();
+    importWithPort(file, "rare");
+    addRecord(file, "rare", 23);
+    await(() -> count(store, Table.FLOWS) == 2);
+
+    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.of(holder), true));
+    importWithPort(file, "rare");
+
+    assertThat(ports()).containsExactlyInAnyOrder("0", "23");
   }
 }
