@@ -6,6 +6,7 @@
 
 **Cause.** Up to 256 questions are [admitted on trust](../admission-credit.md), since a cold pact cannot be told from a slow one.
 
-**Test.** `SlowestSiteTest.analystsWhomThePactCannotCarryAreToldAtOnce`.
+**Test.** `SlowestSiteTest.analystsWhomThePactCannotCarryAreToldAtOnce`. `WindowTest` has the limits of 0.1.0 again, which had been loosened to fit the present rule.
+Two of them fail: a flood's first questions wait 18 s where 12 are allowed, or are lost late on a slow pact, and a burst's excess is cut after 43% of its time where 27% is allowed.
 
 **Still open.** A peer could remember the rate of the last surge, and trust no more than that. That has not been tried, and would not help a pact's very first burst.

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.testing.ExpectedFailure;
 
 class WindowTest {
   private static final int ANALYSTS = 200;
@@ -203,7 +204,7 @@ class WindowTest {
     pact.runFor(10_000);
 
     assertThat(pact.takeTurnedAway()).isPositive();
-    assertThat(pact.length()).isLessThan(145);
+    assertThat(pact.length()).isLessThan(120);
   }
 
   @Test
@@ -251,5 +252,46 @@ class WindowTest {
     // Places are known only by a sample, so one of thousands can be misjudged.
     assertThat(pact.takeTurnedAway()).isLessThanOrEqualTo(perSecond / 40);
     assertThat(pact.takeWaits().getCount()).isGreaterThanOrEqualTo(17L * perSecond);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 1, false",
+    "15, 1, false",
+    "15, 15, false",
+    "5, 1, true",
+    "15, 1, true",
+    "15, 15, true"
+  })
+  @ExpectedFailure("first-burst-is-turned-away-late")
+  void aFloodIsKeptFarFromItsDeadlineFromItsStart(
+      int perSecond, int atATime, boolean followsHeavyUse) {
+    pact.serve(perSecond, atATime);
+    if (followsHeavyUse) {
+      useHeavily(perSecond);
+    }
+    pact.flood(3 * perSecond, 60);
+    pact.runFor(60_000);
+
+    var waits = pact.takeWaits();
+    assertThat(pact.lostLate()).isZero();
+    assertThat(waits.getMax()).isLessThan(FAR_FROM_THE_DEADLINE);
+    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void soItIsOnAFastPact(boolean followsHeavyUse) {
+    aFloodIsKeptFarFromItsDeadlineFromItsStart(100, 50, followsHeavyUse);
+  }
+
+  @Test
+  @ExpectedFailure("first-burst-is-turned-away-late")
+  void mostOfABurstsExcessIsGivenUpAfterAQuarterOfItsTime() {
+    pact.burst(800);
+    pact.serve(10, 1);
+    pact.runFor(QueueModel.DEADLINE_MILLIS * 4 / 15);
+
+    assertThat(pact.takeTurnedAway()).isGreaterThan(400);
   }
 }
