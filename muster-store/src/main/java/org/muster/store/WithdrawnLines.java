@@ -35,9 +35,16 @@ public final class WithdrawnLines {
   /** Returns whether this is a withdrawn blocklist, whose files have not changed since. */
   static boolean isWithdrawnList(Connection connection, LogBatch batch) throws SQLException {
     Bookmark version = batch.bookmark();
-    return batch.table() == Table.BLOCKLIST
-        && version != null
-        && !Bars.among(connection, List.of(ofList(version.position()))).isEmpty();
+    if (batch.table() != Table.BLOCKLIST || version == null) {
+      return false;
+    }
+    long list = ofList(version.position());
+    Long withdrawnAt = Bars.among(connection, List.of(list)).get(list);
+    String laterLists =
+        "SELECT 1 FROM ledger WHERE source = ? AND sequence = blocklist_sequence AND committed_at > ?";
+    return withdrawnAt != null
+        && Sql.list(connection, laterLists, row -> row.getLong(1), version.source(), withdrawnAt)
+            .isEmpty();
   }
 
   /**

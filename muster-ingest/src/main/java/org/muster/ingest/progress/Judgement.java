@@ -32,7 +32,7 @@ import org.muster.store.RecordHashes;
  *   <li>So are the records in which two logs agree line for line, for as long as both last, if they
  *       begin together or retried packets cannot explain it.
  *   <li>A repeat of the second in which one file ends and the next begins is new.
- *   <li>Any other repeat is held.
+ *   <li>Any other repeat is held. 
  * </ol>
  *
  * <p>Rules 2 to 4 do not apply between two followed sources. A follower holds a copy that may be an
@@ -50,9 +50,10 @@ final class Judgement {
   private final BitSet copies = new BitSet();
   private final BitSet doubts = new BitSet();
   private final Map<Long, RecordHash> outgrownBatches = new HashMap<>();
-  private final Set<Long> batchesOfPartingLines = new HashSet<>();
+  private final Set<Long> batchesWithOtherHashes = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
-  private boolean copyGoesOn;
+  private final Set<Long> storedWithoutAName = new HashSet<>();
+private boolean copyGoesOn;
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
     this.offer = offer;
@@ -61,6 +62,28 @@ final class Judgement {
       adoptStoredWording(site);
     }
     matches = new Matches(offer, records, site);
+    compare(site);
+    if (!offer.device().isEmpty()) {
+      findThoseStoredWithoutAName(site);
+    }
+  }
+
+  private void findThoseStoredWithoutAName(RecordHashes site) throws SQLException {
+    long renaming = offer.scope() ^ offer.scopeOf("");
+    
+    for (RecordHash theirs :
+        site.originals(
+            Lists.transform(records, ours -> ours.hash() ^ renaming),
+            offer.log(),
+            Matches.periods(records),
+            List.of())) {
+      storedWithoutAName.add(theirs.hash() ^ renaming);
+      batchesWithOtherHashes.add(theirs.batch());
+    }
+    
+  }
+
+  private void compare(RecordHashes site) throws SQLException {
     long first = records.getFirst().number();
     List<List<RecordHash>> logs = new ArrayList<>();
     matches.byLog().keySet().forEach(log -> logs.add(matches.byLog().get(log)));
@@ -93,7 +116,10 @@ final class Judgement {
     return records;
   }
 
-  /** Returns whether the offer is skipped as a copy of a log that has further records. */
+  /** Whether a named device's record may be one that the site has under no device's name. */
+boolean isStoredWithoutAName(RecordHash record) { return storedWithoutAName.contains(record.hash()); }
+
+/** Returns whether the offer is skipped as a copy of a log that has further records. */
   boolean copyGoesOn() {
     return copyGoesOn;
   }
@@ -110,7 +136,7 @@ final class Judgement {
             .filter(record -> record.fate() != Fate.NEW)
             .map(RecordHash::hash)
             .collect(toSet());
-    return Stream.concat(matches.batchesThatAccountFor(repeated), batchesOfPartingLines.stream())
+    return Stream.concat(matches.batchesThatAccountFor(repeated), batchesWithOtherHashes.stream())
         .collect(toSet());
   }
 
@@ -207,7 +233,7 @@ final class Judgement {
       if (ours.cutLength() > 0 || givesTheSame) {
         decide(parting.index(), ours.cutLength() > 0 && givesTheSame ? Fate.SKIPPED : Fate.HELD);
         doubts.set(parting.index());
-        batchesOfPartingLines.add(parting.theirs().batch());
+        batchesWithOtherHashes.add(parting.theirs().batch());
       }
     }
   }

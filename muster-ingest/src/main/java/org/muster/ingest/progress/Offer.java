@@ -95,7 +95,11 @@ public record Offer(
   }
 
   long scope() {
-    return FileRecord.hash(kind + " " + device);
+    return scopeOf(device);
+  }
+
+  long scopeOf(String name) {
+    return FileRecord.hash(kind + " " + name);
   }
 
   static boolean giveTheSameRows(RecordHash one, RecordHash other) {

@@ -201,9 +201,28 @@ class OverlappingImportsTest {
   void aDeviceThatWritesJustTheLinesOfAnotherCanBeStored() throws Exception {
     load(lines(0, 1_000));
     device = "second";
-    load(lines(500, 1_100));
+    loadAndStoreHeld(lines(500, 1_100));
     load(lines(500, 1_100));
     assertThat(rows()).isEqualTo(1_600);
+  }
+
+  @Test
+  void twoNamedDevicesAreNotCompared() throws Exception {
+    for (String name : List.of("east", "west")) {
+      device = name;
+      load(lines(0, 100));
+    }
+    assertThat(rows()).isEqualTo(200);
+  }
+
+  @Test
+  void namingADeviceLaterStoresNoLineAgain() throws Exception {
+    load(lines(0, 200));
+    device = "east";
+    load(lines(0, 220));
+    load(lines(0, 230));
+    assertThat(rows()).isEqualTo(230);
+    assertThat(store.head().heldRecords()).isEqualTo(200);
   }
 
   @Test

@@ -102,6 +102,8 @@ class BlocklistsTest {
     assertThat(entries()).isZero();
     load("::1\n", loader);
     assertThat(entries()).isOne();
+    load(TWO, loader);
+    assertThat(entries()).isEqualTo(2);
   }
 
   private void load(String list, BlocklistLoader loader) throws Exception {

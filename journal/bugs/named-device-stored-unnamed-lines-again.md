@@ -1,0 +1,13 @@
+# Naming a device stored its earlier lines again
+
+**Fixed.** Wrong answer. An independent model tester of the operator's tools found it, at 1c9cc3873.
+
+**How it showed.** A script imported 200 lines, and later the grown file with `--device`. The site had 420 rows of 220 lines.
+
+**Cause.** A line's hash includes its device, and having no name counted as one more device.
+
+**Fix.** A named device's line is held if the site has it without a name, since only the operator knows whether that was the same device.
+
+**Test.** `OverlappingImportsTest.namingADeviceLaterStoresNoLineAgain`.
+
+**Cost.** One more search for each batch of a named device. If only the second of two devices has a name, their equal lines need `muster held store`.

@@ -1,0 +1,13 @@
+# A blocklist that had once been withdrawn was never loaded again
+
+**Fixed.** Wrong answer. An independent model tester of the operator's tools found it, at 1c9cc3873.
+
+**How it showed.** A feed served A, B, C and B again, and the first B was withdrawn. The site kept C in silence.
+
+**Cause.** A withdrawn list's bar, which keeps it out after a restore, outlived later lists. 0.2.0 had no bars.
+
+**Fix.** The bar holds only until its source has stored another list.
+
+**Test.** `BlocklistsTest.aWithdrawnFeedStaysOutUntilItsContentChanges`.
+
+**Cost.** One statement for a list that is barred.
