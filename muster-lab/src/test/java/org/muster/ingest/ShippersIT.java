@@ -118,6 +118,39 @@ class ShippersIT {
   }
 
   @Test
+  void eachShippersBatchOfOneInstantIsStoredOnceHoweverOftenItIsSent() throws Exception {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      List<HttpResponse<String>> replies =
+          List.of(
+              post(
+                  "logs/netfilter?field=message",
+                  "[{\"message\":\"%1$s\",\"offset\":0},{\"message\":\"%1$s\",\"offset\":99}]"
+                      .formatted(packet(21))),
+              post(
+                  "logs/netfilter?field=log",
+                  "{\"date\":1.5,\"log\":\"%s\"}\n".formatted(earlier(1, packet(21)))),
+              post("logs/netfilter", packet(21)),
+              post("logs/jsonl?map=ts=@timestamp,src_ip=source.ip", "[" + event(21, 1) + "]"));
+      for (HttpResponse<String> reply : replies) {
+        assertThat(reply.headers().firstValue("Idempotent-Replayed"))
+            .as(reply.body())
+            .contains(Boolean.toString(attempt > 0));
+        assertThat(reply.body()).doesNotContain("held_records");
+      }
+    }
+    assertThat(count(21)).isEqualTo(5);
+  }
+
+  @Test
+  void aFloodThatIsSentLineByLineIsNoRetry() throws Exception {
+    try (HttpClient client = newClient()) {
+      post(client, "logs/netfilter", packet(22));
+      assertThat(post(client, "logs/netfilter", packet(22)).body()).contains("\"held_records\":1");
+    }
+    assertThat(count(22)).isOne();
+  }
+
+  @Test
   void aLineWithoutATimeIsDatedByItsWrapperOrHeld() throws Exception {
     Instant then = now.minusSeconds(7_200);
     String record = "{\"%s\":%s,\"log\":\"" + undated(16) + "\"}\n";
@@ -386,19 +419,28 @@ class ShippersIT {
     return Integer.parseInt(peer.ask("SELECT count(*) FROM firewall WHERE dst_port = " + port));
   }
 
+  private static HttpClient newClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  }
+
   private static HttpResponse<String> post(String path, String body) throws Exception {
+    try (HttpClient client = newClient()) {
+      return post(client, path, body);
+    }
+  }
+
+  private static HttpResponse<String> post(HttpClient client, String path, String body)
+      throws Exception {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
       gzip.write(body.getBytes(UTF_8));
     }
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(
-          HttpRequest.newBuilder(peer.site().url().resolve("/v1/" + path))
-              .headers("Authorization", "Bearer " + peer.site().token(), "Content-Encoding", "gzip")
-              .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()))
-              .build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
+    return client.send(
+        HttpRequest.newBuilder(peer.site().url().resolve("/v1/" + path))
+            .headers("Authorization", "Bearer " + peer.site().token(), "Content-Encoding", "gzip")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   private static void shell(String script) throws Exception {

@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -20,6 +21,8 @@ public final class Wrapper {
   /** Where Logstash, Vector and Fluent Bit put a record's time, or the time when they read it. */
   public static final ImmutableList<String> STAMPS =
       ImmutableList.of("@timestamp", "timestamp", "date");
+
+  private static final Pattern MICROSECONDS = Pattern.compile("[.,]\\d{4}");
 
   private final ObjectNode object;
 
@@ -68,6 +71,20 @@ public final class Wrapper {
   /** The line's place in its file, if the shipper gives it. */
   public @Nullable Long offset() {
     return Longs.tryParse(member(object.has("offset") ? "offset" : "log.offset").asText());
+  }
+
+  /**
+   * Returns whether its offset, or a stamp finer than a millisecond, sets equal lines apart. The
+   * manual's syslog-ng sends its microseconds as {@code received}.
+   */
+  public boolean hasSerial() {
+    return offset() != null
+        || object.has("received")
+        || STAMPS.stream()
+            .map(this::member)
+            .anyMatch(
+                stamp ->
+                    !stamp.isMissingNode() && MICROSECONDS.matcher(Fields.textOf(stamp)).find());
   }
 
   /** Returns the object's text without these members. */

@@ -44,6 +44,7 @@ public final class ShippedRecords {
   private final long arrivalMillis;
   private final boolean areWrapped;
   private final List<Shipped> records = new ArrayList<>();
+  private boolean hasSerials;
 
   /**
    * @param sender records of different senders are never compared
@@ -94,11 +95,32 @@ public final class ShippedRecords {
     records.replaceAll(each -> new Shipped(change.apply(each.record()), each.marks()));
   }
 
+  /** Says that the shipper has given a record its place in a file, or a stamp of its own. */
+  public void noteSerial() {
+    hasSerials = true;
+  }
+
   /**
-   * Returns whether other events can give the very same batch. They cannot if a clock has moved on
-   * within it.
+   * Returns whether an equal batch may be of other events, and so is no sure retry. Within one
+   * instant that takes a clock of whole seconds, or a flood.
+   *
+   * @param wasConfirmed its sender has had the first one's reply, and so no cause for a retry
    */
-  public boolean mayRecur() {
+  public boolean mayRecur(boolean wasConfirmed) {
+    if (!isOfOneInstant()) {
+      return false;
+    }
+    List<Shipped> events =
+        records.stream().filter(each -> !each.record().possibleRows().isEmpty()).toList();
+    boolean isFlood = events.stream().map(Shipped::marks).distinct().count() < events.size();
+    boolean hasFractions =
+        events.stream()
+            .map(each -> each.record().timeMillis())
+            .anyMatch(time -> time != arrivalMillis && time % 1_000 != 0);
+    return isFlood || (!hasSerials && (wasConfirmed || !hasFractions));
+  }
+
+  private boolean isOfOneInstant() {
     Map<Short, Long> clocks = new HashMap<>();
     for (FileRecord record : Lists.transform(records, Shipped::record)) {
       long time = record.timeMillis();

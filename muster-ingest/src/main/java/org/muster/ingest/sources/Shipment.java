@@ -162,13 +162,17 @@ public final class Shipment {
    */
   public record Stored(Receipt receipt, boolean replayed) {}
 
-  /**
-   * Stores or holds its records, unless a batch has been stored under this key.
-   *
-   * @param isSendersKey the sender has said that an equal key means a retry. Otherwise an equal
-   *     batch is held, if other events can have given it
-   */
-  public Stored store(SiteStore store, RequestKey key, boolean isSendersKey) throws IOException {
+  /** What the way in which a batch has come says of it, if it equals an earlier one. */
+  public enum Repeat {
+    /** Its sender has given it the same key. */
+    IS_A_RETRY,
+    MAY_BE_A_RETRY,
+    /** Its connection has carried the earlier one's reply. */
+    FOLLOWS_THE_REPLY
+  }
+
+  /** Stores or holds its records. If the key is known, they are held unless they are a retry. */
+  public Stored store(SiteStore store, RequestKey key, Repeat repeat) throws IOException {
     if (shipper.format() == LogFormat.JSONL && rows > 0 && neverMatched().isEmpty()) {
       unmapped.release(store, status);
     }
@@ -185,7 +189,7 @@ public final class Shipment {
               }
             });
     if (!isNew.get()) {
-      if (isSendersKey || !records.mayRecur()) {
+      if (repeat == Repeat.IS_A_RETRY || !records.mayRecur(repeat == Repeat.FOLLOWS_THE_REPLY)) {
         return new Stored(receipt, true);
       }
       receipt = store.transact(null, transaction -> records.hold(transaction, origin));
@@ -249,6 +253,9 @@ public final class Shipment {
       return;
     }
     rows += parsed.possibleRows().size();
+    if (wrapper != null && wrapper.hasSerial()) {
+      records.noteSerial();
+    }
     Long offset = wrapper == null ? null : wrapper.offset();
     if (offset != null) {
       records.addAt(offset, parsed, record, line);

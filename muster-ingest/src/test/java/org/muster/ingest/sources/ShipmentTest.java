@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.ingest.files.LogFormat;
@@ -141,6 +142,32 @@ class ShipmentTest {
         .isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"offset\":7",
+        "\"date\":1772359200.000456",
+        "\"timestamp\":\"2026-03-01T10:00:00.123456Z\"",
+        "\"received\":\"004711\""
+      })
+  void theRetryOfOneWrappedLineGetsTheFirstReply(String member) throws IOException {
+    String record = "{\"log\":\"%s fw %s\",%s}".formatted(yesterday, PACKET.formatted(1), member);
+    Receipt first = ship(record, LogFormat.NETFILTER, "log", at(now));
+    assertThat(ship(record, LogFormat.NETFILTER, "log", at(now))).isEqualTo(first);
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250, 0", "0, 1"})
+  void oneBareLineThatComesAgainIsHeldOnlyIfItsClockCountsSeconds(int millis, int held)
+      throws Exception {
+    String line = yesterday.plusMillis(millis) + " fw " + PACKET.formatted(1);
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isOne();
+    assertThat(store.head().heldRecords()).isEqualTo(held);
+  }
+
   @Test
   void anEqualBatchOfOneMillisecondIsHeld() throws IOException {
     String batch = (yesterday.plusMillis(250) + " fw " + PACKET.formatted(1) + "\n").repeat(3);
@@ -154,7 +181,11 @@ class ShipmentTest {
     String body =
         "[%s,%s,\"text\",%s]".formatted(flow("\"n\":1"), flow("\"n\":" + value), flow("\"n\":3"));
     Shipment shipment = parse(body.getBytes(ISO_8859_1), LogFormat.JSONL, null, at(now));
-    long rows = shipment.store(store, new RequestKey(body, null), false).receipt().rows();
+    long rows =
+        shipment
+            .store(store, new RequestKey(body, null), Shipment.Repeat.MAY_BE_A_RETRY)
+            .receipt()
+            .rows();
     assertThat(rows).isGreaterThanOrEqualTo(2);
     assertThat(rows + shipment.malformed()).isEqualTo(4);
   }
@@ -249,7 +280,7 @@ class ShipmentTest {
             format,
             field == null ? null : new Shipment.Members(field, null),
             options)
-        .store(store, new RequestKey(body, null), false)
+        .store(store, new RequestKey(body, null), Shipment.Repeat.MAY_BE_A_RETRY)
         .receipt();
   }
 

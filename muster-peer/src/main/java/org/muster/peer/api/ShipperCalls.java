@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
@@ -22,6 +24,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.sources.Shipment;
+import org.muster.ingest.sources.Shipment.Repeat;
 import org.muster.ingest.sources.Shipper;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
@@ -37,6 +40,10 @@ public final class ShipperCalls implements Routes.Endpoint {
 
   private final BatchCalls.Logs logs;
   private final BiFunction<String, LogFormat, Shipper> shippers;
+
+  /** The latest batches that have had a 200, each hashed with its connection. */
+  private final Cache<HashCode, Boolean> replied =
+      CacheBuilder.newBuilder().maximumSize(1_000).build();
 
   private ShipperCalls(BatchCalls.Logs logs, BiFunction<String, LogFormat, Shipper> shippers) {
     this.logs = logs;
@@ -102,16 +109,23 @@ public final class ShipperCalls implements Routes.Endpoint {
           }
           String content = sender + Hashing.sha256().hashBytes(bytes);
           HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
+          HashCode delivery =
+              Hashing.sha256().hashUnencodedChars(exchange.connectionId() + content);
+          Repeat keyless =
+              replied.getIfPresent(delivery) == null
+                  ? Repeat.MAY_BE_A_RETRY
+                  : Repeat.FOLLOWS_THE_REPLY;
+          Repeat repeat = key.isPresent() ? Repeat.IS_A_RETRY : keyless;
           Shipment.Stored stored;
           try {
-            stored =
-                shipment.store(store, new RequestKey(content, () -> parameters), key.isPresent());
+            stored = shipment.store(store, new RequestKey(content, () -> parameters), repeat);
           } catch (KeyReusedException readOtherwiseBefore) {
             // Its stored records are known by their hashes, and the others may be readable now.
             stored =
                 shipment.store(
-                    store, new RequestKey(content + parameters, () -> parameters), key.isPresent());
+                    store, new RequestKey(content + parameters, () -> parameters), repeat);
           }
+          replied.put(delivery, true);
           return reply(exchange, shipment, stored);
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);

@@ -1,0 +1,21 @@
+# A shipper's retry of one record was held
+
+**Fixed.** A broken promise. An independent model tester of the fixes found it. It came with [the fix for equal batches](shipped-records-counted-wrongly.md), and was never released.
+
+**How it showed.** Without an `Idempotency-Key`, the retry of a batch of one record got another reply, and left a held record. A quiet site's batches are mostly such.
+
+**Cause.** Every batch within one instant was taken for a possible flood.
+
+**Fix.** An equal batch of one instant is judged by what it shows:
+
+| the batch | is |
+| --- | --- |
+| has equal records in it, as a flood has | held |
+| has offsets, or its shipper's stamps in microseconds | a retry |
+| has only whole seconds, or no time | held |
+| comes on a connection that has carried its 200, so that its sender has no cause for a retry | held |
+| has fractions of a second, and comes on another connection | a retry, as in a file |
+
+**Test.** `ShipmentTest.theRetryOfOneWrappedLineGetsTheFirstReply` and `oneBareLineThatComesAgainIsHeldOnlyIfItsClockCountsSeconds`. `ShippersIT.eachShippersBatchOfOneInstantIsStoredOnceHoweverOftenItIsSent` and `aFloodThatIsSentLineByLineIsNoRetry`.
+
+**Cost.** Two equal bare lines of one millisecond count once if each is sent alone, on a connection of its own. Those are the very requests of a retry. The manual's syslog-ng, Vector and Fluent Bit stamp each line, so they cannot send them.
