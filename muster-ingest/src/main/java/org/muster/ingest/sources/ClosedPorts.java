@@ -32,21 +32,21 @@ final class ClosedPorts {
     this.disk = disk;
   }
 
-  /** Returns the time for which the port has been closed, if it had a listener before. */
-  Optional<Gap> opened(int port) {
+  /** Returns when the port was closed, if it had a listener before. */
+  Optional<Long> opened(int port) {
     String name = PREFIX + port;
     open.add(name);
-    Optional<Gap> gap = Optional.empty();
+    Optional<Long> since = Optional.empty();
     try {
-      gap = closedAt(name).map(millis -> Gap.notListening(millis, System.currentTimeMillis()));
+      since = closedAt(name);
       unwritten.remove(name);
-      if (gap.isPresent() || !disk.has(name)) {
+      if (since.isPresent() || !disk.has(name)) {
         disk.write(name, ByteString.EMPTY);
       }
     } catch (IOException e) {
       LOG.warn("Cannot note that port {} has a listener: {}", port, e.toString());
     }
-    return gap;
+    return since;
   }
 
   /** Notes a listener's removal, given the times of the records that were about to come. */

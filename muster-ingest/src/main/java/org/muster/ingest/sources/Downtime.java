@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.store.BatchEntry;
 import org.muster.store.Gap;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -20,6 +21,7 @@ import org.muster.store.StoreException;
  */
 final class Downtime implements Closeable {
   private static final String NAME = "listeners";
+  private static final int PAGE = 1_000;
   private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
 
   private final SiteStore store;
@@ -44,7 +46,9 @@ final class Downtime implements Closeable {
         leftByLastRun = leftByReleaseWithoutNotes();
       }
     }
-    leftByLastRun.map(Downtime::untilNow).ifPresent(queue::remark);
+    if (leftByLastRun.isPresent()) {
+      queue.remark(untilNow(leftByLastRun.get().fromMillis()));
+    }
     queues.add(queue);
     if (noting == null) {
       noting = new Poller(new SourceStatus(NAME), NOTE_EVERY, this::note);
@@ -67,7 +71,7 @@ final class Downtime implements Closeable {
     leftByLastRun = Optional.empty();
     Optional<Gap> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
     if (left.isPresent()) {
-      List<Gap> gaps = List.of(untilNow(left.get()));
+      List<Gap> gaps = List.of(untilNow(left.get().fromMillis()));
       try {
         store.append(
             LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(Origin.source(NAME)));
@@ -89,9 +93,27 @@ final class Downtime implements Closeable {
         .findFirst();
   }
 
-  private static Gap untilNow(Gap left) {
+  /**
+   * A start that lies ahead was noted by a clock that has since gone back, and so tells nothing.
+   */
+  Gap untilNow(long fromMillis) throws StoreException {
     long now = System.currentTimeMillis();
-    return left.and(Gap.notListening(now, now));
+    return fromMillis <= now
+        ? Gap.notListening(fromMillis, now)
+        : Gap.notListening(lastCommitUpTo(now), now).reachingBack(Gap.LONGEST_LAG.toMillis());
+  }
+
+  private long lastCommitUpTo(long millis) throws StoreException {
+    for (List<BatchEntry> page = store.batches(sequenceAtStart + 1, PAGE, null);
+        !page.isEmpty();
+        page = store.batches(page.getLast().sequence(), PAGE, null)) {
+      for (BatchEntry batch : page) {
+        if (batch.committedAtMillis() <= millis) {
+          return batch.committedAtMillis();
+        }
+      }
+    }
+    return millis;
   }
 
   private boolean note() throws IOException {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
@@ -184,7 +185,10 @@ public final class Sources implements Closeable {
     }
     running.add(whole);
     int port = listener.address().getPort();
-    closedPorts.opened(port).ifPresent(queue::remark);
+    Optional<Long> closedAt = closedPorts.opened(port);
+    if (closedAt.isPresent()) {
+      queue.remark(downtime.untilNow(closedAt.get()));
+    }
     downtime.endsFor(queue);
     return new Listener() {
       @Override

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.ingest.Exports;
@@ -32,6 +33,7 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Gap;
 import org.muster.store.HotCopy;
 import org.muster.store.Period;
 import org.muster.store.SampleRows;
@@ -128,6 +130,20 @@ class UnstoredRecordsTest {
     listen(format);
     assertThat(causesAt(whileDown)).containsExactly("not_listening");
     assertThat(causesAt(1_000L * (now - 60))).isEmpty();
+    assertThat(causesAt(System.currentTimeMillis() + 1)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "records had shown how late they were: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStopUnderAClockThatWasAheadIsAGapThatEndsNow(boolean knewLag) throws Exception {
+    store.append(SampleRows.flows(0, 1));
+    long tomorrow = 1_000L * (now + 86_400);
+    store.unstoredGaps().note(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow));
+    stop();
+    long whileDown = System.currentTimeMillis();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFILTER);
+    assertThat(causesAt(whileDown)).containsExactly("not_listening");
     assertThat(causesAt(System.currentTimeMillis() + 1)).isEmpty();
   }
 

@@ -1,0 +1,13 @@
+# A clock that had been ahead left a gap that ran into tomorrow
+
+**Fixed.** A wrong gap. An independent model tester suspected it.
+
+**How it showed.** A peer was stopped under a clock that was a day ahead, and started under the right one. Every answer of the next day had a `not_listening` gap. If no record had come meanwhile, the stop itself had none.
+
+**Cause.** The gap spanned the last run's note and the present, whichever came first. So did that of a listener that was removed and put back.
+
+**Fix.** Such a gap ends when the listener starts. If its noted start lies ahead, it begins an hour before the last earlier run's batch that does not.
+
+**Test.** `UnstoredRecordsTest.aStopUnderAClockThatWasAheadIsAGapThatEndsNow`.
+
+**Cost.** The gap also covers the time for which the clock was wrong. It is still dated by the clock at the start, so one that is behind then misplaces it.
