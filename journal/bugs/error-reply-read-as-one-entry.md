@@ -1,13 +1,15 @@
-# A feed's error that begins with an address replaces its list
+# A feed's error that named an address replaced its list
 
-**Open.** Wrong answer. An independent model tester of the fixes found it, at f2ab132cd.
+**Fixed.** Wrong answer. An independent model tester of the fixes found it, at f2ab132cd.
 
-**How it showed.** A 200 that said "198.51.100.8 has exceeded its download limit" replaced 200 entries by that address.
+**How it showed.** A 200 that said "198.51.100.8 has exceeded its download limit" replaced 200 entries by that address. So did a page with the address on a line of its own. A file with only a newline emptied its list in silence, and so did the import of an empty one.
 
-**Cause.** The sentence is a well-formed entry with a reason.
+**Cause.** Any text with one entry passed for a list, and only a file of no bytes for an empty one.
 
-**Fix.** None has been tried. A list that has lost nearly all its entries could wait for the operator.
+**Fix.** `ListWording` weighs entries against lines of words, for feeds, files and imports alike. The last list stays, with a report, if the new text is blank, has one address amid words, or is markup with more malformed lines than entries. A feed's reply is also refused if most of its lines are malformed and its copy's are not.
 
-**Test.** `BlocklistsTest.norDoesAnErrorThatBeginsWithAnAddress`, which is expected to fail.
+Making every list that shrinks much wait for its operator was rejected, since feeds of live attackers do shrink so.
 
-**Cost.** None.
+**Test.** `BlocklistsTest.anErrorReplacesNeitherACopyNorAFile`, `anErrorIsNoFirstCopy` and `ImporterTest.aFailedDownloadIsNotImportedAsItsList`. `aListMayShrinkAndHaveWords` and `aFeedOfNamesAndAddressesGoesOn` guard the other side.
+
+**Cost.** A list of just one address must set its words off by `#`, `;`, a tab or a bare comma. A reply that is nothing but an address is a list.

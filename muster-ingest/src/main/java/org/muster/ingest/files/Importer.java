@@ -27,6 +27,7 @@ import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.ListEndings;
+import org.muster.ingest.progress.ListWording;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.RunningTotal;
@@ -80,6 +81,7 @@ public final class Importer implements RecordSink {
   private boolean unterminated;
   private boolean hasGaps;
   private @Nullable ListEndings endings;
+  private ListWording wording = new ListWording();
   private ImportedLog log;
 
   /** A log of their own, so that a later import with the option adds just these rows. */
@@ -184,7 +186,7 @@ public final class Importer implements RecordSink {
 
   public void read(Path path, LineOptions options) throws IOException {
     long rowsBefore = rowsRead;
-    long malformedBefore = tally.malformedInAll();
+    wording = new ListWording();
     bytesOfEarlierFiles = bytesRead();
     unterminated = false;
     hasGaps = false;
@@ -201,6 +203,7 @@ public final class Importer implements RecordSink {
       readOpen(path, options);
     }
     if (endings != null) {
+      endings.checkIsAList(path, wording);
       FileRecord last = log.end(true);
       endings.finishFile(path, unterminated, last == null ? List.of() : last.remarks(), this);
     }
@@ -209,11 +212,7 @@ public final class Importer implements RecordSink {
           path
               + ": the last line has no newline, and was taken as whole. If the file is cut, import it again when it is complete.");
     }
-    if (format == LogFormat.BLOCKLIST
-        && rowsRead == rowsBefore
-        && tally.malformedInAll() > malformedBefore) {
-      throw new IOException(path + " is no blocklist, so the site's own has been left as it was.");
-    }
+
     if (format.isLineLog() && rowsRead == rowsBefore) {
       problems.accept(path + ": no line of it gave a row");
     }
@@ -267,6 +266,7 @@ public final class Importer implements RecordSink {
   @Override
   public void begin(Supplier<String> record) {
     text = record.get();
+    wording.begin(text);
     rowsOfText = 0;
     beginIn(present(), text);
   }
@@ -292,6 +292,7 @@ public final class Importer implements RecordSink {
     rowsRead++;
     firstRow = firstRow == null ? row : firstRow;
     if (row.table() == Table.BLOCKLIST) {
+      wording.entry();
       blocklist.add(row);
       return;
     }
@@ -312,6 +313,7 @@ public final class Importer implements RecordSink {
   @Override
   public void remark(Remark remark) {
     rowsRead += remark instanceof HeldRecord ? 1 : 0;
+    wording.held(remark);
     hasGaps |= remark instanceof Gap;
     present().remark(remark);
   }
@@ -339,6 +341,7 @@ public final class Importer implements RecordSink {
 
   @Override
   public void malformed(String place, MalformedException problem) {
+    wording.malformed();
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));

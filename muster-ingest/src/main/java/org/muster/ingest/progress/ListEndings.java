@@ -1,10 +1,12 @@
 package org.muster.ingest.progress;
 
 import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.muster.ingest.DropReason;
@@ -44,11 +46,28 @@ public final class ListEndings {
         .from(ImportedRecords.origin(notes.getFile(), notes.getImportId()));
   }
 
+  /** Throws if an imported file is no list, or may be a failed download of one. */
+  public void checkIsAList(Path file, ListWording wording) throws IOException {
+    Optional<String> flaw =
+        wording.isAllMalformed()
+            ? Optional.of("is no blocklist")
+            : wording
+                .doubt()
+                .filter(_ -> !wording.hasEntries() || hadNewline.contains(markOf(file)));
+    if (flaw.isPresent()) {
+      throw new IOException(
+          "%s %s, so the site's own has been left as it was.".formatted(file, flaw.get()));
+    }
+  }
+
+  private static String markOf(Path file) {
+    return HexFormat.of()
+        .toHexDigits((int) FileRecord.hash(file.toAbsolutePath().normalize().toString()));
+  }
+
   /** Holds the file's last entry, or gives it to the sink after all. */
   public void finishFile(Path file, boolean unterminated, List<Remark> inDoubt, RecordSink sink) {
-    String mark =
-        HexFormat.of()
-            .toHexDigits((int) FileRecord.hash(file.toAbsolutePath().normalize().toString()));
+    String mark = markOf(file);
     if (!unterminated || hadNewline.contains(mark)) {
       haveHadNewline.add(mark);
       held.addAll(inDoubt);

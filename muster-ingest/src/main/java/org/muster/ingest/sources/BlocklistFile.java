@@ -8,6 +8,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Row;
@@ -16,6 +17,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.ListWording;
 import org.muster.store.Remark;
 
 /** What reading one blocklist has shown. Its entries are handed on, and not kept. */
@@ -26,8 +28,7 @@ final class BlocklistFile implements RecordSink {
   private final Consumer<Row> entries;
   private final RecordSink counts;
   private final List<Remark> inDoubt = new ArrayList<>();
-  private boolean hasRows;
-  private boolean hasMalformedLines;
+  private final ListWording wording = new ListWording();
   private boolean unterminated;
 
   private BlocklistFile(Consumer<Row> entries, @Nullable SourceStatus status) {
@@ -56,12 +57,8 @@ final class BlocklistFile implements RecordSink {
     }
   }
 
-  boolean hasEntries() {
-    return hasRows || !inDoubt.isEmpty();
-  }
-
-  boolean hasMalformedLines() {
-    return hasMalformedLines;
+  ListWording wording() {
+    return wording;
   }
 
   boolean isUnterminated() {
@@ -74,6 +71,11 @@ final class BlocklistFile implements RecordSink {
   }
 
   @Override
+  public void begin(Supplier<String> record) {
+    wording.begin(record.get());
+  }
+
+  @Override
   public void unterminated() {
     unterminated = true;
   }
@@ -81,12 +83,13 @@ final class BlocklistFile implements RecordSink {
   @Override
   public void row(Row row) {
     Interruption.check();
-    hasRows = true;
+    wording.entry();
     entries.accept(row);
   }
 
   @Override
   public void remark(Remark remark) {
+    wording.held(remark);
     inDoubt.add(remark);
   }
 
@@ -99,7 +102,7 @@ final class BlocklistFile implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     Interruption.check();
-    hasMalformedLines = true;
+    wording.malformed();
     counts.malformed(place, problem);
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.HeapAccounts;
@@ -12,6 +13,7 @@ import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListEndings;
+import org.muster.ingest.progress.ListWording;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -157,9 +159,7 @@ final class BlocklistLoader {
 
   /** A download that fails tends to leave an error page, or nothing, in a list's place. */
   private BlocklistFile read(Path file, RowList list) throws IOException {
-    if (Files.size(file) == 0 && hadContent(file)) {
-      throw new RefusedListException(file + " is empty (to empty a list, leave a comment in it)");
-    }
+
     BlocklistFile found;
     try {
       found = reading.call(() -> BlocklistFile.read(file, list.rows::add, status));
@@ -168,14 +168,23 @@ final class BlocklistLoader {
           ? new IOException("the peer's memory is nearly full", full)
           : new RefusedListException(file + " is too large for MUSTER_MEMORY");
     }
-    if (!found.hasEntries() && found.hasMalformedLines()) {
+    ListWording wording = found.wording();
+    if (wording.isAllMalformed()) {
       throw new RefusedListException(file + " is no blocklist");
+    }
+    Optional<String> doubt = wording.doubt();
+    if (doubt.isPresent() && hadOtherContent(file)) {
+      throw new RefusedListException(file + " " + doubt.get());
     }
     return found;
   }
 
   /** A file's size comes last in its version. */
-  private boolean hadContent(Path file) {
-    return loaded.lines().anyMatch(line -> line.startsWith(file + " [") && !line.endsWith(" 0]"));
+  private boolean hadOtherContent(Path file) throws IOException {
+    String size = " " + Files.size(file) + "]";
+    return loaded
+        .lines()
+        .anyMatch(
+            line -> line.startsWith(file + " [") && !line.endsWith(" 0]") && !line.endsWith(size));
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.muster.core.runtime.Interruption;
+import org.muster.ingest.progress.ListWording;
 
 /** Keeps a feed's copy fresh. Only a download that is whole, and has entries, replaces it. */
 final class FeedFetcher {
@@ -69,9 +70,7 @@ final class FeedFetcher {
       throw new RefusedListException("the server replied " + reply.statusCode());
     }
     BlocklistFile fetched = BlocklistFile.survey(reply.body(), "the reply");
-    if (!fetched.hasEntries() && (fetched.hasMalformedLines() || lastList(copy).isPresent())) {
-      throw new RefusedListException("the reply has no entries");
-    }
+    checkIsAList(fetched.wording(), copy);
     if (fetched.isUnterminated()
         && !announcesItsEnd(reply)
         && lastList(copy).filter(last -> !last.isUnterminated()).isPresent()) {
@@ -83,9 +82,23 @@ final class FeedFetcher {
     Files.move(reply.body(), copy, StandardCopyOption.ATOMIC_MOVE);
   }
 
+  private static void checkIsAList(ListWording reply, Path copy) throws RefusedListException {
+    if (reply.isAllMalformed() || (!reply.hasEntries() && lastList(copy).isPresent())) {
+      throw new RefusedListException("the reply has no entries");
+    }
+    if (reply.isOneAddressAmidWords()) {
+      throw new RefusedListException("the reply has only one address, amid words");
+    }
+    if (reply.isMostlyMalformed()
+        && lastList(copy).filter(last -> !last.wording().isMostlyMalformed()).isPresent()) {
+      throw new RefusedListException("most lines of the reply are malformed");
+    }
+  }
+
   private static Optional<BlocklistFile> lastList(Path copy) {
     try {
-      return Optional.of(BlocklistFile.survey(copy, "the copy")).filter(BlocklistFile::hasEntries);
+      return Optional.of(BlocklistFile.survey(copy, "the copy"))
+          .filter(last -> last.wording().hasEntries());
     } catch (IOException worthReplacing) {
       return Optional.empty();
     }

@@ -325,6 +325,16 @@ class ImporterTest {
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "198.51.100.8 has exceeded its download limit"})
+  void aFailedDownloadIsNotImportedAsItsList(String body) throws Exception {
+    Path list = Files.writeString(folder.resolve("list"), "192.0.2.1\n192.0.2.2\n");
+    load(LogFormat.BLOCKLIST, list);
+    Files.writeString(list, body);
+    assertThatThrownBy(() -> load(LogFormat.BLOCKLIST, list)).hasMessageContaining("as it was");
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+  }
+
   /** Each file is given by its first and last minute, counted from the end of summer time. */
   @ParameterizedTest(name = "{0}, every {1} minutes, copied later: {2}")
   @CsvSource({

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.BatchEntry;
 import org.muster.store.LogBatch;
@@ -73,10 +72,66 @@ class BlocklistsTest {
     assertThat(feed.copy()).hasContent(TWO);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\n",
+        " \r\n\t\n",
+        "\uFEFF",
+        "198.51.100.8 has exceeded its download limit.\n",
+        "198.51.100.8, you ask too often",
+        "2001:db8::8 - 429 Too Many Requests\n",
+        "Too many requests from\n198.51.100.8\n",
+        "<html>\nClient:\n198.51.100.8\nServer:\n203.0.113.1\n</html>\n"
+      })
+  void anErrorReplacesNeitherACopyNorAFile(String body) throws Exception {
+    aReplyThatIsNoListDoesNotReplaceTheCopy(body);
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    save(TWO, loader);
+    assertThatThrownBy(() -> save(body, loader)).hasMessageContaining("stays in force");
+    assertThat(entries()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "::1 # has scanned us\n",
+        "::1,scanner\n",
+        "::1\tscanner\n",
+        "::1 17\n",
+        "10.0.0.0/8 is private\n",
+        "::1 scans\n::2 sends spam\n::3 too\n"
+      })
+  void aListMayShrinkAndHaveWords(String list) throws Exception {
+    fetch(head(TWO) + TWO);
+    fetch(head(list) + list);
+    assertThat(feed.copy()).hasContent(list);
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    save(TWO, loader);
+    save(list, loader);
+    assertThat(entries()).isEqualTo(list.lines().count());
+  }
+
   @Test
-  @ExpectedFailure("error-reply-read-as-one-entry")
-  void norDoesAnErrorThatBeginsWithAnAddress() throws Exception {
-    aReplyThatIsNoListDoesNotReplaceTheCopy("198.51.100.8 has exceeded its download limit.\n");
+  void aFeedOfNamesAndAddressesGoesOn() throws Exception {
+    String names = "a.example\nb.example\nc.example\nd.example\n";
+    for (String list : List.of(names + TWO, names + TWO + "::1\n")) {
+      fetch(head(list) + list);
+      assertThat(feed.copy()).hasContent(list);
+    }
+  }
+
+  @Test
+  void anErrorIsNoFirstCopy() {
+    assertThatThrownBy(() -> fetch(OK + "\r\n::1 has no subscription\n"))
+        .hasMessageContaining("amid words");
+    assertThat(feed.copy()).doesNotExist();
+  }
+
+  private void save(String list, BlocklistLoader loader) throws IOException {
+    Files.writeString(own, list);
+    loader.step();
+    loader.step();
   }
 
   @Test
