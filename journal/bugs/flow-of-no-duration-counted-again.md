@@ -10,9 +10,13 @@ that flow again, and its start has moved or is not given, the first report is co
 **Fix.** `VagueExporters` remembers, in the store, each exporter that has moved a flow's start, or has repeated a long idle flow without one. From then on
 such a pair is in doubt: its growth is stored, and the rest is held as `running_total`.
 
-**Cost.** At those exporters alone, a true retry or poll is held too. Each batch of totals takes one more look-up.
+A batch that shows this is counted a second time, so the proof also holds for its earlier pairs. And at any exporter a pair is in doubt if the second flow
+ran on both sides of the first one's report, or began before it at the same interface. A retry begins only after the first try has left the exporter's cache.
 
-**What remains** is a pair that comes before any long flow has shown this. A flow of 60 bytes begins and ends at second 0. A minute later the same connection is reported as beginning at second 1.
+**Cost.** At vague exporters, a true retry or poll is held too. Elsewhere that takes an exporter that forgets a flow within a second, reports it over two seconds after the retry, and gives no reason.
+Each batch of totals takes one more look-up.
+
+**What remains** is a pair that a retry explains, in a batch before any long flow has shown this. A flow of 60 bytes begins, ends and is reported at second 0. A minute later the same connection is reported as beginning at second 1.
 
 1. A SYN was exported and forgotten, and its retry a second later began a new flow. Both count.
 2. It is one flow, whose start the exporter works out anew for each report. Only the second total counts.
@@ -30,7 +34,8 @@ one connection see it end together, so this can be held without holding them, if
 Otherwise it counts as two flows.
 
 **Test.** In `RunningTotalsTest`, `aShortFlowWhoseStartMayHaveMovedIsHeld` and `equalFlowsThatHaveOnlyADurationAreHeldWhereIdleFlowsAreRepeated` show the fix.
-`aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove` is expected to fail.
+So do `aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove`, `aFlowThatBeginsBeforeAShortOneInItsPlaceIsNoRetry` and `aBatchThatShowsThatStartsMoveDoubtsItsEarlierPairsToo`.
+`aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove` is expected to fail.
 `anIdleFlowThatMayHaveResumedOnAnotherRouteIsHeld` and `aConnectionThatEndsOnTwoInterfacesAtOnceCountsForEach` show the third case and its ordinary twin.
 
 **The attempt to break it.** An independent model tester of the fixes found that [one connection that was metered twice got true retries held](retries-held-after-one-doubtful-pair.md).

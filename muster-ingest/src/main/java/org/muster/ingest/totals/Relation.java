@@ -156,12 +156,24 @@ enum Relation {
       return OTHER;
     }
     if (!atOnce) {
-      return isVague ? IN_DOUBT : OTHER;
+      return isVague || couldInclude(newer, older) ? IN_DOUBT : OTHER;
     }
     boolean oneRound =
         newer.getExportMillis() - older.getExportMillis() <= JITTER_MILLIS
             && older.getReason() == newer.getReason();
     return newer.getPlaced() && !oneRound ? SAME : IN_DOUBT;
+  }
+
+  /**
+   * A retry begins after the first try has left the exporter's cache. This flow ran on both sides
+   * of the other's report, or in its place on both sides of its packets.
+   */
+  private static boolean couldInclude(Report newer, Report older) {
+    long reportedAfter = older.getExportMillis() - newer.getStartMillis();
+    return (reportedAfter > 2 * JITTER_MILLIS && reportedAfter <= newer.getDurationMillis())
+        || (newer.getPlaced()
+            && newer.getOwnStart() < older.getOwnStart()
+            && end(newer) > end(older));
   }
 
   /** The next flow on the same ports looks like the last one, if the end of that was not heard. */

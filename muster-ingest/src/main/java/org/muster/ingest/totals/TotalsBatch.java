@@ -107,24 +107,25 @@ public final class TotalsBatch {
       throws SQLException, StoreException {
     TotalsTable table = new TotalsTable(transaction);
     VagueExporters vague = new VagueExporters(table, reports());
+    Map<Integer, List<Long>> beforeUpgrade =
+        table.sumsBeforeUpgrade(Lists.transform(totals, TotalsBatch::earlierRows));
     KnownFlows known;
     TotalsCounter counter;
     try {
-      known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
-      counter =
-          new TotalsCounter(
-              known,
-              new Senders(Iterables.concat(storedSpans(table), spans)),
-              vague,
-              beganBeforeAnErasure);
+      Senders senders = new Senders(Iterables.concat(storedSpans(table), spans));
+      int vagueBefore;
+      // What the batch shows of an exporter holds for its earlier reports too.
+      do {
+        vagueBefore = vague.count();
+        known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
+        counter = new TotalsCounter(known, senders, vague, beganBeforeAnErasure);
+        adopted.forEach(counter::adopt);
+        for (int i = 0; i < totals.size(); i++) {
+          counter.count(totals.get(i), Volume.of(beforeUpgrade.getOrDefault(i, List.of())));
+        }
+      } while (vague.count() > vagueBefore);
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
-    }
-    adopted.forEach(counter::adopt);
-    Map<Integer, List<Long>> beforeUpgrade =
-        table.sumsBeforeUpgrade(Lists.transform(totals, TotalsBatch::earlierRows));
-    for (int i = 0; i < totals.size(); i++) {
-      counter.count(totals.get(i), Volume.of(beforeUpgrade.getOrDefault(i, List.of())));
     }
     new SharedBatches(transaction).add(known.sharedBatches(table), origin);
     if (origin.importId() != null) {

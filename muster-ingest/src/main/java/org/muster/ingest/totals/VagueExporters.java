@@ -32,6 +32,10 @@ final class VagueExporters {
     return shownAt.containsKey(bucketOf(report));
   }
 
+  int count() {
+    return shownAt.size();
+  }
+
   void addSenderOf(Report report) {
     long bucket = bucketOf(report);
     long sent = report.getExportMillis();

@@ -479,9 +479,10 @@ class RunningTotalsTest {
     assertHeld(1000, 1000);
   }
 
-  @ParameterizedTest(name = "the second report ends after {0} seconds, with {1} bytes")
-  @CsvSource({"1, 60", "80, 1000"})
-  void aRetryCountsInFullWhereStartsDoNotMove(int end, int total) {
+  @ParameterizedTest(name = "first reported after {0} seconds; the retry ends after {1}")
+  @CsvSource({"60, 1, 60", "60, 40, 1000", "1, 1, 60", "3, 60, 1000"})
+  void aRetryCountsInFullWhereStartsDoNotMove(int reported, int end, int total) {
+    exportSeconds = START + reported;
     report(0, 0, 60, Map.of(INTERFACE, 1));
     exportSeconds += 60;
     report(1, end, total, Map.of(INTERFACE, 1));
@@ -501,6 +502,47 @@ class RunningTotalsTest {
 
   @Test
   @ExpectedFailure("flow-of-no-duration-counted-again")
+  void aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove() {
+    exportSeconds = START;
+    report(0, 0, 60, Map.of(INTERFACE, 1));
+    exportSeconds += 120;
+    report(1, 80, 1000, Map.of(INTERFACE, 1));
+    reportALongFlowWhoseStartMoves();
+    assertThat(sum()).isEqualTo(200 + 1000);
+  }
+
+  @Test
+  void aFlowThatBeginsBeforeAShortOneInItsPlaceIsNoRetry() {
+    exportSeconds = START + 1;
+    report(1, 1, 60, Map.of(INTERFACE, 1));
+    exportSeconds += 120;
+    report(0, 80, 1000, Map.of(INTERFACE, 1));
+    assertHeld(1000, 60);
+  }
+
+  @Test
+  void aBatchThatShowsThatStartsMoveDoubtsItsEarlierPairsToo() {
+    for (int[] report : new int[][] {{1, 0, 0}, {1, 1, 1}, {2, 0, 50}, {2, 1, 110}}) {
+      decode(
+          Exports.flowSets(
+              Map.of(
+                  SOURCE,
+                  report[0],
+                  INTERFACE,
+                  1,
+                  START_SECONDS,
+                  START + report[1],
+                  END_SECONDS,
+                  START + report[2],
+                  TOTAL_BYTES,
+                  60)));
+      exportSeconds += 60;
+    }
+    commit();
+    assertHeld(120, 60);
+  }
+
+  @Test
   void aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove() {
     report(0, 0, 60, Map.of(INTERFACE, 1));
     exportSeconds += 60;
