@@ -14,4 +14,4 @@ If that is from before a restart, the restart was none. A place that a lost or o
 `aRestartedProcessDoesNotGoOnFromLostOrOvertakenMessages` guards the other side.
 
 **Cost.** Each message is compared with those places. A process that restarts on a device that stays up, and loses messages just as it passes its old number,
-sends the same headers as two numberings. Templates that it has not announced anew by then are trusted again. IPFIX has no boot time, so its numberings must still be over 1,000 apart.
+sends the same headers as two numberings. Templates that it has not announced anew by then are trusted again. IPFIX has no boot time, and [needed another fix](close-ipfix-numberings-looked-like-restarts.md).

@@ -14,7 +14,7 @@ Trusting an unchanged boot time alone was rejected: an exporting process can res
 
 **Test.** In `RebootsTest`, `twoNumberingsOfFlowsLoseNothingHoweverCloseTheyAre` and `aSecondRebootIsNoReturnToTheNumbersBeforeTheFirst`.
 
-**Cost.** None. Two IPFIX numberings of one port and domain that are under 1,000 apart still look like restarts, so their data waits for each announcement of its templates.
+**Cost.** None. [Close numberings of IPFIX](close-ipfix-numberings-looked-like-restarts.md) were fixed later.
 
 **The attempt to break it.** An independent model tester of the fixes found that [one lost datagram still stalled all flows](numberings-stalled-after-a-loss.md), so `Runs` now keeps several places,
 and that [waiting data was read with another device's template](waiting-data-read-by-another-devices-template.md).

@@ -42,8 +42,13 @@ final class ExporterTemplates {
 
   /** Returns whether the last template of this number was the same, in whichever run. */
   boolean isUnchanged(Sender sender, Template template) {
-    Learned known = ofAnyRun(sender, template.id());
-    return known != null && known.template().equals(template);
+    return template.equals(last(sender, template.id()));
+  }
+
+  /** Returns the last template of this number, in whichever run. */
+  @Nullable Template last(Sender sender, int id) {
+    Learned known = ofAnyRun(sender, id);
+    return known == null ? null : known.template();
   }
 
   private @Nullable Learned ofAnyRun(Sender sender, int id) {

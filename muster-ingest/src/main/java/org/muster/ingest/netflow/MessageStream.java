@@ -96,6 +96,27 @@ final class MessageStream {
         new SequenceGaps.Message(first, 0, header.exportMillis(), header.exportMillis()));
   }
 
+  /** Returns how far a message's number lies beyond the last one's. */
+  int distanceTo(Header header) {
+    return header.sequence() - lastSequence;
+  }
+
+  /**
+   * Returns whether a message was sent after these numbers had passed its own, and so was not
+   * overtaken. Then the step over it was from one row to another, and no loss.
+   */
+  boolean disown(Header header) {
+    boolean isApart =
+        isRestart(header)
+            || (header.sequence() - stretch.firstSequence() < 0
+                && distanceTo(header) < 0
+                && header.exportMillis() > stretch.sinceMillis());
+    if (isApart) {
+      numbers.excuse(distanceTo(header));
+    }
+    return isApart;
+  }
+
   /** Returns whether a message may belong just before this stream's first. */
   boolean mayHaveOvertaken(Header header) {
     int ahead = beginning.firstSequence() - header.sequence();

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -398,8 +399,21 @@ public final class NetflowDecoder {
   }
 
   private void read(Header header, List<DataSet> data, Supplier<String> place, long now) {
-    Message message =
-        place(header, data.stream().map(DataSet::count).reduce(Count.NONE, Count::plus), now);
+    Count count = countOf(data);
+    if (header.exporter().isIpfix()) {
+      // If a restart was none, the templates from before it give the count.
+      Count likely =
+          count.whole()
+              ? count
+              : countOf(
+                  Lists.transform(
+                      data,
+                      set ->
+                          new DataSet(
+                              set.id(), templates.last(header.sender(), set.id()), set.bytes())));
+      runs.noteRecords(header, likely.whole() ? likely.flows() + likely.options() : -1);
+    }
+    Message message = place(header, count, now);
     // Options go first, so that they hold for the flows that come with them or have waited.
     for (boolean options : new boolean[] {true, false}) {
       for (Learnt each : learnt) {
@@ -426,6 +440,10 @@ public final class NetflowDecoder {
     releaseSettled();
   }
 
+  private static Count countOf(List<DataSet> data) {
+    return data.stream().map(DataSet::count).reduce(Count.NONE, Count::plus);
+  }
+
   private void releaseSettled() {
     while (!settled.isEmpty()) {
       release(settled.removeFirst());
@@ -433,7 +451,7 @@ public final class NetflowDecoder {
   }
 
   private Message place(Header header, Count count, long now) {
-    if (numbering.isRestart(header)) {
+    if (numbering.turnTo(header, runs.previous(header.sender()))) {
       announcements.voidBoot(header.sender());
     }
     MessageStream stream = numbering.add(header, count, now);

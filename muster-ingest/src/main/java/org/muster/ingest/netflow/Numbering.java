@@ -2,9 +2,13 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.netflow.MessageStream.Count;
 
@@ -14,10 +18,12 @@ import org.muster.ingest.netflow.MessageStream.Count;
  */
 final class Numbering {
   private static final int MOST_SENDERS = 10_000;
+  private static final int MOST_RESTING = 4;
 
   private final Consumer<SequenceLoss> gaps;
   private final Consumer<Sender> whenSeparate;
   private final Cache<Sender, MessageStream> streams = bounded();
+  private final Cache<Sender, List<MessageStream>> resting = bounded();
   private final Cache<Exporter, Sender> latest = bounded();
   private final Cache<Sender, Boolean> separate = bounded();
   private long changes;
@@ -30,10 +36,48 @@ final class Numbering {
     this.whenSeparate = whenSeparate;
   }
 
-  /** Returns whether the message's port has begun to count anew. */
-  boolean isRestart(Header header) {
-    MessageStream own = streams.getIfPresent(header.sender());
-    return own != null && own.isRestart(header);
+  /**
+   * Takes up the stream that a message belongs to, since a port's rows of numbers may take turns.
+   *
+   * @param previous the message before it in its row, if that is known
+   * @return whether the port may have begun to count anew
+   */
+  boolean turnTo(Header header, @Nullable Header previous) {
+    Sender sender = header.sender();
+    MessageStream own = streams.getIfPresent(sender);
+    if (own == null || previous == null || own.distanceTo(previous) == 0) {
+      return own != null && own.isRestart(header);
+    }
+    for (MessageStream other : restingAt(sender)) {
+      if (other.distanceTo(previous) == 0) {
+        restingAt(sender).remove(other);
+        rest(sender, own);
+        streams.put(sender, other);
+        return false;
+      }
+    }
+    boolean isBelow = own.disown(header);
+    if (isBelow || own.distanceTo(previous) > 0) {
+      rest(sender, own);
+      streams.invalidate(sender);
+    }
+    return isBelow;
+  }
+
+  private List<MessageStream> restingAt(Sender sender) {
+    return resting.asMap().computeIfAbsent(sender, _ -> new ArrayList<>());
+  }
+
+  private void rest(Sender sender, MessageStream stream) {
+    List<MessageStream> others = restingAt(sender);
+    others.addFirst(stream);
+    if (others.size() > MOST_RESTING) {
+      others.removeLast().giveUpBefore(Long.MAX_VALUE);
+    }
+  }
+
+  private Iterable<MessageStream> all() {
+    return Iterables.concat(streams.asMap().values(), Iterables.concat(resting.asMap().values()));
   }
 
   MessageStream add(Header header, Count count, long nowMillis) {
@@ -60,6 +104,7 @@ final class Numbering {
       streams.put(sender, stream);
       if (own != null) {
         own.giveUpBefore(Long.MAX_VALUE);
+        rest(sender, own);
       }
     }
     return stream;
@@ -81,11 +126,11 @@ final class Numbering {
 
   /** Reports the messages that were missed before this time, and have not come since. */
   void giveUpBefore(long millis) {
-    streams.asMap().values().forEach(stream -> stream.giveUpBefore(millis));
+    all().forEach(stream -> stream.giveUpBefore(millis));
   }
 
   void endFile() {
-    streams.asMap().values().forEach(MessageStream::endFile);
+    all().forEach(MessageStream::endFile);
   }
 
   long changes() {

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.cache.Cache;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.packets.SequenceGaps;
 
 /**
@@ -27,6 +29,9 @@ final class Runs {
 
   private static final int MOST_PLACES = 16;
 
+  /** IPFIX has no boot time that would keep a later run from such a place. */
+  private static final long FAINT_FOR_MILLIS = Duration.ofMinutes(5).toMillis();
+
   /**
    * Where a row of numbers has got to. Several may take turns, as where options or each direction's
    * flows are numbered apart.
@@ -34,14 +39,33 @@ final class Runs {
    * @param since the era in which its run began
    * @param isFaint a lost or overtaken message may have left it, so only the very next number goes
    *     on from it
+   * @param numbers how many the last message took; negative if that is not known
+   * @param resumes the era of an earlier run whose very next number this row took, or else its own
+   * @param takesTurns its run has shown that it has several rows
    */
-  private record Place(long since, Header last, boolean isFaint) {}
+  private record Place(
+      long since, Header last, boolean isFaint, int numbers, long resumes, boolean takesTurns) {
+    Place taking(int count) {
+      return new Place(since, last, isFaint, count, resumes, takesTurns);
+    }
+
+    Place with(long era, boolean faint) {
+      return new Place(era, last, faint, numbers, Math.min(resumes, era), takesTurns);
+    }
+
+    boolean leadsTo(Header next) {
+      return numbers >= 0
+          && next.sequence() == last.sequence() + numbers
+          && (next.exporter().isIpfix() ? next.sequence() != 0 : haveOneBoot(last, next));
+    }
+  }
 
   /**
    * @param others where the numbers have broken off, the latest first. If they go on from one, any
    *     restart since then was none
+   * @param previous the message before the present one in its row, if that is known
    */
-  private record Run(Place present, List<Place> others) {
+  private record Run(Place present, List<Place> others, @Nullable Header previous) {
     long since() {
       return present.since();
     }
@@ -94,19 +118,33 @@ final class Runs {
     return before != null && run.since() < before.since();
   }
 
+  /** Notes the records of the IPFIX message that was noted last, each of which takes a number. */
+  void noteRecords(Header header, int records) {
+    Run run = requireNonNull(runs.getIfPresent(header.sender()));
+    remember(new Run(run.present().taking(records), run.others(), run.previous()));
+  }
+
+  /** Returns the message from which the sender's latest one goes on, if any. */
+  @Nullable Header previous(Sender sender) {
+    Run run = runs.getIfPresent(sender);
+    return run == null ? null : run.previous();
+  }
+
   private static Run first(Header header) {
-    return new Run(new Place(0, header, false), List.of());
+    return new Run(new Place(0, header, false, 1, 0, false), List.of(), null);
   }
 
   private Run after(Run run, Header header) {
     Place from =
         run.places()
             .filter(place -> mayGoOn(run, place, header))
-            .min(comparingLong(place -> skipped(place.last(), header)))
+            .min(
+                comparing((Place place) -> !place.leadsTo(header))
+                    .thenComparingLong(place -> skipped(place.last(), header)))
             .orElse(null);
     boolean restarts =
         from == null && (hasBooted(run.last(), header) || countsAnew(run.last(), header));
-    long since = from != null ? from.since() : restarts ? ++era : run.since();
+    long since = from != null ? sinceAfter(run, from, header) : restarts ? ++era : run.since();
     List<Place> others = run.places().collect(toCollection(ArrayList::new));
     boolean mayBeOvertaken =
         !restarts
@@ -115,24 +153,58 @@ final class Runs {
     if (from != null || !(restarts || mayBeOvertaken)) {
       Place left = from != null ? from : run.present();
       others.remove(left);
-      if (!isNext(left.last(), header)) {
-        others.addFirst(new Place(since, left.last(), true));
+      if (!left.leadsTo(header)) {
+        others.addFirst(left.with(since, true));
       }
     }
-    return new Run(new Place(since, header, mayBeOvertaken), keptOf(others, since, header));
+    long resumes = from != null && from.leadsTo(header) ? Math.min(from.resumes(), since) : since;
+    boolean takesTurns =
+        from != null
+            && (stepsBack(run, from, header)
+                || (from.takesTurns() && from.since() == since)
+                || run.present().takesTurns());
+    Place present = new Place(since, header, mayBeOvertaken, 1, resumes, takesTurns);
+    return new Run(present, keptOf(others, present), from == null ? null : from.last());
   }
 
-  private static List<Place> keptOf(List<Place> places, long since, Header header) {
+  /**
+   * After a loss, a new run of IPFIX may reach an old one's next number by chance. Only a step back
+   * to where it left off shows that there are two rows.
+   */
+  private long sinceAfter(Run run, Place from, Header header) {
+    if (!header.exporter().isIpfix()) {
+      return from.since();
+    }
+    if (goesOn(run.last(), header)) {
+      return run.since();
+    }
+    return stepsBack(run, from, header)
+        ? Math.min(from.since(), run.present().resumes())
+        : from.since();
+  }
+
+  private boolean stepsBack(Run run, Place from, Header header) {
+    return from.leadsTo(header) && countsAnew(run.last(), header);
+  }
+
+  private static List<Place> keptOf(List<Place> places, Place present) {
+    long since = present.since();
+    Header header = present.last();
     boolean isIpfix = header.exporter().isIpfix();
     return places.stream()
         .map(
             place -> {
               // Once the numbers have passed it, a later restart would look like a return to it.
-              boolean isPassed = (isIpfix || place.since() < since) && goesOn(place.last(), header);
-              return new Place(
-                  Math.min(place.since(), since), place.last(), place.isFaint() || isPassed);
+              boolean isPassed =
+                  ((isIpfix && !place.takesTurns()) || place.since() < since)
+                      && goesOn(place.last(), header);
+              return place.with(Math.min(place.since(), since), place.isFaint() || isPassed);
             })
-        .filter(place -> !(isIpfix && place.isFaint()))
+        .filter(
+            place ->
+                !(isIpfix && place.isFaint())
+                    || Math.abs(header.exportMillis() - place.last().exportMillis())
+                        <= FAINT_FOR_MILLIS)
         .sorted(comparing(Place::isFaint))
         .limit(MOST_PLACES)
         .toList();
@@ -143,11 +215,17 @@ final class Runs {
     if (place.equals(run.present())) {
       return goesOn(last, next);
     }
+    if (next.exporter().isIpfix() && place.leadsTo(next)) {
+      return !run.present().leadsTo(next);
+    }
     if (place.isFaint()) {
-      return isNext(last, next);
+      return place.leadsTo(next);
     }
     return goesOn(last, next)
-        && (!goesOn(run.last(), next) || (!next.exporter().isIpfix() && haveOneBoot(last, next)));
+        && (!goesOn(run.last(), next)
+            || (next.exporter().isIpfix()
+                ? place.takesTurns() && place.since() == run.since()
+                : haveOneBoot(last, next)));
   }
 
   /** A number that comes again has gone all the way round. */
@@ -157,13 +235,6 @@ final class Runs {
 
   private boolean mayHaveOvertaken(Header last, Header next) {
     return next.sequence() - last.sequence() < 0 && !countsAnew(last, next);
-  }
-
-  /** Only version 9 numbers messages, so that their headers alone can show this. */
-  private static boolean isNext(Header last, Header next) {
-    return !next.exporter().isIpfix()
-        && next.sequence() == last.sequence() + 1
-        && haveOneBoot(last, next);
   }
 
   private static boolean haveOneBoot(Header last, Header next) {
@@ -229,6 +300,9 @@ final class Runs {
         .setUptimeMillis(place.last().uptimeMillis())
         .setSequence(place.last().sequence())
         .setFaint(place.isFaint())
+        .setNumbers(place.numbers())
+        .setResumes(place.resumes())
+        .setTakesTurns(place.takesTurns())
         .build();
   }
 
@@ -240,7 +314,13 @@ final class Runs {
             saved.getUptimeMillis(),
             0,
             saved.getSequence());
-    return new Place(saved.getSince(), last, saved.getFaint());
+    return new Place(
+        saved.getSince(),
+        last,
+        saved.getFaint(),
+        saved.getNumbers(),
+        saved.getResumes(),
+        saved.getTakesTurns());
   }
 
   void restore(SavedTemplates saved) {
@@ -253,7 +333,8 @@ final class Runs {
       }
     }
     for (SavedTemplates.Run run : saved.getRunsList()) {
-      remember(new Run(placeOf(run), run.getOthersList().stream().map(Runs::placeOf).toList()));
+      remember(
+          new Run(placeOf(run), run.getOthersList().stream().map(Runs::placeOf).toList(), null));
     }
   }
 }

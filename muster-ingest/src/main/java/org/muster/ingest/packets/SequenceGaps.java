@@ -123,6 +123,14 @@ public final class SequenceGaps {
     oldestRowMillis = Math.min(oldestRowMillis, timeMillis);
   }
 
+  /** Stops awaiting the numbers around the one that lies this far from the last message's. */
+  public void excuse(int step) {
+    Map.Entry<Range<Long>, Hole> hole = holes.getEntry(lastFirst + step);
+    if (hole != null) {
+      holes.remove(hole.getKey());
+    }
+  }
+
   /** Reports all that is missing. What lies between this file and the next may be in a third. */
   public void endFile() {
     giveUpBefore(Long.MAX_VALUE);

@@ -11,12 +11,14 @@ import static org.muster.ingest.Exports.words;
 
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 
@@ -109,6 +111,41 @@ class RebootsTest {
       }
       assertThat(found.rows.size()).as("seed %d", seed).isEqualTo(arrived);
     }
+  }
+
+  @ParameterizedTest(name = "{0} apart, and the collector {1}")
+  @CsvSource({"163, runs", "-163, runs", "40, stops", "-163, stops", "-900, crashes"})
+  void closeNumberingsOfIpfixNeedNoFreshTemplate(int apart, String collector) {
+    for (int seed = 0; seed < 50; seed++) {
+      decoder = new NetflowDecoder(found, _ -> {});
+      found.rows.clear();
+      Random random = new Random(seed);
+      int[] numbers = {30_000, 30_000 + apart};
+      decode(1, ipfix(NOON, numbers[0], 0, template(2, NEW)));
+      for (int second = 1; second < 60; second++) {
+        int row = second > 50 ? second % 2 : random.nextInt(2);
+        byte[][] sets = new byte[1 + random.nextInt(3)][];
+        Arrays.fill(sets, data(256, NEW));
+        decode(1, ipfix(NOON + second, numbers[row], 0, sets));
+        numbers[row] += sets.length;
+        undergo(second > 20 ? collector : "runs");
+      }
+      assertThat(found.rows.size())
+          .as("seed %d", seed)
+          .isEqualTo(numbers[0] + numbers[1] - 60_000 - apart);
+    }
+  }
+
+  @ParameterizedTest(name = "every {0}. message arrives")
+  @ValueSource(ints = {1, 2, 3})
+  void aRebootedIpfixExporterThatPassesItsOldNumbersGetsNoOldTemplate(int step) {
+    for (int number : new int[] {0, 4, 5, 9, 10, 29, 30}) {
+      decode(1, ipfix(NOON, number, 0, template(2, OLD)));
+    }
+    for (int number = 0; number < 60; number += step) {
+      decode(1, ipfix(NOON + 9 + number, number, 0, data(256, NEW)));
+    }
+    assertThat(found.rows).isEmpty();
   }
 
   @Test

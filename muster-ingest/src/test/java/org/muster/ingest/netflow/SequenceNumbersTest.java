@@ -62,6 +62,29 @@ class SequenceNumbersTest {
             lost == 0 ? new Long[0] : new Long[] {3 * lost, null, 2 * lost, null});
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the lower first, 100@0 300@1 101@2 301@3 102@4 302@5, 0",
+    "the higher first, 300@0 100@1 301@2 101@3 302@4 102@5, 0",
+    "far apart, 100@0 9000@1 101@2 9001@3 102@4 9002@5, 0",
+    "far apart and the higher first, 9000@0 100@1 9001@2 101@3 9002@4, 0",
+    "both in each second, 100@0 300@0 301@1 101@1 302@2 102@2, 0",
+    "the higher first in each second, 300@0 100@0 301@1 101@1 302@2 102@2, 0",
+    "each loses one, 100@0 300@1 101@2 301@3 103@4 303@5 104@6 304@7, 2"
+  })
+  void twoNumberingsOfOnePortLackOnlyWhatEachHasLost(String history, String arrivals, int lost) {
+    for (String arrival : arrivals.split(" ", -1)) {
+      int number = Integer.parseInt(arrival.split("@", -1)[0]);
+      int second = Integer.parseInt(arrival.split("@", -1)[1]);
+      decode(1, version9(NOON + second, number, 0, version9FlowSets(Map.of(1, 60))));
+      decode(1, flows(NOON + second, 2 * number, 2));
+    }
+    assertThat(gaps())
+        .as(history)
+        .hasSize(2 * lost)
+        .allMatch(gap -> gap.records() == null || gap.records() == 2);
+  }
+
   @Test
   void aGapReachesBackAsFarAsTheFlowsBeforeItBegan() {
     decode(1, ipfix(NOON, 0, 0, flowSets(Map.of(150, NOON - 300))));
