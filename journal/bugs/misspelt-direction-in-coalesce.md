@@ -6,8 +6,9 @@
 
 **Cause.** The check needed a bare column and a literal.
 
-**Fix.** It looks through `coalesce`, and knows that a subnet is no address.
+**Fix.** It looks through `coalesce`, and warns whenever an address is equated with a `cidr`, or with an `inet` that comes from a list or a constant with a prefix.
+A first fix knew only calls of `subnet` with under 32 bits. It missed `VALUES`, lists, the blocklist and IPv6.
 
-**Test.** `DoubtfulTestsTest.anAddressIsNeverASubnet`, and a case of `WarningsIT.anEmptyAnswerHasJustTheWarningThatExplainsIt`.
+**Test.** `DoubtfulTestsTest.anAddressIsNeverANetworkWhereverThatComesFrom`, and a case of `WarningsIT.anEmptyAnswerHasJustTheWarningThatExplainsIt`.
 
-**Cost.** None. A network in `VALUES` or in a list is still compared by `=` as written, without a warning.
+**Cost.** A `cidr` column that holds only single addresses gets the warning too.

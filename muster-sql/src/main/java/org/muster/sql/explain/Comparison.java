@@ -54,7 +54,7 @@ record Comparison(Operator operator, List<Term> subjects, List<Object> constants
     return new Comparison(test.operator(), subjects, constants);
   }
 
-  private static Term withoutCasts(Term term) {
+  static Term withoutCasts(Term term) {
     return term.is(Operator.CAST) ? withoutCasts(term.argumentsOf(Operator.CAST).getFirst()) : term;
   }
 }

@@ -25,6 +25,7 @@ import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Variable;
 
 /** Finds the comparisons of a question that are valid, but may not mean what the analyst thinks. */
 public final class DoubtfulTests {
@@ -33,6 +34,7 @@ public final class DoubtfulTests {
 
   private final List<Member> members;
   private final Origins origins = new Origins(Origins::maskedInLogs);
+  private final Origins prefixes = new Origins(DoubtfulTests::broughtPrefixes);
   private final BroughtPseudonyms brought;
   private final MaskingEffects masking = new MaskingEffects(origins);
   private final Set<Node> visited = Sets.newIdentityHashSet();
@@ -73,14 +75,16 @@ public final class DoubtfulTests {
     }
     node.inputs().forEach(this::visit);
     origins.add(node);
+    prefixes.add(node);
     List<Comparison> comparisons = Comparison.allIn(node);
     masking.inspect(node, comparisons);
     brought.inspect(node, comparisons);
     for (Comparison test : comparisons) {
       if (test.isEquality()
-          && test.subjects().stream().anyMatch(DoubtfulTests::isWideSubnet)
-          && test.subjects().stream().anyMatch(this::isStoredAddress)) {
-        note("An address never equals a subnet. Write <<= to test whether it lies in it.");
+          && test.subjects().stream().anyMatch(this::holdsNetworks)
+          && test.subjects().stream().anyMatch(term -> term.type().equals(SqlType.INET))) {
+        note(
+            "An address never equals a network of several, such as a subnet or one in a list. Write <<= to test whether it lies in it.");
       }
       if (test.isEquality() && test.subjects().size() == 1) {
         test.constants()
@@ -119,15 +123,27 @@ public final class DoubtfulTests {
     }
   }
 
-  private static boolean isWideSubnet(Term term) {
-    return term.is(Operator.SUBNET)
-        && term.argumentsOf(Operator.SUBNET).get(1) instanceof Constant bits
-        && bits.value() instanceof Number length
-        && length.intValue() < Integer.SIZE;
+  /** A text that is cast to inet has a prefix by its type, though it seldom has one in fact. */
+  private boolean holdsNetworks(Term term) {
+    return term.type().equals(SqlType.CIDR)
+        || (term.type().equals(SqlType.PREFIXED) && prefixes.isTraced(term));
   }
 
-  private boolean isStoredAddress(Term term) {
-    return term.type().equals(SqlType.INET) && origins.originOf(term).isPresent();
+  /** The columns in which a question brings an inet that is known to have a prefix. */
+  private static List<Variable> broughtPrefixes(Node node) {
+    Stream<Term> terms =
+        node instanceof Node.Values values
+            ? values.rows().stream().flatMap(List::stream)
+            : node.terms().stream();
+    boolean brings =
+        node instanceof Node.ListScan
+            || terms.anyMatch(
+                term ->
+                    Comparison.withoutCasts(term) instanceof Constant constant
+                        && constant.value() instanceof IpNetwork);
+    return node.outputs().stream()
+        .filter(column -> brings && column.type().equals(SqlType.PREFIXED))
+        .toList();
   }
 
   private void note(String mistake) {

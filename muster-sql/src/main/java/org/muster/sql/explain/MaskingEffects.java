@@ -76,7 +76,7 @@ final class MaskingEffects {
   }
 
   private boolean sorts(List<Order> order) {
-    return order.stream().map(Order::term).anyMatch(origins::isMasked);
+    return order.stream().map(Order::term).anyMatch(origins::isTraced);
   }
 
   private boolean isAffected(WindowFunction call, Collection<? extends Term> keys) {
@@ -88,13 +88,13 @@ final class MaskingEffects {
     return sorts(measure.order())
         || switch (measure.kind()) {
           case COUNT, STRING_AGG -> measure.distinct() && mixesSites(measure.arguments(), keys);
-          default -> measure.arguments().stream().anyMatch(origins::isMasked);
+          default -> measure.arguments().stream().anyMatch(origins::isTraced);
         };
   }
 
   private boolean isAffected(Comparison comparison, Node node) {
     List<Term> subjects = comparison.subjects();
-    if (subjects.stream().noneMatch(origins::isMasked)) {
+    if (subjects.stream().noneMatch(origins::isTraced)) {
       return false;
     }
     if (subjects.size() == 1) {
@@ -110,7 +110,7 @@ final class MaskingEffects {
   private boolean mixesSites(Collection<? extends Term> values, Collection<? extends Term> keys) {
     Set<List<Node>> bySite = scansOf(keys.stream().filter(this::isSite).toList());
     return values.stream()
-        .filter(origins::isMasked)
+        .filter(origins::isTraced)
         .map(origins::originOf)
         .anyMatch(origin -> origin.isEmpty() || !bySite.contains(origin.get().scans()));
   }

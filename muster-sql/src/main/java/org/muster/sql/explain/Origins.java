@@ -26,15 +26,15 @@ final class Origins {
   record Origin(String column, List<Node> scans) {}
 
   private final Map<Term, Origin> copies = new HashMap<>();
-  private final Set<Term> masked = new HashSet<>();
+  private final Set<Term> derived = new HashSet<>();
 
-  private final Function<Node, Collection<Variable>> maskedSources;
+  private final Function<Node, Collection<Variable>> traced;
 
   /**
-   * @param maskedSources those of a node's outputs in which pseudonyms enter the question
+   * @param traced those of a node's outputs to follow, such as those in which pseudonyms enter
    */
-  Origins(Function<Node, Collection<Variable>> maskedSources) {
-    this.maskedSources = maskedSources;
+  Origins(Function<Node, Collection<Variable>> traced) {
+    this.traced = traced;
   }
 
   /** The stored columns that a node reads, and that sites mask. */
@@ -48,7 +48,7 @@ final class Origins {
 
   /** Learns a node's outputs. Those of its inputs must be known. */
   void add(Node node) {
-    masked.addAll(maskedSources.apply(node));
+    derived.addAll(traced.apply(node));
     switch (node) {
       case Node.Scan scan -> scan.columns().forEach((variable, at) -> read(variable, scan, at));
       case Node.Project project -> project.assignments().forEach(this::define);
@@ -74,12 +74,12 @@ final class Origins {
     return originOf(term).map(Origin::column).orElse("");
   }
 
-  /** Whether a value is made from a column that sites mask. A test's result is no such value. */
-  boolean isMasked(Term term) {
-    return masked.contains(term)
+  /** Whether a value is made from a traced column. A test's result is no such value. */
+  boolean isTraced(Term term) {
+    return derived.contains(term)
         || (term instanceof Apply apply
             && !apply.type().equals(SqlType.BOOLEAN)
-            && apply.arguments().stream().anyMatch(this::isMasked));
+            && apply.arguments().stream().anyMatch(this::isTraced));
   }
 
   private void read(Variable variable, Node.Scan scan, int position) {
@@ -112,8 +112,8 @@ final class Origins {
   }
 
   private void derive(Variable variable, List<Term> sources) {
-    if (sources.stream().anyMatch(this::isMasked)) {
-      masked.add(variable);
+    if (sources.stream().anyMatch(this::isTraced)) {
+      derived.add(variable);
     }
   }
 

@@ -146,13 +146,44 @@ class DoubtfulTestsTest {
         .hasMessageContaining("ask this site by name");
   }
 
-  @Test
-  void anAddressIsNeverASubnet() {
-    assertThat(
-            cautionsOf("FROM flows WHERE src_ip = subnet('203.0.113.7', 24)")
-                .getWarnings(0)
-                .getMessage())
-        .contains("never equals");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      1 | WHERE src_ip = subnet('203.0.113.7', 24)
+      1 | WHERE src_ip = subnet('2001:db8::7', 64)
+      1 | WHERE src_ip IN (SELECT subnet(dst_ip, 24) FROM firewall)
+      1 | JOIN (VALUES ('203.0.113.0/24'::inet), ('192.0.2.1')) v (ip) ON src_ip = ip
+      1 | WHERE src_ip IN (VALUES ('203.0.113.0/24'::cidr))
+      1 | WHERE src_ip IN (SELECT '192.0.2.1'::inet UNION SELECT '203.0.113.0/24'::inet)
+      1 | WHERE src_ip IN (SELECT mixed FROM iocs)
+      1 | WHERE src_ip NOT IN (SELECT net FROM iocs)
+      1 | JOIN iocs ON mixed IN (src_ip, dst_ip)
+      1 | JOIN iocs ON coalesce(src_ip, dst_ip) = net
+      1 | WHERE src_ip = ANY ('{192.0.2.1,203.0.113.0/24}'::inet[])
+      1 | JOIN blocklist ON src_ip = network
+      0 | JOIN (VALUES ('203.0.113.1/32'::inet), ('192.0.2.1')) v (ip) ON src_ip = ip
+      0 | WHERE src_ip IN (SELECT host FROM iocs)
+      0 | WHERE src_ip IN (SELECT note::inet FROM iocs)
+      0 | JOIN iocs ON src_ip <<= mixed
+      0 | JOIN iocs ON subnet(src_ip, 24) = net
+      """)
+  void anAddressIsNeverANetworkWhereverThatComesFrom(int warnings, String test) {
+    AttachedList iocs =
+        AttachedList.of(
+            "iocs",
+            List.of(
+                new AttachedList.Column("mixed", "inet"),
+                new AttachedList.Column("net", "cidr"),
+                new AttachedList.Column("host", "inet"),
+                new AttachedList.Column("note", "text")),
+            List.of(Arrays.asList("203.0.113.0/24", "2001:db8::/64", "192.0.2.1", "192.0.2.1")));
+
+    assertThat(cautionsOf("SELECT 1 FROM flows " + test, List.of(iocs), false).getWarningsList())
+        .hasSize(warnings)
+        .allMatch(warning -> warning.getMessage().contains("never equals"));
   }
 
   private static Cautions cautionsOf(String sql) {
