@@ -23,7 +23,12 @@ final class ReopeningDatabase implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningDatabase.class);
 
   /** What lasts from one opening until the next failure. */
-  record Open(Database database, Ledger ledger, LatestBatches latest, Tombstones tombstones) {}
+  record Open(
+      Database database,
+      Ledger ledger,
+      LatestBatches latest,
+      Tombstones tombstones,
+      SilentHours silentHours) {}
 
   interface Work<T> {
     T run(Open open) throws SQLException, IOException;
@@ -214,7 +219,7 @@ final class ReopeningDatabase implements Closeable {
     }
     pins.publish(head);
     closing = null;
-    return new Open(database, ledger, new LatestBatches(), tombstones);
+    return new Open(database, ledger, new LatestBatches(), tombstones, new SilentHours());
   }
 
   private StoreException wentBackFailure() {

@@ -36,6 +36,7 @@ public final class Snapshot implements AutoCloseable {
   private final Connection connection;
   private final LatestBatches latest;
   private final Tombstones tombstones;
+  private final SilentHours silentHours;
   private final Database database;
   private final Twin twin;
   private final Runnable release;
@@ -53,6 +54,7 @@ public final class Snapshot implements AutoCloseable {
     this.twin = twin;
     latest = open.latest();
     tombstones = open.tombstones();
+    silentHours = open.silentHours();
     this.site = site;
     this.head = head;
     this.unstored = unstored;
@@ -90,6 +92,19 @@ public final class Snapshot implements AutoCloseable {
       read(_ -> covered.addAllGaps(Gaps.touching(connection, head, unstored, affected)));
     }
     return covered.build();
+  }
+
+  /**
+   * Whether logs have hours without a record in a question's window. Nothing is sought if the
+   * oldest record shows already that they do not span it.
+   *
+   * @param read the times that it reads of each table
+   */
+  public CoveredSite.Silence silenceIn(Period window, Supplier<Map<Table, Period>> read)
+      throws SQLException {
+    return head.oldestRecord().filter(oldest -> oldest <= window.fromMicros() / 1000).isEmpty()
+        ? CoveredSite.Silence.NONE_KNOWN
+        : silentHours.of(this, Maps.transformValues(read.get(), window::intersect));
   }
 
   public Head head() {

@@ -226,6 +226,14 @@ public final class TableReader {
     return known;
   }
 
+  /** The segments of which this snapshot has every row. */
+  List<Segment> wholeSegments(Table table) throws SQLException {
+    return segments(table).stream()
+        .filter(each -> each.lastBatch() <= head.sequence() && each.liesWithin(head.retained()))
+        .filter(each -> tombstonesIn(each.period()).isEmpty())
+        .toList();
+  }
+
   /** The segments that may have a wanted row. */
   private List<Segment> candidates(
       Table table, Period period, Restriction.@Nullable Addresses addresses) throws SQLException {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.CoveredSite.Silence;
 
 class SiteStoreTest {
   private static final String HEADER = "ts,src_ip,dst_ip,proto,action,rule\n";
@@ -70,6 +72,34 @@ class SiteStoreTest {
       assertThat(select(snapshot, "network_bits, reason", Table.BLOCKLIST))
           .containsExactly("128 a, \"b\"\nand a longer é", "8 null");
       assertThat(snapshot.covered().getNewestRecordMillis()).isEqualTo(1_799_067_600_123L);
+    }
+  }
+
+  @Test
+  void aStrayOldRowDoesNotMakeALogSpanAWindow() throws Exception {
+    flowsAt("2026-12-29T13:00", "2027-01-04T12:30", "2027-01-04T13:30");
+    assertThat(silenceSince("2026-12-30T14:00", Table.FLOWS)).isEqualTo(Silence.SOME_HOURS);
+    assertThat(silenceSince("2027-01-04T11:00", Table.FLOWS)).isEqualTo(Silence.SOME_HOURS);
+    assertThat(silenceSince("2027-01-04T12:00", Table.FLOWS)).isEqualTo(Silence.NONE_KNOWN);
+    assertThat(silenceSince("2027-01-04T12:00", Table.FIREWALL)).isEqualTo(Silence.ALL_HOURS);
+
+    flowsAt("2027-01-04T11:30");
+    assertThat(silenceSince("2027-01-04T11:00", Table.FLOWS)).isEqualTo(Silence.NONE_KNOWN);
+  }
+
+  private void flowsAt(String... minutes) throws Exception {
+    String rest = ":00Z,192.0.2.1,192.0.2.2,6,1,1\n";
+    csv(Table.FLOWS, "ts,src_ip,dst_ip,proto,packets,bytes\n" + String.join(rest, minutes) + rest);
+  }
+
+  private static long millis(String minute) {
+    return Instant.parse(minute + ":00Z").toEpochMilli();
+  }
+
+  private Silence silenceSince(String minute, Table table) throws Exception {
+    Period window = new Period(1000 * millis(minute), 1000 * millis("2027-01-04T14:05"));
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.silenceIn(window, () -> Map.of(table, Period.ALWAYS));
     }
   }
 

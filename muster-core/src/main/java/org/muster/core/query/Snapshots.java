@@ -11,6 +11,9 @@ public final class Snapshots {
   /** A site that has more must join them, so that a large pact's manifest stays small. */
   public static final int MOST_GAPS = 12;
 
+  /** Exporters report late, so a site's logs may end this long before a window does. */
+  public static final long USUAL_LAG_MILLIS = 600_000;
+
   private static final Pattern GAP_CAUSE = Pattern.compile("[a-z_]{1,32}");
 
   private Snapshots() {}

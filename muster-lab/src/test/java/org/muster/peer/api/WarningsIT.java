@@ -27,7 +27,6 @@ import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -86,7 +85,6 @@ class WarningsIT {
   }
 
   @Test
-  @ExpectedFailure("stray-old-row-silences-the-warning-about-a-window")
   void aQuestionAboutAnEmptyLogWarnsOfItsWindow() throws IOException {
     String sql = "SELECT count(*) FROM firewall WHERE ts > now() - INTERVAL '30 minutes'";
     assertThat(pact.site(0).client().ask(Question.of(sql)).warnings())

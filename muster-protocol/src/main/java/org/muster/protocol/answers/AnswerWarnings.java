@@ -27,9 +27,6 @@ import org.muster.core.schema.Timestamps;
 /** What a reader should know about an answer, besides its manifest. */
 final class AnswerWarnings {
 
-  /** Exporters report late, so a site's logs may end this long before a window does. */
-  private static final long USUAL_LAG_MILLIS = 600_000;
-
   private static final int NAMES_SHOWN = 5;
   private static final ImmutableSet<Decline.Rule> RULES_OF_SIZE =
       ImmutableSet.of(
@@ -120,11 +117,14 @@ final class AnswerWarnings {
     int none = 0;
     for (CoveredSite site : manifest.getCoveredList()) {
       if (!site.hasOldestRecordMillis()
+          || site.getSilence() == CoveredSite.Silence.ALL_HOURS
           || site.getOldestRecordMillis() > cautions.getUntilMillis()
           || site.getNewestRecordMillis() < cautions.getFromMillis()) {
         none++;
-      } else if (site.getOldestRecordMillis() <= cautions.getFromMillis()
-          && site.getNewestRecordMillis() + USUAL_LAG_MILLIS >= cautions.getUntilMillis()) {
+      } else if (site.getSilence() == CoveredSite.Silence.NONE_KNOWN
+          && site.getOldestRecordMillis() <= cautions.getFromMillis()
+          && site.getNewestRecordMillis() + Snapshots.USUAL_LAG_MILLIS
+              >= cautions.getUntilMillis()) {
         whole++;
       }
     }
@@ -142,7 +142,7 @@ final class AnswerWarnings {
                     + (covered - whole - none)
                     + " a part, and those of "
                     + none
-                    + " none of it. The manifest gives each site's oldest and newest record."
+                    + " none of it. A log does not span an hour in which it has no record. The manifest gives each site's oldest and newest record."
                     + (cautions.getFromMillis() <= Timestamps.MIN_MILLIS
                         ? " A condition on time is no plain bound on ts, so all times count."
                         : "")));

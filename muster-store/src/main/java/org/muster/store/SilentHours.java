@@ -1,0 +1,102 @@
+package org.muster.store;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.sql.SQLException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite.Silence;
+import org.muster.core.query.Snapshots;
+
+/**
+ * Finds whether a log has hours without a record. It remembers what it has seen, so that most
+ * questions take no statement. Thread-safe.
+ */
+final class SilentHours {
+  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
+  private static final int MOST_FINDINGS = 20_000;
+
+  /** Hours of one log, counted from 1970. The last is included. */
+  private record Hours(Table table, long first, long last) {
+    Period period() {
+      return new Period(first * HOUR_MICROS, (last + 1) * HOUR_MICROS);
+    }
+  }
+
+  private record Finding(boolean hasRecord, long sequence, long withdrawalSequence) {}
+
+  private final Cache<Hours, Finding> findings =
+      CacheBuilder.newBuilder().maximumSize(MOST_FINDINGS).build();
+
+  Silence of(Snapshot snapshot, Map<Table, Period> windows) throws SQLException {
+    Set<Silence> ofEach = EnumSet.noneOf(Silence.class);
+    for (Table table : StoredTables.LOGS) {
+      Period window = windows.get(table);
+      if (window != null && !window.isEmpty()) {
+        ofEach.add(of(snapshot, table, window));
+      }
+    }
+    return ofEach.stream().reduce((_, _) -> Silence.SOME_HOURS).orElse(Silence.NONE_KNOWN);
+  }
+
+  private Silence of(Snapshot snapshot, Table table, Period window) throws SQLException {
+    long first = hourOf(window.fromMicros());
+    long lastDue = hourOf(window.untilMicros() - 1000 * Snapshots.USUAL_LAG_MILLIS);
+    long last = hourOf(window.untilMicros() - 1);
+    if (!hasRecord(snapshot, new Hours(table, Math.min(first, lastDue), last))) {
+      return Silence.ALL_HOURS;
+    }
+    for (long hour = first; hour <= lastDue; hour++) {
+      if (!hasRecord(snapshot, new Hours(table, hour, hour))) {
+        return Silence.SOME_HOURS;
+      }
+    }
+    return Silence.NONE_KNOWN;
+  }
+
+  private boolean hasRecord(Snapshot snapshot, Hours hours) throws SQLException {
+    Finding known = findings.getIfPresent(hours);
+    boolean found =
+        known != null && stillHolds(known, snapshot, hours.table())
+            ? known.hasRecord()
+            : search(snapshot, hours);
+    note(hours, found, snapshot.head());
+    return found;
+  }
+
+  private static boolean stillHolds(Finding known, Snapshot snapshot, Table table) {
+    return known.sequence() <= snapshot.head().sequence()
+        && known.withdrawalSequence() == snapshot.head().withdrawalSequence()
+        && (known.hasRecord()
+            || snapshot.batchesAfter(table, known.sequence()).filter(List::isEmpty).isPresent());
+  }
+
+  /** Also notes the hours in which segments begin, which spares a statement for each. */
+  private boolean search(Snapshot snapshot, Hours hours) throws SQLException {
+    boolean[] found = {false};
+    snapshot.read(
+        reader -> {
+          for (Segment segment : reader.wholeSegments(hours.table())) {
+            long hour = hourOf(segment.firstMicros());
+            note(new Hours(hours.table(), hour, hour), true, snapshot.head());
+          }
+          String rows = reader.rows(hours.table(), new Restriction(hours.period(), null));
+          found[0] =
+              Database.number(reader.connection(), "SELECT max(1) FROM (FROM " + rows + " LIMIT 1)")
+                  .isPresent();
+        });
+    return found[0];
+  }
+
+  private void note(Hours hours, boolean hasRecord, Head head) {
+    findings.put(hours, new Finding(hasRecord, head.sequence(), head.withdrawalSequence()));
+  }
+
+  private static long hourOf(long micros) {
+    return Math.floorDiv(micros, HOUR_MICROS);
+  }
+}
