@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import static org.muster.store.Period.HOUR_MICROS;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.sql.SQLException;
@@ -7,7 +9,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite.Silence;
 import org.muster.core.query.Snapshots;
@@ -17,7 +18,6 @@ import org.muster.core.query.Snapshots;
  * questions take no statement. Thread-safe.
  */
 final class SilentHours {
-  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
   private static final int MOST_FINDINGS = 20_000;
 
   /** Hours of one log, counted from 1970. The last is included. */

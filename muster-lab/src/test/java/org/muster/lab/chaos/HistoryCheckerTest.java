@@ -146,7 +146,8 @@ class HistoryCheckerTest {
                             false,
                             null,
                             0,
-                            List.of()))
+                            List.of(),
+                            null))
                 .toList(),
             missing.stream()
                 .map(site -> new Answer.Missing(SeededPact.siteName(site), "late"))

@@ -59,6 +59,7 @@ class StandingQuestionsIT {
   void itReportsScansThroughTheLossOfASiteAndACrashOfItsPeer() throws Exception {
     PactSite home = pact.site(0);
     DescribedApi api = new DescribedApi(home);
+    long earlier = RunningPact.total(List.of(home), "answer_copies");
     api.call(
         "PUT /v1/saved-questions/scans",
         """
@@ -81,7 +82,9 @@ class StandingQuestionsIT {
     long copies = RunningPact.total(List.of(home), "answer_copies");
     pact.site(2).process().kill();
     awaitStatus(api, status -> status.at("/last_tick/covered").asInt() == 2);
-    assertThat(RunningPact.total(List.of(home), "answer_copies")).isEqualTo(copies).isOne();
+    assertThat(RunningPact.total(List.of(home), "answer_copies"))
+        .isEqualTo(copies)
+        .isEqualTo(earlier + 1);
 
     isWebhookUp = false;
     plantScan(1, "192.0.2.2");
@@ -107,6 +110,40 @@ class StandingQuestionsIT {
     assertThat(api.call("GET" + STANDING, "").status()).isEqualTo(404);
   }
 
+  @Test
+  void itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        """
+        {"question": {"sql": "SELECT DISTINCT src_ip FROM flows WHERE src_ip <<= '203.0.113.0/24' \
+        AND ts BETWEEN now() - INTERVAL '4 seconds' AND now()"}}""");
+    api.call(
+        "PUT" + STANDING,
+        "{\"every_ms\": 1000, \"webhook\": \"http://127.0.0.1:%d\"}"
+            .formatted(webhook.getAddress().getPort()));
+    awaitTickAfter(api, Instant.now());
+    Instant scanned = Instant.now();
+    plantScan(1, "203.0.113.1", scanned);
+    awaitTickAfter(api, scanned.plusSeconds(8));
+    plantScan(2, "203.0.113.2", scanned);
+    await().atMost(Duration.ofMinutes(1)).until(() -> received.size() > 1);
+    awaitTickAfter(api, Instant.now().plusSeconds(3));
+    api.call("DELETE /v1/saved-questions/scans", "");
+
+    assertThat(received)
+        .map(event -> event.path("appeared").toString())
+        .containsExactly("[[\"203.0.113.1\"]]", "[[\"203.0.113.2\"]]");
+  }
+
+  private static void awaitTickAfter(DescribedApi api, Instant time) {
+    awaitStatus(
+        api,
+        status ->
+            status.at("/last_tick/covered").asInt() == 3
+                && Instant.parse(status.at("/last_tick/as_of").asText()).isAfter(time));
+  }
+
   private static void awaitStatus(DescribedApi api, Predicate<JsonNode> condition) {
     await()
         .atMost(Duration.ofMinutes(1))
@@ -114,9 +151,13 @@ class StandingQuestionsIT {
   }
 
   private static void plantScan(int site, String source) throws Exception {
+    plantScan(site, source, Instant.now());
+  }
+
+  private static void plantScan(int site, String source, Instant time) throws Exception {
     String batch =
         "ts,duration_ms,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes,tcp_flags\n"
-            + "%s,,%s,10.0.0.1,,22,6,1,60,2\n".formatted(Instant.now(), source);
+            + "%s,,%s,10.0.0.1,,22,6,1,60,2\n".formatted(time, source);
     assertThat(new DescribedApi(pact.site(site)).call("POST /v1/tables/flows", batch).status())
         .isEqualTo(200);
   }

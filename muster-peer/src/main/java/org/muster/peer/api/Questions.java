@@ -77,14 +77,11 @@ public interface Questions {
     /** The same question, once so much of its time has gone. */
     public Question after(Duration taken) {
       long left = Math.max(1, terms.getDeadlineMillis() - taken.toMillis());
-      return new Question(
-          analyst,
-          sql,
-          asOfMillis,
-          terms.toBuilder().setDeadlineMillis(left).build(),
-          lists,
-          isLocal,
-          warnings);
+      return under(terms.toBuilder().setDeadlineMillis(left).build());
+    }
+
+    public Question under(Terms others) {
+      return new Question(analyst, sql, asOfMillis, others, lists, isLocal, warnings);
     }
 
     public Question reading(AnswerTable table) {

@@ -70,7 +70,10 @@ class StandingQuestionTest {
 
     String rows = "";
     String warnings = "";
-    final Map<String, Boolean> isBehind = new HashMap<>();
+
+    /** What the sites tell the next tick that asks. */
+    final Map<String, Revisits.Span> late = new HashMap<>();
+
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -93,25 +96,29 @@ class StandingQuestionTest {
       whileAsked.run();
       if (failure != null) {
         return new Result(failure, 0, 9);
-      } else if (!test.test(answer("draft"))) {
+      } else if (!test.test(answer("draft", asked))) {
         return new Result(new Verdict.Unstored(), budgetShare, 9);
       } else if (crashesWhileStoring) {
         crashesWhileStoring = false;
         throw new InterruptedException();
       }
       stored++;
-      return new Result(new Verdict.Answered(answer("answer-" + stored)), budgetShare, 9);
+      return new Result(new Verdict.Answered(answer("answer-" + stored, asked)), budgetShare, 9);
     }
 
-    private ByteString answer(String id) {
+    private ByteString answer(String id, Question asked) {
       ArrayNode covered = JSON.createArrayNode();
-      isBehind.forEach(
-          (site, behind) -> {
-            ArrayNode gaps = covered.addObject().put("site", site).putArray("gaps");
-            if (behind) {
-              gaps.addObject().put("cause", "not_stored");
-            }
-          });
+      if (asked.terms().hasEarlierTicks()) {
+        late.forEach(
+            (site, ticks) ->
+                covered
+                    .addObject()
+                    .put("site", site)
+                    .putObject("late_records")
+                    .put("from", Timestamps.format(ticks.fromMillis()))
+                    .put("to", Timestamps.format(ticks.toMillis())));
+        late.clear();
+      }
       return ByteString.copyFromUtf8(
           SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows))
               .replace("\"covered\": []", "\"covered\": " + covered)
@@ -452,10 +459,8 @@ class StandingQuestionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void ticksAreAskedAgainOnceASiteHasStoredTheirRecords(boolean wereMadeUp) throws Exception {
-    pact.isBehind.put("always", true);
     pass(1);
     long scannedAt = now + 2 * MINUTE;
-    pact.isBehind.put("here", true);
     if (wereMadeUp) {
       now += 5 * MINUTE;
       restart();
@@ -466,7 +471,7 @@ class StandingQuestionTest {
     assertThat(pact.asOfs).hasSize(6).endsWith(now);
 
     restart();
-    pact.isBehind.put("here", false);
+    pact.late.put("here", new Revisits.Span(scannedAt - MINUTE, scannedAt + MINUTE));
     pact.rowsAsOf.put(scannedAt, SCAN);
     pass(1);
     catchUp();
@@ -479,16 +484,51 @@ class StandingQuestionTest {
   }
 
   @Test
-  void aGapThatOnlyAnOldTickSeesHasItAskedOnceMoreAndRepeatsNoNews() throws Exception {
+  void ticksThatAreAskedAgainRepeatNoNewsAndDoNotHoldUpThePresent() throws Exception {
     long old = now + MINUTE;
-    pact.whileAsked = () -> pact.isBehind.put("there", pact.asOfs.getLast() == old);
-    pass(1);
-    pact.rowsAsOf.put(old, "");
-    pact.rows = SCAN;
+    pact.rowsAsOf.put(old, SCAN);
+    pass(80);
+    pact.rowsAsOf.put(old, SCAN + ", ['192.0.2.2', 1, 1]");
+    pact.rows = "['192.0.2.3', 1, 1]";
+    for (int minute = 0; minute < 10; minute++) {
+      pact.late.put("there", new Revisits.Span(old, old + 9 * MINUTE));
+      pact.asOfs.clear();
+      pass(1);
+      catchUp();
+      restart();
+      assertThat(pact.asOfs).hasSize(5).startsWith(now);
+    }
+
+    assertThat(posted)
+        .extracting(event -> event.at("/appeared/0/0").asText())
+        .containsExactly("192.0.2.1", "192.0.2.3", "192.0.2.2");
+  }
+
+  @Test
+  void lateRecordsOfTooManyTicksAreReportedAsSkipped() throws Exception {
+    question.renew(new Settings("scans", "alice", MINUTE, 999 * MINUTE, null, List.of(), false));
+    long first = now + MINUTE;
+    pass(300);
+    pact.late.put("there", new Revisits.Span(0, first + 250 * MINUTE));
     pass(1);
     catchUp();
 
-    assertThat(pact.asOfs).containsExactly(old, now, old, now);
+    assertThat(status().at("/events/1/from").asText()).isEqualTo(Timestamps.format(first));
+    assertThat(status().at("/events/1/until").asText())
+        .isEqualTo(Timestamps.format(first + 10 * MINUTE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void overloadedTicksAreMadeUp(int overloaded) throws Exception {
+    pass(1);
+    pact.failure = new Verdict.Overloaded("Busy.");
+    pass(overloaded);
+    pact.rowsAsOf.put(now, SCAN);
+    pact.failure = null;
+    pass(1);
+    catchUp();
+
     assertThat(values("type")).containsExactly("rows");
   }
 
