@@ -13,7 +13,6 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.AddedFunctions;
-import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.JsonPages;
@@ -79,7 +78,7 @@ final class Contributions {
       if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      CoveredSite covered = snapshot.covered(() -> ScanPeriods.of(query.getPlan()));
+      CoveredSite covered = ManifestLine.of(snapshot, query);
       if (!query.getFullManifest()) {
         // That asker cannot show gaps, so its answer would look complete.
         if (covered.getGapsCount() > 0) {
@@ -99,7 +98,7 @@ final class Contributions {
       // The rows in memory are masked, so a site that masks reads its store.
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
-          snapshot.covered(() -> ScanPeriods.of(query.getPlan())),
+          ManifestLine.of(snapshot, query),
           computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
