@@ -10,6 +10,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Two numberings on one port gave false losses](two-numberings-gave-false-losses.md)
+- [Two close IPFIX numberings on one port looked like restarts](close-ipfix-numberings-looked-like-restarts.md)
 - [A pattern lost, in silence, the files that came and were archived while the peer was down](pattern-passed-over-archived-files.md)
 - [Two numberings and one lost datagram stalled all of an exporter's flows](numberings-stalled-after-a-loss.md)
 - [A second device's equal lines were skipped in silence](second-devices-equal-lines-were-skipped.md)
@@ -122,6 +124,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A blocklist that had once been withdrawn was never loaded again](withdrawn-list-never-loaded-again.md)
+- [A standing question never reported a record that came after its window](standing-question-missed-late-records.md)
+- [One or two overloaded ticks were neither made up nor reported](overloaded-ticks-vanished.md)
+- [Naming a device stored its earlier lines again](named-device-stored-unnamed-lines-again.md)
+- [A clock that had been ahead left a gap that ran into tomorrow](gap-of-a-stop-ran-into-tomorrow.md)
 - [Released rows that were withdrawn count as stored](withdrawn-released-rows-count-as-stored.md)
 - [Waiting data was read with another device's template](waiting-data-read-by-another-devices-template.md)
 - [Running totals counted twice after the collector's clock was corrected](totals-counted-twice-after-a-corrected-clock.md)
@@ -401,6 +408,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [An erasure left held records that spelt its IPv6 address otherwise](erasure-missed-other-spellings.md)
 - [A replayed frame of 0.2.0 turned encryption off](replayed-frame-turned-encryption-off.md)
 - [A relay could pass off another site's encrypted frame as its own](relay-could-pass-off-an-envelope-as-its-own.md)
 - [An own address before a word got another host's pseudonym, or none](own-address-before-a-word-was-misread.md)
@@ -450,6 +458,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A shipper's retry of one record was held](retry-of-one-record-was-held.md)
 - [A site whose engine worked again was still taken for mute](recovered-site-stayed-mute.md)
 - [Starting sites were taken for overload](starting-sites-were-taken-for-overload.md)
 - [A ranking that showed `rule` used up the hour](ranking-by-rule-used-up-the-hour.md)
