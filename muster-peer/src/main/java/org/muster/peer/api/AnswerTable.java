@@ -11,7 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
 import org.muster.protocol.verification.SignedAnswer;
@@ -27,7 +29,11 @@ import org.muster.sql.tree.SqlType;
  * @param warnings what its own warnings mean for the new answer
  */
 public record AnswerTable(
-    AttachedList list, Set<String> readers, List<Warning> warnings, AnswerBasis basis) {
+    AttachedList list,
+    Audience audience,
+    Set<String> readers,
+    List<Warning> warnings,
+    AnswerBasis basis) {
   /** Its rows take about ten times as much while they are read. */
   private static final int MOST_BYTES = 4 << 20;
 
@@ -46,6 +52,7 @@ public record AnswerTable(
       answer.rows().forEach(row -> rows.add(texts(row)));
       return new AnswerTable(
           AttachedList.of(AnswerReferences.listName(answer.id()), columns, rows),
+          audienceOf(answer),
           readersOf(answer),
           warningsOf(answer),
           new AnswerBasis(SignedAnswer.parse(json)));
@@ -71,6 +78,13 @@ public record AnswerTable(
       texts.add(value.isArray() ? value.toString() : value.asText(null));
     }
     return texts;
+  }
+
+  private static Audience audienceOf(Answer answer) {
+    Addressees.Sites sites = answer.sites();
+    return sites == null
+        ? Audience.ALL
+        : Audience.of(sites.names(), sites.kinds(), sites.regions());
   }
 
   private static Set<String> readersOf(Answer answer) {

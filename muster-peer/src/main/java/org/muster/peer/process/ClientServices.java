@@ -95,7 +95,8 @@ final class ClientServices {
         new RoutedQuestions(
             ownLogs(),
             questions,
-            new EarlierAnswers(questions, stack.overlay()::roster, resources.listThreads));
+            new EarlierAnswers(
+                questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads));
     logged = new RecordedQuestions(parts.metrics().measure(routed, configuration.site()), history);
     LargeRequests large = new LargeRequests(resources.listThreads);
     QueryCalls.addTo(routes, logged, large, resources.exportThreads);

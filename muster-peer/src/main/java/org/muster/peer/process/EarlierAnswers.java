@@ -33,7 +33,8 @@ import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.Attachments;
 
 /** Fetches the stored answers that a question reads, before the question is asked. */
-record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads) {
+record EarlierAnswers(
+    Questions pact, Supplier<Roster> roster, RollCall rollCall, Executor threads) {
   private static final class UnmetTerms extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -83,9 +84,14 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
     }
     return fetch(id, verdict)
         .thenCompose(
+            table ->
+                mayReachOthers(table, question)
+                    ? rollCall.hold(verdict).thenApplyAsync(_ -> table, threads)
+                    : CompletableFuture.completedFuture(table))
+        .thenCompose(
             table -> {
               checkReaders(table, question);
-              Question attached = question.reading(table);
+              Question attached = confined(table, question).reading(table);
               Attachments.check(attached.lists());
               OpenQuestions.OF_THIS_PROCESS.hold(List.of(table.list()), 0, verdict);
               Map<String, List<String>> chain = new LinkedHashMap<>();
@@ -124,6 +130,28 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
     return chain.containsKey(id)
         ? CompletableFuture.completedFuture(id)
         : fetch(id, verdict).thenCompose(table -> follow(table.basis(), terms, chain, verdict));
+  }
+
+  private static boolean mayReachOthers(AnswerTable table, Question question) {
+    return !question.isLocal()
+        && !table.readers().isEmpty()
+        && Audience.of(question.terms()).names().isEmpty();
+  }
+
+  /** Keeps out the sites that join while it runs, unless that answer was for such sites too. */
+  private Question confined(AnswerTable table, Question question) {
+    Audience asked = Audience.of(question.terms());
+    if (!mayReachOthers(table, question) || asked.equals(table.audience())) {
+      return question;
+    }
+    List<String> names =
+        asked.among(roster.get().members()).stream()
+            .map(Member::site)
+            .filter(table.readers()::contains)
+            .toList();
+    return question.under(
+        Audience.of(names.isEmpty() ? table.readers() : names, asked.kinds(), asked.regions())
+            .address(question.terms()));
   }
 
   /** The question's text holds the ID, so every site that is asked could fetch that answer. */
