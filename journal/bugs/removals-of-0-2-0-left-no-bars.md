@@ -15,5 +15,5 @@ After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost
 If the store is lost before the upgrade's first start, the journal's last change must serve as the time.
 
 **Withdrawals.** Making their bars from the store failed, since 0.2.0 deleted their hashes. But its ledger has each follower's bookmarks, so the first start saves the stretch of
-line numbers that each batch had. It holds for the same source and a file with the same first line, up to the stretch's newest time. See `aWithdrawalOfTheLastReleaseOutlastsARestore`.
+line numbers that each batch had. It holds for a file with the same first line, up to the stretch's newest time, if the source or the stretch's last line is the same too. See `aWithdrawalOfTheLastReleaseOutlastsARestore`.
 If the store is lost before that start, nothing is left that names those lines.

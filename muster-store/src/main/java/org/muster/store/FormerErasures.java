@@ -39,30 +39,13 @@ final class FormerErasures {
         .toList();
   }
 
-  /** Adds the bars that a store lacks because that release carried out their erasures. */
-  static void uphold(Connection connection, List<SavedWithdrawal> completed) throws SQLException {
-    for (SavedWithdrawal saved : completed) {
-      Bar bar = saved.getBars(0);
-      Map<Long, Long> barred = Bars.among(connection, bar.getHashesList());
-      if (bar.getHashesList().stream()
-          .anyMatch(hash -> barred.getOrDefault(hash, Head.NEVER) < bar.getUntilMillis())) {
-        Bars.add(connection, List.of(bar), true);
-      }
-    }
-  }
-
   private static boolean isUndated(SavedWithdrawal saved) {
     return !saved.getAddress().isEmpty() && saved.getAtMillis() == 0;
   }
 
   private static SavedWithdrawal at(SavedWithdrawal saved, long millis) {
     Bar bar = ErasedRows.allOf(IpAddress.of(saved.getAddress().toByteArray()), millis);
-    return saved.toBuilder()
-        .setIsFormer(true)
-        .setAtMillis(millis)
-        .setClockMillis(millis)
-        .addBars(bar)
-        .build();
+    return saved.toBuilder().setAtMillis(millis).setClockMillis(millis).addBars(bar).build();
   }
 
   /** The ledger forgets its oldest lines, so they are paired with the IDs from the newest back. */

@@ -117,8 +117,13 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.repeat(saved));
   }
 
-  void uphold(List<SavedWithdrawal> former) throws StoreException {
-    commit(null, false, transaction -> FormerErasures.uphold(transaction.connection(), former));
+  void uphold(List<SavedWithdrawal> carriedOut) throws StoreException {
+    commit(
+        null,
+        false,
+        transaction ->
+            Bars.addMissing(
+                transaction.connection(), carriedOut, transaction.head().retainedFromMillis()));
   }
 
   public RecentErasures recentErasures() {

@@ -138,9 +138,10 @@ public final class WithdrawalJournal {
                     connection, FormerWithdrawals.completed(connection, found), written));
     formerStretches =
         completed.stream().flatMap(saved -> saved.getStretchesList().stream()).toList();
-    List<SavedWithdrawal> former = completed.stream().filter(SavedWithdrawal::getIsFormer).toList();
-    if (!former.isEmpty()) {
-      store.uphold(former);
+    List<SavedWithdrawal> done =
+        completed.stream().filter(saved -> carriedOut.contains(saved.getId())).toList();
+    if (!done.isEmpty()) {
+      store.uphold(done);
     }
     if (!completed.equals(found)) {
       write(file, completed);

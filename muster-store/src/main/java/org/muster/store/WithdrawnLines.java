@@ -2,7 +2,7 @@ package org.muster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.RowText;
 import org.muster.store.WithdrawalMessages.Bar;
 
 /**
@@ -32,13 +34,15 @@ public final class WithdrawnLines {
     return namedBy(Bars.among(transaction.connection(), hashes).keySet());
   }
 
-  /** Returns whether this is a withdrawn blocklist, whose files have not changed since. */
+  /** Returns whether this is a withdrawn blocklist, and its source has stored no other since. */
   static boolean isWithdrawnList(Connection connection, LogBatch batch) throws SQLException {
     Bookmark version = batch.bookmark();
-    if (batch.table() != Table.BLOCKLIST || version == null) {
+    if (batch.table() != Table.BLOCKLIST
+        || version == null
+        || Bars.lastMillis(connection, false) == Head.NEVER) {
       return false;
     }
-    long list = ofList(version.position());
+    long list = ofList(batch.rows());
     Long withdrawnAt = Bars.among(connection, List.of(list)).get(list);
     String laterLists =
         "SELECT 1 FROM ledger WHERE source = ? AND sequence = blocklist_sequence AND committed_at > ?";
@@ -92,10 +96,19 @@ public final class WithdrawnLines {
     }
 
     String lists =
-        "SELECT position FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL AND sequence IN "
+        "SELECT sequence FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL AND sequence IN "
             + listed;
-    List<String> versions = Sql.list(connection, lists, line -> line.getString(1));
-    return bar.addAllHashes(Iterables.transform(versions, WithdrawnLines::ofList)).build();
+    for (long list : Sql.list(connection, lists, line -> line.getLong(1))) {
+      String staying =
+          "SELECT max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND withdrawn_by IS NULL AND sequence NOT IN "
+              + listed;
+      long inForce = Database.number(connection, staying).orElse(0);
+      long withdrawn = ofList(StoredTables.blocklist(connection, list));
+      if (withdrawn != ofList(StoredTables.blocklist(connection, inForce))) {
+        bar.addHashes(withdrawn);
+      }
+    }
+    return bar.build();
   }
 
   /** Returns those of the batches whose records a source of the site's own has delivered. */
@@ -120,7 +133,13 @@ public final class WithdrawnLines {
     return Bars.hash(line.hash(), line.seconds(), (short) line.content());
   }
 
-  private static long ofList(String version) {
-    return Hashing.farmHashFingerprint64().hashString(version, UTF_8).asLong();
+  private static long ofList(Iterable<? extends Row> entries) {
+    return Streams.stream(entries)
+        .mapToLong(
+            entry ->
+                Hashing.farmHashFingerprint64()
+                    .hashString(RowText.format(entry).toString(), UTF_8)
+                    .asLong())
+        .sum();
   }
 }

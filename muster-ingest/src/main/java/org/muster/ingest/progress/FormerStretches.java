@@ -9,8 +9,8 @@ import org.muster.store.Bookmark;
 import org.muster.store.WithdrawalMessages.Stretch;
 
 /**
- * Knows the lines that release 0.2.0 withdrew by their source, their file's first line and their
- * place.
+ * Knows the lines that release 0.2.0 withdrew by their place, their file's first line, and either
+ * their source or the last of them.
  */
 final class FormerStretches {
   private FormerStretches() {}
@@ -25,7 +25,13 @@ final class FormerStretches {
     Set<Long> numbers = new HashSet<>();
     for (Stretch stretch : withdrawn) {
       FileProgress to = progress(stretch.getTo());
-      if (stretch.getSource().equals(offer.origin().source())
+      boolean endsAlike =
+          offer.records().stream()
+              .anyMatch(
+                  record ->
+                      record.number() == to.getRecords() - 1
+                          && FileRecord.hash(record.text()) == to.getLastHash());
+      if ((endsAlike || stretch.getSource().equals(offer.origin().source()))
           && firstLine.contains(to.getFirstHash())) {
         long from = progress(stretch.getFrom()).getRecords();
         Set<Long> spared = Set.copyOf(stretch.getSparedList());

@@ -161,6 +161,18 @@ class BlocklistsTest {
     assertThat(entries()).isEqualTo(2);
   }
 
+  @Test
+  void aWithdrawnFileStaysOutThoughItIsCopied(@TempDir Path lists) throws Exception {
+    for (String name : List.of("original", "copy")) {
+      Path file = Files.writeString(lists.resolve(name), TWO);
+      BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("b"));
+      loader.step();
+      loader.step();
+      store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+      assertThat(entries()).isZero();
+    }
+  }
+
   private void load(String list, BlocklistLoader loader) throws Exception {
     fetch(head(list) + list);
     loader.step();

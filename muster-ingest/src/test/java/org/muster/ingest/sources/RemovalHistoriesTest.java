@@ -144,7 +144,23 @@ class RemovalHistoriesTest {
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
     saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearRows();
     Files.write(journal, saved.build().toByteArray());
-    removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH, Step.RESTORE, Step.LOSE_DISK));
+    removedLinesStayOutAndOthersStayIn(
+        List.of(Step.CRASH, Step.RESTORE, Step.RENAME, Step.LOSE_DISK));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ERASE", "WITHDRAW"})
+  void aRemovalThatTheLastReleaseRepeatedGetsItsBarsAgain(Step removal) throws Exception {
+    take(removal);
+    Path journal = top.resolve("marks/withdrawals");
+    byte[] whole = Files.readAllBytes(journal);
+    var understood = SavedWithdrawals.parseFrom(whole).toBuilder();
+    understood.getWithdrawalsBuilder(0).clearBars();
+    Files.write(journal, understood.build().toByteArray());
+    goBackTo(copy(backup), backedUp);
+    Files.write(journal, whole);
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH));
   }
 
   @Test
