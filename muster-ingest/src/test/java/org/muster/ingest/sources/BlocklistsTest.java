@@ -164,7 +164,8 @@ class BlocklistsTest {
   @Test
   void aWithdrawnFileStaysOutThoughItIsCopied(@TempDir Path lists) throws Exception {
     for (String name : List.of("original", "copy")) {
-      Path file = Files.writeString(lists.resolve(name), TWO);
+      Path file =
+          Files.writeString(Files.createDirectory(lists.resolve(name)).resolve("list"), TWO);
       BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("b"));
       loader.step();
       loader.step();
