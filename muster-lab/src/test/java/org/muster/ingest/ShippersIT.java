@@ -8,12 +8,10 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Streams;
 import com.sun.net.httpserver.HttpServer;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -143,9 +140,10 @@ class ShippersIT {
 
   @Test
   void aFloodThatIsSentLineByLineIsNoRetry() throws Exception {
-    try (HttpClient client = newClient()) {
-      post(client, "logs/netfilter", packet(22));
-      assertThat(post(client, "logs/netfilter", packet(22)).body()).contains("\"held_records\":1");
+    try (HttpClient client = LoneSite.newClient()) {
+      peer.post(client, "logs/netfilter", packet(22));
+      assertThat(peer.post(client, "logs/netfilter", packet(22)).body())
+          .contains("\"held_records\":1");
     }
     assertThat(count(22)).isOne();
   }
@@ -419,28 +417,10 @@ class ShippersIT {
     return Integer.parseInt(peer.ask("SELECT count(*) FROM firewall WHERE dst_port = " + port));
   }
 
-  private static HttpClient newClient() {
-    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  }
-
   private static HttpResponse<String> post(String path, String body) throws Exception {
-    try (HttpClient client = newClient()) {
-      return post(client, path, body);
+    try (HttpClient client = LoneSite.newClient()) {
+      return peer.post(client, path, body);
     }
-  }
-
-  private static HttpResponse<String> post(HttpClient client, String path, String body)
-      throws Exception {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
-      gzip.write(body.getBytes(UTF_8));
-    }
-    return client.send(
-        HttpRequest.newBuilder(peer.site().url().resolve("/v1/" + path))
-            .headers("Authorization", "Bearer " + peer.site().token(), "Content-Encoding", "gzip")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
   }
 
   private static void shell(String script) throws Exception {

@@ -25,4 +25,9 @@ public record PactSite(
   public SiteProcess process() {
     return new SiteProcess(command, Path.of(pidFile), Path.of(logFile));
   }
+
+  public PactSite withCommand(List<String> other) {
+    return new PactSite(
+        site, kind, region, url, token, peerAddress, sqlAddress, stateDir, pidFile, logFile, other);
+  }
 }

@@ -120,17 +120,7 @@ class UpgradeIT {
 
   /** Runs the site as {@code muster peer}, which has none of the hooks of {@code test-peer}. */
   private static PactSite onThisRelease(PactSite site) {
-    return new PactSite(
-        site.site(),
-        site.kind(),
-        site.region(),
-        site.url(),
-        site.token(),
-        site.peerAddress(),
-        site.sqlAddress(),
-        site.stateDir(),
-        site.pidFile(),
-        site.logFile(),
+    return site.withCommand(
         site.command().stream().map(word -> word.equals("test-peer") ? "peer" : word).toList());
   }
 
