@@ -31,7 +31,8 @@ import org.muster.store.RecordHashes;
  *   <li>The beginning that a followed file shares with an earlier file of its source is skipped.
  *   <li>So are the records in which two logs agree line for line, for as long as both last, if they
  *       begin together or retried packets cannot explain it.
- *   <li>A repeat of the second in which one file ends and the next begins is new.
+ *   <li>A repeat of the second in which one file ends and the next begins is new, unless it looks
+ *       like a copy.
  *   <li>Any other repeat is held.
  * </ol>
  *

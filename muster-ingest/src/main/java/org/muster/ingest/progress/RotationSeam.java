@@ -2,6 +2,9 @@ package org.muster.ingest.progress;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +27,37 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
   /** A syslog daemon may write a second's last line after the next second's first. */
   private static final long DISORDER_SECONDS = 1;
 
+  /** If more different lines than this come again at once and in order, they may be a copy. */
+  private static final int LONGEST_RETRIED_BURST = 300;
+
   /** For a log that the follower saw being rotated away. The file cannot be an edit of that. */
   boolean followsKeptLog() throws SQLException {
     return all((span, seconds) -> seconds >= span.lastSeconds() - DISORDER_SECONDS)
-        && !hasOlderRepeats();
+        && !hasOlderRepeats()
+        && !beginsWithALongRepeat();
+  }
+
+  /**
+   * The rounds of a flood come in one order too, but the kept log has each of their lines often.
+   */
+  private boolean beginsWithALongRepeat() {
+    List<Long> leading = leading(file).stream().map(RecordHash::hash).distinct().toList();
+    if (leading.size() <= LONGEST_RETRIED_BURST) {
+      return false;
+    }
+    ListMultimap<Long, RecordHash> theirs = Multimaps.index(other.matches(), RecordHash::hash);
+    List<List<RecordHash>> found =
+        leading.stream().filter(theirs::containsKey).map(theirs::get).toList();
+    List<Long> places =
+        found.stream()
+            .filter(equal -> equal.size() == 1)
+            .map(equal -> equal.getFirst().number())
+            .toList();
+    return 2 * places.size() > found.size() && Comparators.isInStrictOrder(places, Long::compare);
+  }
+
+  private static List<RecordHash> leading(List<RecordHash> records) {
+    return records.stream().takeWhile(record -> record.fate() != Fate.NEW).toList();
   }
 
   /**
@@ -82,8 +112,7 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
 
   /** A copy has nothing of its own, or all of the log, or sets out with the log's very edge. */
   private boolean looksCopied(List<RecordHash> fromTheSeam) throws SQLException {
-    List<RecordHash> leading =
-        fromTheSeam.stream().takeWhile(record -> record.fate() != Fate.NEW).toList();
+    List<RecordHash> leading = leading(fromTheSeam);
     return leading.size() == file.size()
         || other.hasAtItsEdge(hashes(leading), true)
         || other.hasAtItsEdge(hashes(leading), false)

@@ -258,7 +258,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "900, true"})
+  @CsvSource({"1, false", "3, false", "300, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
     shortenABurst(lines, true, down);
     assertStored(
@@ -267,10 +267,31 @@ class ChangedFilesTest {
     assertThat(held(store)).isZero();
   }
 
+  @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
+  @CsvSource({"301, false", "900, true", "1999, false"})
+  void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain(int lines, boolean down)
+      throws Exception {
+    shortenABurst(lines, true, down);
+    assertStored(IntStream.range(0, written));
+    assertThat(held(store)).isEqualTo(lines);
+  }
+
+  @ParameterizedTest(name = "it lacks a line: {0}")
+  @ValueSource(booleans = {false, true})
+  void norIsOneThatEndsInARetry(boolean lacksALine) throws Exception {
+    Files.writeString(live, burst(0, 500) + burst(450, 451));
+    drain();
+    rotate("fw.log.1");
+    Files.writeString(live, burst(100, 497) + burst(lacksALine ? 498 : 497, 500) + burst(450, 451));
+    drain();
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(501);
+    assertThat(held(store)).isEqualTo(lacksALine ? 400 : 401);
+  }
+
   @Test
   @ExpectedFailure("shortened-file-stored-again")
-  void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain() throws Exception {
-    shortenABurst(900, true, true);
+  void norAreAFewOfItsLines() throws Exception {
+    shortenABurst(3, true, true);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
   }
 
