@@ -12,6 +12,6 @@
 Holding both was tried. It kept the last row of whole tables out of answers, and the last entry of a typed list, in `ImporterTest`. Those are far commoner than cut ones, so it was not kept.
 Holding only while the file is under a minute old would do the same to every script that writes a table and imports it.
 
-**Test.** `LineParsersTest.butOneThatEndsInACountOfBytesIsHeld`. `ImporterTest.aTablesLastNumberThatMayBeCutIsNotStored` is expected to fail.
+**Test.** `LineParsersTest.butOneThatEndsInACountOfBytesIsHeld`. `ImporterTest.aTablesLastNumberThatMayBeCutIsNotStored` is expected to fail. Its file is, byte for byte, the whole table of `aTableThatMayBeCutInsideItsLastNumberIsReported`, which RFC 4180 allows.
 
 **Cost.** A device whose messages really end in a count of bytes has its first ones held until their lengths differ.

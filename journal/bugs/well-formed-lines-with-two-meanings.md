@@ -1,6 +1,6 @@
 # A few damaged lines are, byte for byte, sound ones
 
-**Known limit.** Wrong answer. It is what remains once [lines in doubt are held](../lines-in-doubt.md).
+**Open.** Wrong answer. It is what remains once [lines in doubt are held](../lines-in-doubt.md).
 
 | one history | the other | Muster takes |
 | --- | --- | --- |
@@ -15,4 +15,5 @@ Two wider cases were once listed here, and are now held. One is an imported log 
 silent for an hour either way. The other is an ASA's `t:db:2001:db8::1`, whose first reading is an address that no one has been assigned.
 
 **Test.** `LineParsersTest.aHeaderThatARelayHasKeptIsNoCut` and `aShortSessionOfAFortiGateMayLackItsLastCounters`, a line of `parses`, and
-`RepeatedHourTest.aCopiedLogsLineIsPlacedOrHeld` pin them.
+`RepeatedHourTest.aCopiedLogsLineIsPlacedOrHeld` pin the first histories.
+`LineParsersTest.aShortSessionThatIsCutInsideItsPacketsIsNotStored` demands the second of one, and is expected to fail. No rule can pass both, since their bytes are the same.

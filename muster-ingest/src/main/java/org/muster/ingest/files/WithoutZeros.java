@@ -29,7 +29,8 @@ final class WithoutZeros extends InputStream {
 
   private static void check(int value) throws IOException {
     if (value == 0) {
-      throw new IOException("it has zero bytes, as a power cut leaves them, or is not in UTF-8");
+      throw new IOException(
+          "it has zero bytes, as a power cut leaves them, or is a ZIP file, or is not in UTF-8");
     }
   }
 }

@@ -25,10 +25,11 @@ import org.muster.store.HoldCause;
 public final class BlocklistParser extends LineParser {
   private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'\u201c\u201d\u2018\u2019");
 
-  /** A table's header, whose first column says that it has the entries. */
+  /** A table's header, whose first column says that it has the entries, or DShield's. */
   private static final Pattern HEADER =
       Pattern.compile(
-          "(?i)(?:ip|ip[ _-]?address|address|network|cidr|prefix|subnet)(?:e?s)?(?:\\h*+[,\t][\\p{L}\\h,_-]*+)?");
+          "(?i)(?:ip|ip[ _-]?address|address|network|cidr|prefix|subnet)(?:e?s)?(?:\\h*+[,\t][\\p{L}\\h,_-]*+)?"
+              + "|start\\h++end\\h++net(?:block|mask)[\\p{L}\\h]*+");
 
   /** A header's second column, whose numbers would pass for counts. */
   private static final Pattern COLUMN_OF_LENGTHS =

@@ -185,7 +185,7 @@ public final class PaloAltoParser extends LineParser {
                     .equals(ZoneOffset.of(offset))
             ? given
             : ZoneOffset.of(offset);
-    return TimeValues.millis(
+    return TimeValues.isoMillis(
         fields.text("start").replace('/', '-'),
         local -> {
           long later = LocalTimes.later(local.atZone(zone));
@@ -200,10 +200,10 @@ public final class PaloAltoParser extends LineParser {
 
   /** Returns the offset of a time in the line that is by the same clock as the line's values. */
   private static @Nullable String statedOffset(String line, Fields fields) {
+    long generated = asUtc(fields.text("time_generated"));
     for (Pattern form : STATED_TIMES) {
       Matcher stated = form.matcher(line);
-      if (stated.find()
-          && LocalTimes.areNear(asUtc(stated.group(1)), asUtc(fields.text("time_generated")))) {
+      if (stated.find() && LocalTimes.areNear(asUtc(stated.group(1)), generated)) {
         return stated.group(2);
       }
     }
@@ -211,7 +211,7 @@ public final class PaloAltoParser extends LineParser {
   }
 
   private static long asUtc(String time) {
-    return TimeValues.millis(
+    return TimeValues.isoMillis(
         time.replace('/', '-'), local -> local.toInstant(ZoneOffset.UTC).toEpochMilli());
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
@@ -410,6 +411,14 @@ class LineParsersTest {
             "fortigate", start + "sentbyte=1 rcv", start + "sentbyte=12345", start + "sentbyte=7");
     assertThat(found.held).map(HeldRecord::raw).containsExactly(start + "sentbyte=12345");
     assertThat(found.sum(Flow::bytes)).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedFailure("well-formed-lines-with-two-meanings")
+  void aShortSessionThatIsCutInsideItsPacketsIsNotStored() {
+    String cut =
+        "eventtime=1799000000 logid=13 type=traffic srcip=::1 dstip=::2 proto=47 action=close sentbyte=720 sentpkt=1";
+    assertThat(parsed("fortigate", cut).rows).isEmpty();
   }
 
   @Test

@@ -54,7 +54,7 @@ public record LogSource(
         "Give each source either path or listen, or a blocklist a url");
     checkArgument(
         url == null || (known == LogFormat.BLOCKLIST && SiteConfiguration.isWebUrl(url)),
-        "Only a blocklist has a url, which must look like https://feeds.example.org/drop.txt");
+        "Only a blocklist has a url, which must look like https://feeds.example.org/drop.txt, without a user or password");
     checkArgument(
         refreshMinutes == null || (url != null && refreshMinutes > 0),
         "refresh_minutes needs a url, and must be above 0");
