@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -37,6 +38,10 @@ final class Announcements {
   /** For each address, the port of each of its domains that has last announced a value. */
   private final Cache<String, Map<Exporter, Sender>> announcers = Numbering.bounded();
 
+  /** What each sender announced first, if it had not restarted by then. */
+  private final Cache<Key, Integer> firstRates = Numbering.bounded();
+
+  private final Cache<Sender, Boot> firstBoots = Numbering.bounded();
   private final Runs runs;
   private long changes;
 
@@ -67,6 +72,20 @@ final class Announcements {
     } else if (!sender.exporter().isIpfix()) {
       remember(sender, new Boot(message.header().bootMillis(), message.stretch()));
     }
+    if (!runs.isOutdated(0, sender)) {
+      if (rate != null) {
+        firstRates.asMap().putIfAbsent(keyOf(sender, Kind.RATE, options), rate);
+      }
+      if (sender.exporter().isIpfix()) {
+        firstBoots.asMap().computeIfAbsent(sender, this::boot);
+      }
+    }
+  }
+
+  /** Takes over each sender's first options from further on, for its own flows before them. */
+  void foresee(Announcements ahead) {
+    values.putAll(Maps.filterKeys(ahead.firstRates.asMap(), key -> !hasAnyRate(key.sender())));
+    ahead.firstBoots.asMap().forEach(boots.asMap()::putIfAbsent);
   }
 
   /** Returns the narrowest of the sender's values that applies to the flow. */

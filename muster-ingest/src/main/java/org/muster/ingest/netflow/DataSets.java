@@ -13,6 +13,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.ExporterOptions.Applied;
 import org.muster.ingest.netflow.FlowRecords.Meaning;
+import org.muster.ingest.totals.RunningTotal;
+import org.muster.ingest.totals.Volume;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 
@@ -81,13 +83,18 @@ final class DataSets {
     sink.begin(() -> textOf(header.exportMillis(), held.getRecord().asReadOnlyByteBuffer()));
     Applied applied = options.new OfSet(header, null).of(record);
     Replies.Reading reply = replies.read(header, template, record);
-    pass(
-        FlowRecords.read(header, record, applied, reply.isCertain()),
-        reply,
-        applied,
-        () -> raw,
-        sink,
-        awaiting);
+    Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
+    if (held.getAddedCount() > 0) {
+      meaning =
+          new Meaning(
+              applied.bootMillis() != 0
+                  ? meaning.flow()
+                  : meaning.flow().startingAt(held.getStartMillis()),
+              meaning.tcpFlagsBack(),
+              new Counters(Volume.of(held.getAddedList()), Volume.NONE),
+              false);
+    }
+    pass(meaning, reply, applied, () -> raw, sink, awaiting);
   }
 
   /**
@@ -121,16 +128,33 @@ final class DataSets {
     Header header = message.header();
     Replies.Reading reply = replies.read(header, template, record);
     Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
-    Supplier<String> raw = () -> rawOf(header, template, bytes.get());
+    Supplier<String> raw = () -> rawOf(awaitingRecord(header, template, bytes.get()));
     message.stream().noteRow(meaning.flow().timeMillis());
     if (meaning.isRunningTotal()) {
-      sink.runningTotal(TotalReports.of(message, record, bytes.get(), meaning, applied));
-      if (applied.awaited() == null) {
+      RunningTotal total = TotalReports.of(message, record, bytes.get(), meaning, applied);
+      String awaited = applied.awaited();
+      if (awaited == null) {
+        sink.runningTotal(total);
         replies.passOn(reply, meaning.flow(), record, raw, sink);
+      } else {
+        sink.runningTotal(awaiting(total, awaited, awaitingRecord(header, template, bytes.get())));
       }
     } else {
       pass(meaning, reply, applied, raw, sink, awaiting);
     }
+  }
+
+  /** A total is counted as it comes. What it adds is then held like any other flow. */
+  private static RunningTotal awaiting(RunningTotal total, String subject, AwaitingRecord raw) {
+    return new RunningTotal(
+        total.report(),
+        total.flow(),
+        (added, start) ->
+            new HeldRecord(
+                HoldCause.MISSING_OPTIONS,
+                subject,
+                rawOf(raw.toBuilder().addAllAdded(added.toList()).setStartMillis(start).build()),
+                total.rowsOf(added, start)));
   }
 
   private void pass(
@@ -156,16 +180,17 @@ final class DataSets {
     return exportMillis + " " + ISO_8859_1.decode(bytes);
   }
 
-  private static String rawOf(Header header, Template template, ByteBuffer bytes) {
-    return HexFormat.of()
-        .formatHex(
-            AwaitingRecord.newBuilder()
-                .setSender(header.sender().toSaved())
-                .setExportMillis(header.exportMillis())
-                .setUptimeMillis(header.uptimeMillis())
-                .setTemplate(template.record())
-                .setRecord(ByteString.copyFrom(bytes))
-                .build()
-                .toByteArray());
+  private static String rawOf(AwaitingRecord record) {
+    return HexFormat.of().formatHex(record.toByteArray());
+  }
+
+  private static AwaitingRecord awaitingRecord(Header header, Template template, ByteBuffer bytes) {
+    return AwaitingRecord.newBuilder()
+        .setSender(header.sender().toSaved())
+        .setExportMillis(header.exportMillis())
+        .setUptimeMillis(header.uptimeMillis())
+        .setTemplate(template.record())
+        .setRecord(ByteString.copyFrom(bytes))
+        .build();
   }
 }

@@ -113,8 +113,10 @@ final class ExporterOptions {
       boolean lacksAny =
           (needsBoot && found.bootMillis() == 0)
               || (found.rate() == null && selection.sampler() != 0);
-      // A running total is counted as it comes, so no later option could mend it.
-      return lacksAny && found.awaited() == null && Counters.of(flow, false).totals().isEmpty()
+      // The site counts an import's running totals, and cannot read them again.
+      return lacksAny
+              && found.awaited() == null
+              && (first.isLive() || Counters.of(flow, false).totals().isEmpty())
           ? found.awaiting(first.await(header.exporter(), stretch == null))
           : found;
     }

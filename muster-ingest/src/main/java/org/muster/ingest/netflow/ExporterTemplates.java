@@ -67,6 +67,11 @@ final class ExporterTemplates {
     return sendersOfOptions.getIfPresent(sender.socket()) != null;
   }
 
+  /** Takes note of the ports that send flows further on. */
+  void foresee(ExporterTemplates ahead) {
+    sendersOfFlows.putAll(ahead.sendersOfFlows.asMap());
+  }
+
   void learn(Exporter exporter, int port, Template template) {
     Key key = new Key(exporter, template.id());
     remember(new PortKey(key, port), template, runs.era());

@@ -39,6 +39,10 @@ final class FirstOptions {
     this.whenSettled = whenSettled;
   }
 
+  boolean isLive() {
+    return isLive;
+  }
+
   void note(Header header) {
     Wait wait =
         waits.asMap().computeIfAbsent(header.exporter(), _ -> new Wait(header.exportMillis()));

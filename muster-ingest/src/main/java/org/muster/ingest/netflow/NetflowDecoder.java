@@ -231,6 +231,8 @@ public final class NetflowDecoder {
   public void learnFrom(NetflowDecoder other) {
     replies.learnFrom(other.replies);
     first.foresee(other.first);
+    announcements.foresee(other.announcements);
+    templates.foresee(other.templates);
   }
 
   /** Returns the running totals that state format 3 has saved with the templates. */

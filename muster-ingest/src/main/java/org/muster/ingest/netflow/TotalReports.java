@@ -71,6 +71,7 @@ final class TotalReports {
             .setStretchSinceMillis(message.stretch().sinceMillis())
             .addAllTotals(counters.totals().toList())
             .addAllDeltas(counters.deltas().toList())
+            .setUndated(FlowTimes.needsBoot(record, header) && options.bootMillis() == 0)
             .setLacksOptions(options.awaited() != null);
     Optional.ofNullable(flow.durationMillis()).ifPresent(report::setDurationMillis);
     Optional.ofNullable(meaning.tcpFlagsBack()).ifPresent(report::setTcpFlagsBack);

@@ -163,7 +163,7 @@ final class RowQueue implements RecordSink, Closeable {
     commits.add(new Commit(new RequestKey(UUID.randomUUID().toString(), null), work));
   }
 
-  /** Asks before each round of commits for work that must follow the remarks made so far. */
+  /** Asks before each round of commits for work that must follow all remarks and totals so far. */
   synchronized void followUpWith(Supplier<List<Work>> due) {
     followUps = due;
   }
@@ -231,12 +231,25 @@ final class RowQueue implements RecordSink, Closeable {
     if (!made.isEmpty()) {
       enqueueBatch(LogBatch.of(Table.FLOWS, List.of()).withRemarks(made));
     }
-    afterRemarks.forEach(this::enqueue);
     List<Row> taken = new ArrayList<>();
     rows.drainTo(taken, LARGEST_BATCH);
     taken.stream()
         .collect(groupingBy(Row::table))
         .forEach((table, some) -> enqueueBatch(LogBatch.of(table, some)));
+    // What follows up may read again what any of the present totals holds.
+    int owed = afterRemarks.isEmpty() ? 0 : totals.size();
+    TotalsBatch reports;
+    do {
+      reports = takeTotals();
+      owed -= reports.size();
+    } while (owed > 0);
+    afterRemarks.forEach(this::enqueue);
+    if (taken.size() == LARGEST_BATCH || reports.isFull()) {
+      unstored.roundLeavesSome();
+    }
+  }
+
+  private TotalsBatch takeTotals() {
     TotalsBatch reports = new TotalsBatch();
     while (!reports.isFull() && !totals.isEmpty()) {
       reports.add(totals.remove());
@@ -245,9 +258,7 @@ final class RowQueue implements RecordSink, Closeable {
       reports.doubt(store.recentErasures()::reach);
       enqueue(reports::commit);
     }
-    if (taken.size() == LARGEST_BATCH || reports.isFull()) {
-      unstored.roundLeavesSome();
-    }
+    return reports;
   }
 
   /**

@@ -47,6 +47,13 @@ final class CountedFlow {
     return last;
   }
 
+  /** Returns the time of a report's rows: the first report's, unless only this one is dated. */
+  long startMillis(Report report) {
+    return state.getUndated() && !report.getUndated()
+        ? report.getStartMillis()
+        : state.getStartMillis();
+  }
+
   Volume highest() {
     return Relation.totalsOf(last());
   }

@@ -2,14 +2,26 @@ package org.muster.ingest.totals;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
+import org.muster.store.HeldRecord;
 
 /**
  * A record that gives its flow's volume so far.
  *
  * @param flow its row, without the counts
+ * @param holder present if the report lacks options, and can be read again when they come
  */
-public record RunningTotal(Report report, Flow flow) {
+public record RunningTotal(Report report, Flow flow, @Nullable Holder holder) {
+  /** Holds what a report has added to its flow, whose rows have this time so far. */
+  public interface Holder {
+    HeldRecord hold(Volume added, long startMillis);
+  }
+
+  public RunningTotal(Report report, Flow flow) {
+    this(report, flow, null);
+  }
+
   /** An exporter reports a flow that goes on at least this often. */
   public static final long LONGEST_PAUSE_MILLIS = Duration.ofMinutes(61).toMillis();
 
@@ -23,7 +35,7 @@ public record RunningTotal(Report report, Flow flow) {
         flow.timeMillis());
   }
 
-  List<Flow> rowsOf(Volume volume, long startMillis) {
+  public List<Flow> rowsOf(Volume volume, long startMillis) {
     return volume.rowsOf(
         flow.startingAt(startMillis), report.hasTcpFlagsBack() ? report.getTcpFlagsBack() : null);
   }

@@ -98,6 +98,10 @@ public final class TotalsBatch {
     return totals.isEmpty() && spans.isEmpty() && adopted.isEmpty();
   }
 
+  public int size() {
+    return totals.size();
+  }
+
   public boolean isFull() {
     return totals.size() >= FULL_AT;
   }

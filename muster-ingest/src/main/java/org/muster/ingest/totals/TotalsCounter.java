@@ -147,12 +147,18 @@ final class TotalsCounter {
       sure = sure.min(own);
     }
     Volume added = sure.plus(deltas);
-    if (report.getLacksOptions()) {
-      hold(HoldCause.MISSING_OPTIONS, "", total, flow, added);
-    } else if (before.equals(report) && beganBeforeAnErasure.test(total.flow())) {
+    if (added.isEmpty()) {
+      return;
+    }
+    RunningTotal.Holder holder = total.holder();
+    if (before.equals(report) && beganBeforeAnErasure.test(total.flow())) {
       hold(HoldCause.POSSIBLY_ERASED, "", total, flow, added);
-    } else if (!added.isEmpty()) {
-      rows.addAll(total.rowsOf(added, flow.state().getStartMillis()));
+    } else if (holder != null) {
+      held.add(holder.hold(added, flow.startMillis(report)));
+    } else if (report.getLacksOptions()) {
+      hold(HoldCause.MISSING_OPTIONS, "", total, flow, added);
+    } else {
+      rows.addAll(total.rowsOf(added, flow.startMillis(report)));
     }
   }
 
@@ -183,7 +189,7 @@ final class TotalsCounter {
   private void hold(
       HoldCause cause, String subject, RunningTotal total, CountedFlow flow, Volume volume) {
     if (!volume.isEmpty()) {
-      long start = flow.state().getStartMillis();
+      long start = flow.startMillis(total.report());
       Flow whole = total.rows().getFirst();
       held.add(
           new HeldRecord(
@@ -198,6 +204,7 @@ final class TotalsCounter {
     return FlowState.newBuilder()
         .setLast(report)
         .setStartMillis(report.getStartMillis())
+        .setUndated(report.getUndated())
         .setFamily(report.getRecord());
   }
 }

@@ -8,10 +8,10 @@ import org.muster.core.schema.Flow;
 
 /** The counters of a record, in both directions. Each operation takes them one by one. */
 public record Volume(long packets, long bytes, long packetsBack, long bytesBack) {
-  static final Volume NONE = new Volume(0, 0, 0, 0);
+  public static final Volume NONE = new Volume(0, 0, 0, 0);
 
   /** The reverse of {@link #toList}. An empty list gives zeros. */
-  static Volume of(List<Long> counters) {
+  public static Volume of(List<Long> counters) {
     return counters.isEmpty()
         ? NONE
         : new Volume(counters.get(0), counters.get(1), counters.get(2), counters.get(3));

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,78 @@ class FirstOptionsTest {
 
   @Test
   @ExpectedFailure("flows-before-the-first-options-are-guessed-at")
+  void aCollectorGuessesNoTimeHoweverManyFlowsComeFirst() {
+    for (int i = 0; i <= 200_000; i++) {
+      found.held.clear();
+      found.remarks.clear();
+      send(0, 0, BY_UPTIME);
+    }
+    assertThat(found.rows).isEmpty();
+  }
+
+  @Test
+  void allOfAFileGetsTheOptionsAtItsEnd() {
+    readAhead(
+        () -> {
+          send(0, 0, flowSets(Map.of(85, 60, 22, 1_000, 21, 2_000)));
+          send(0, 0, flowSets(Map.of(1, 60, 150, NOON - 599)));
+          for (int i = 0; i <= NetflowDecoder.MOST_AWAITING; i++) {
+            send(0, 0, BY_UPTIME);
+          }
+          send(5, 0, optionSets(Map.of(160, 1_000L * (NOON - 600), 34, 10)));
+          send(6, 0, optionSets(Map.of(34, 20)));
+        });
+    assertThat(
+            flows()
+                .map(flow -> flow.timeMillis() / 1_000 - NOON + " " + flow.sampling())
+                .distinct())
+        .containsExactly("-599 10");
+    assertThat(found.held).isEmpty();
+  }
+
+  @Test
+  void aFilesFlowGetsNoRateFromAfterARestart() {
+    readAhead(
+        () -> {
+          sequence = 5_000;
+          send(0, 0, flowSets(Map.of(1, 60)));
+          sequence = 0;
+          send(60, 0, optionSets(Map.of(34, 10)));
+        });
+    assertThat(flows().map(Flow::sampling)).singleElement().isNull();
+  }
+
+  @Test
+  void inAFileAnExporterLendsNoRateBeforeItsOwnFirstFlow() {
+    readAhead(
+        () -> {
+          for (int turn = 0; turn < 4; turn++) {
+            port = 1 + turn % 2;
+            sequence = 5_000 * port + turn / 2;
+            send(0, 0, turn == 0 ? optionSets(Map.of(34, 10)) : flowSets(Map.of(1, port)));
+          }
+        });
+    assertThat(flows().map(flow -> flow.bytes() + " " + flow.sampling()))
+        .containsExactlyInAnyOrder("1 10", "2 null", "2 null");
+  }
+
+  private Stream<Flow> flows() {
+    return found.rows.stream().map(Flow.class::cast);
+  }
+
+  private void readAhead(Runnable file) {
+    NetflowDecoder scout = new NetflowDecoder(new Findings());
+    decoder = scout;
+    file.run();
+    decoder = new NetflowDecoder(found);
+    decoder.learnFrom(scout);
+    sequence = 0;
+    file.run();
+    decoder.endFile();
+    decoder.finish();
+  }
+
+  @Test
   void aRunningTotalAwaitsItsExportersFirstBootTime() {
     send(0, 0, flowSets(Map.of(85, 60, 22, 1_000, 21, 2_000)));
     assertThat(found.totals).allMatch(total -> total.report().getLacksOptions());
