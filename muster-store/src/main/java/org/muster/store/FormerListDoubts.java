@@ -2,10 +2,9 @@ package org.muster.store;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.muster.core.schema.IpAddress;
 
 /** The held entries of blocklists that have been replaced. They come back with their list. */
-final class FormerListDoubts implements SideTable {
+final class FormerListDoubts implements SetAside {
   /** Sets aside the held entries of the list in force, and returns how many there were. */
   static int setAside(Connection connection, long list) throws SQLException {
     Database.execute(
@@ -24,24 +23,5 @@ final class FormerListDoubts implements SideTable {
   @Override
   public String name() {
     return "former_list_doubts";
-  }
-
-  @Override
-  public String columns() {
-    return HeldArea.COLUMNS;
-  }
-
-  @Override
-  public void eraseAddress(Connection connection, IpAddress address) throws SQLException {
-    HeldArea.Filter naming = HeldArea.Filter.naming(address);
-    Sql.update(
-        connection,
-        "DELETE FROM former_list_doubts WHERE " + naming.condition(),
-        naming.parameters().toArray());
-  }
-
-  @Override
-  public void dropBefore(Connection connection, long millis) throws SQLException {
-    Database.execute(connection, "DELETE FROM former_list_doubts WHERE dated < " + millis);
   }
 }

@@ -19,7 +19,7 @@ import org.muster.core.schema.Timestamps;
 import org.muster.store.RemarkMessages.EncodedRows;
 
 /** The table of {@link HeldRecord}s. The caller must have begun a transaction to change it. */
-record HeldArea(DuckDBConnection connection) {
+record HeldArea(DuckDBConnection connection, String table) {
   static final String TABLE = "held";
 
   /** {@code dated} is the time of a record's newest row, by which retention drops it. */
@@ -35,6 +35,10 @@ record HeldArea(DuckDBConnection connection) {
 
   /** So much is in memory at a time while records are released. */
   private static final long BYTES_TAKEN_AT_ONCE = 4 << 20;
+
+  HeldArea(DuckDBConnection connection) {
+    this(connection, TABLE);
+  }
 
   /** A test of held records, as SQL with its parameters. */
   record Filter(String condition, List<Object> parameters) {
@@ -73,9 +77,9 @@ record HeldArea(DuckDBConnection connection) {
 
   void add(long batch, Origin origin, Collection<HeldRecord> records, long nowMillis)
       throws SQLException, HeldAreaFullException {
-    long count = Database.number(connection, "SELECT count(*) FROM held").orElse(0);
-    long bytes = Database.number(connection, "SELECT sum(bytes) FROM held").orElse(0);
-    try (DuckDBAppender appender = connection.createAppender(TABLE)) {
+    long count = Database.number(connection, "SELECT count(*) FROM " + table).orElse(0);
+    long bytes = Database.number(connection, "SELECT sum(bytes) FROM " + table).orElse(0);
+    try (DuckDBAppender appender = connection.createAppender(table)) {
       for (HeldRecord held : records) {
         byte[] rows = Remarks.encodeRows(held.rows()).toByteArray();
         int size = held.raw().length() + rows.length;
@@ -107,7 +111,9 @@ record HeldArea(DuckDBConnection connection) {
   /** Returns how many records there were. */
   int drop(Filter filter) throws SQLException {
     return Sql.update(
-        connection, "DELETE FROM held WHERE " + filter.condition(), filter.parameters().toArray());
+        connection,
+        "DELETE FROM " + table + " WHERE " + filter.condition(),
+        filter.parameters().toArray());
   }
 
   /**
@@ -118,9 +124,9 @@ record HeldArea(DuckDBConnection connection) {
         """
         SELECT coalesce(max(place), -1) FROM (
           SELECT place, sum(bytes) OVER (ORDER BY place) - bytes AS bytes_before
-          FROM (SELECT rowid AS place, bytes FROM held WHERE %s ORDER BY 1 LIMIT 50000))
+          FROM (SELECT rowid AS place, bytes FROM %s WHERE %s ORDER BY 1 LIMIT 50000))
         WHERE bytes_before < %d"""
-            .formatted(filter.condition(), BYTES_TAKEN_AT_ONCE);
+            .formatted(table, filter.condition(), BYTES_TAKEN_AT_ONCE);
     long last =
         Sql.list(connection, reach, row -> row.getLong(1), filter.parameters().toArray())
             .getFirst();
@@ -128,7 +134,7 @@ record HeldArea(DuckDBConnection connection) {
       return 0;
     }
     Filter some = filter.and("rowid <= ?", last);
-    String sql = "SELECT source, import_id, rows FROM held WHERE " + some.condition();
+    String sql = "SELECT source, import_id, rows FROM " + table + " WHERE " + some.condition();
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);

@@ -31,6 +31,9 @@ public enum HoldCause {
 
   MISSING_OPTIONS("The exporter has not yet sent its sampling rate or its boot time."),
 
+  /** Usually a repeat, so it is no doubt about any answer, and only evidence releases it. */
+  EQUAL_COUNTS("Each is either a repeat of a stored flow's counts, or a reply of the same size."),
+
   POSSIBLE_REPLY(
       "Each is either the reply to a stored flow, or what left the exporter of that flow.");
 

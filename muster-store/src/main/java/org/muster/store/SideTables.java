@@ -17,6 +17,7 @@ final class SideTables {
           SharedBatches.TABLE,
           ImportedReports.TABLE,
           CutLines.TABLE,
+          new PresumedRepeats(),
           new FormerListDoubts());
 
   /**
@@ -24,7 +25,7 @@ final class SideTables {
    * so they must be small.
    */
   static final ImmutableList<String> WITH_RECORDS =
-      ImmutableList.of("cut_lines", "former_list_doubts");
+      ImmutableList.of("cut_lines", "former_list_doubts", PresumedRepeats.TABLE);
 
   private SideTables() {}
 }

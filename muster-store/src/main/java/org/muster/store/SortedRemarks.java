@@ -30,7 +30,11 @@ final class SortedRemarks {
   }
 
   Collection<HeldRecord> stillHeld() {
-    return held.values();
+    return held.values().stream().filter(each -> each.cause() != HoldCause.EQUAL_COUNTS).toList();
+  }
+
+  Collection<HeldRecord> presumedRepeats() {
+    return held.values().stream().filter(each -> each.cause() == HoldCause.EQUAL_COUNTS).toList();
   }
 
   /** Those that decide about the records of earlier batches. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,9 @@ public final class Transaction {
       heldArea().add(sequence, batch.origin(), remarks.stillHeld(), nowMillis);
       countHeld(remarks.stillHeld().size());
     }
+    if (!remarks.presumedRepeats().isEmpty()) {
+      presumedRepeats().add(sequence, batch.origin(), remarks.presumedRepeats(), nowMillis);
+    }
     if (!remarks.gaps().isEmpty()) {
       Gaps.add(connection(), sequence, batch.origin(), remarks.gaps());
       remarks.gaps().forEach(gap -> head = head.with(head.doubts().and(gap)));
@@ -79,6 +83,12 @@ public final class Transaction {
     write(batch, remarks.stillHeld().size());
     if (heldAny) {
       settle(remarks.settlements(), batch.origin().source(), sequence);
+    }
+    for (Settlement proof : remarks.settlements()) {
+      if (proof.cause() == HoldCause.EQUAL_COUNTS && proof.stores()) {
+        release(
+            presumedRepeats(), Filter.where("true").and("subject = ?", proof.subject()), _ -> {});
+      }
     }
     writeReleased(remarks.released());
     return receiptFrom(first);
@@ -308,11 +318,15 @@ public final class Transaction {
       countHeld(-heldArea().drop(filter));
       return;
     }
+    release(heldArea(), filter, taken -> countHeld(-taken));
+  }
+
+  private void release(HeldArea area, Filter filter, IntConsumer whenTaken) throws SQLException {
     int taken;
     do {
       List<Released> rows = new ArrayList<>();
-      taken = heldArea().takeSome(filter, rows);
-      countHeld(-taken);
+      taken = area.takeSome(filter, rows);
+      whenTaken.accept(taken);
       writeReleased(rows);
     } while (taken > 0);
   }
@@ -332,6 +346,10 @@ public final class Transaction {
       }
       write(LogBatch.of(batch.table(), rows).withBookmark(copied).from(batch.origin()), 0);
     }
+  }
+
+  private HeldArea presumedRepeats() {
+    return new HeldArea(connection(), PresumedRepeats.TABLE);
   }
 
   private HeldArea heldArea() {

@@ -13,6 +13,9 @@ record Counters(Volume deltas, Volume totals) {
   /** Geneve adds the most to a packet: 260 bytes, with Ethernet, UDP and IPv6 around them. */
   private static final int LONGEST_ENCAPSULATION_BYTES = 322;
 
+  /** What a link of 576 bytes carries beside the longest IPv4 header. */
+  private static final double SHORTEST_FULL_FRAGMENT_BYTES = 512;
+
   /** The elements that can give one counter, with the nearest to the schema's meaning first. */
   private record Counter(ImmutableList<Element> deltas, ImmutableList<Element> totals) {
     long delta(DataRecord record) {
@@ -113,15 +116,16 @@ record Counters(Volume deltas, Volume totals) {
 
   /** Returns whether more went out than a tunnel could have made of what came in. */
   static boolean haveMoreOutThanIn(DataRecord record) {
-    // A packet that has grown may leave in two fragments.
-    double packets =
-        Math.min((double) record.get(Element.OUT_PACKETS), 2.0 * record.get(Element.PACKETS));
+    double fragments =
+        2.0 * record.get(Element.PACKETS)
+            + record.get(Element.BYTES) / SHORTEST_FULL_FRAGMENT_BYTES;
+    double packets = Math.min((double) record.get(Element.OUT_PACKETS), fragments);
     double headers =
         LONGEST_ENCAPSULATION_BYTES
             * Math.max(packets, (double) Math.max(1, record.get(Element.PACKETS)));
     return record.get(Element.BYTES) != 0
         && (record.get(Element.OUT_BYTES) > record.get(Element.BYTES) + headers
-            || record.get(Element.OUT_PACKETS) > 2.0 * record.get(Element.PACKETS));
+            || record.get(Element.OUT_PACKETS) > fragments);
   }
 
   /** Returns whether the record describes both directions, as RFC 5103 and Cisco's firewalls do. */

@@ -1,10 +1,10 @@
 package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.Table;
@@ -24,9 +24,10 @@ import org.muster.store.Settlement;
  */
 final class Replies {
   /** A FortiGate never shows a reply, so what is kept in wait for one must be bounded. */
-  private static final int MOST_EQUAL_REPLIES = 1_000;
+  private static final int MOST_EQUAL_REPLIES = 200_000;
 
-  private static final int MOST_WAITING_TEMPLATES = 32;
+  /** A template takes one such share of the room that is left, so that later ones find some. */
+  private static final int SHARES = 9;
 
   enum Presence {
     NONE,
@@ -51,9 +52,8 @@ final class Replies {
   /** For each template that has proved to have replies, how many it has given in this process. */
   private final Cache<Long, Long> proved = Numbering.bounded();
 
-  /** For each template that has not, the first replies that it gave if its counts are no repeat. */
-  private final Cache<Long, List<Flow>> equalReplies =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_WAITING_TEMPLATES).build();
+  /** For each template that has not, how many equal replies the store has set aside. */
+  private final Multiset<Long> kept = HashMultiset.create();
 
   /** The time of each such template's earliest flow with equal counts, to the minute. */
   private final Cache<Long, Long> equalSince = Numbering.bounded();
@@ -106,7 +106,7 @@ final class Replies {
     long template = reading.template();
     switch (reading.presence()) {
       case NONE -> {}
-      case EQUAL_OR_REPEATED -> keep(template, replyTo(request, record));
+      case EQUAL_OR_REPEATED -> keep(template, replyTo(request, record), sink);
       case POSSIBLE ->
           sink.remark(
               new HeldRecord(
@@ -118,35 +118,36 @@ final class Replies {
     }
   }
 
-  private void keep(long template, Flow reply) {
+  private void keep(long template, Flow reply, RecordSink sink) {
     Long since = equalSince.getIfPresent(template);
     if (since == null || reply.timeMillis() < since) {
       equalSince.put(template, Math.floorDiv(reply.timeMillis(), 60_000) * 60_000);
       changes++;
     }
-    List<Flow> kept = equalReplies.asMap().computeIfAbsent(template, _ -> new ArrayList<>());
-    boolean isFull = kept.size() == MOST_EQUAL_REPLIES;
-    if (isFull || (since != null && kept.isEmpty())) {
-      incomplete.put(template, true);
-    }
-    if (!isFull) {
-      kept.add(reply);
+    if (SHARES * kept.count(template) < MOST_EQUAL_REPLIES - kept.size()) {
+      kept.add(template);
+      changes++;
+      sink.remark(
+          new HeldRecord(HoldCause.EQUAL_COUNTS, Long.toHexString(template), "", List.of(reply)));
+    } else if (incomplete.asMap().put(template, true) == null) {
+      changes++;
     }
   }
 
   private void release(long template, long exportMillis, RecordSink sink) {
-    List<Flow> kept = equalReplies.asMap().remove(template);
+    kept.setCount(template, 0);
     Long since = equalSince.asMap().remove(template);
-    if (since != null && (incomplete.asMap().remove(template) != null || kept == null)) {
+    if (since != null && incomplete.asMap().remove(template) != null) {
       sink.missing(
           new Gap(Table.FLOWS, since, Math.max(since, exportMillis), GapCause.MALFORMED, null));
     }
-    if (kept != null) {
-      kept.forEach(sink::row);
-    }
+
     // It is said again now and then, since a full queue or a crash may have lost it.
     if (LongMath.isPowerOfTwo(proved.asMap().merge(template, 1L, Long::sum))) {
       sink.remark(Settlement.store(HoldCause.POSSIBLE_REPLY, Long.toHexString(template)));
+      if (isLive) {
+        sink.remark(Settlement.store(HoldCause.EQUAL_COUNTS, Long.toHexString(template)));
+      }
     }
   }
 
@@ -163,11 +164,17 @@ final class Replies {
   }
 
   void saveInto(SavedTemplates.Builder saved) {
-    saved.addAllWithReplies(proved.asMap().keySet()).putAllEqualCountsSince(equalSince.asMap());
+    saved
+        .addAllWithReplies(proved.asMap().keySet())
+        .putAllEqualCountsSince(equalSince.asMap())
+        .addAllEqualRepliesLost(incomplete.asMap().keySet());
+    kept.forEachEntry(saved::putEqualRepliesKept);
   }
 
   void restore(SavedTemplates saved) {
     equalSince.putAll(saved.getEqualCountsSinceMap());
+    saved.getEqualRepliesKeptMap().forEach(kept::setCount);
+    saved.getEqualRepliesLostList().forEach(template -> incomplete.put(template, true));
     saved.getWithRepliesList().forEach(template -> proved.put(template, 0L));
   }
 

@@ -7,6 +7,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.store.HeldRecord;
+import org.muster.store.HoldCause;
 import org.muster.store.Remark;
 
 /**
@@ -23,7 +24,7 @@ record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) implements
 
   @Override
   public void remark(Remark remark) {
-    if (remark instanceof HeldRecord) {
+    if (remark instanceof HeldRecord held && held.cause() != HoldCause.EQUAL_COUNTS) {
       atRecord.run();
     }
     target.get().remark(remark);

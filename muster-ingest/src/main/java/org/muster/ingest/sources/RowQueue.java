@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.Closeable;
@@ -10,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -30,10 +33,12 @@ import org.muster.store.Gap;
 import org.muster.store.GapCause;
 import org.muster.store.HeldAreaFullException;
 import org.muster.store.HeldRecord;
+import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.Remark;
 import org.muster.store.RequestKey;
+import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.muster.store.Transaction;
@@ -228,14 +233,20 @@ final class RowQueue implements RecordSink, Closeable {
     lost.forEach(status::lost);
     List<Remark> made = new ArrayList<>(lost);
     remarks.drainTo(made);
+    // These go with their requests, so that withdrawing that batch takes them too.
+    List<Remark> equalReplies = made.stream().filter(RowQueue::isOfEqualCounts).toList();
+    made.removeIf(RowQueue::isOfEqualCounts);
     if (!made.isEmpty()) {
       enqueueBatch(LogBatch.of(Table.FLOWS, List.of()).withRemarks(made));
     }
     List<Row> taken = new ArrayList<>();
     rows.drainTo(taken, LARGEST_BATCH);
-    taken.stream()
-        .collect(groupingBy(Row::table))
-        .forEach((table, some) -> enqueueBatch(LogBatch.of(table, some)));
+    Map<Table, List<Row>> tables = new HashMap<>(taken.stream().collect(groupingBy(Row::table)));
+    if (!equalReplies.isEmpty()) {
+      List<Row> requests = requireNonNullElse(tables.remove(Table.FLOWS), List.of());
+      enqueueBatch(LogBatch.of(Table.FLOWS, requests).withRemarks(equalReplies));
+    }
+    tables.forEach((table, some) -> enqueueBatch(LogBatch.of(table, some)));
     // What follows up may read again what any of the present totals holds.
     int owed = afterRemarks.isEmpty() ? 0 : totals.size();
     TotalsBatch reports;
@@ -247,6 +258,11 @@ final class RowQueue implements RecordSink, Closeable {
     if (taken.size() == LARGEST_BATCH || reports.isFull()) {
       unstored.roundLeavesSome();
     }
+  }
+
+  private static boolean isOfEqualCounts(Remark remark) {
+    return (remark instanceof HeldRecord held && held.cause() == HoldCause.EQUAL_COUNTS)
+        || (remark instanceof Settlement proof && proof.cause() == HoldCause.EQUAL_COUNTS);
   }
 
   private TotalsBatch takeTotals() {

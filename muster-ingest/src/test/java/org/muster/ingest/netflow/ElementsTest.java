@@ -161,36 +161,47 @@ class ElementsTest {
     assertThat(found.held).hasSize(1);
   }
 
-  /** See journal/bugs/equal-reply-taken-for-a-repeat.md. */
   @Test
-  void anEqualReplyThatARestartHasLostIsAGapOnceItProvesToBeOne() {
-    decoder = new NetflowDecoder(found, _ -> {});
-    sendOutCounts(900);
-    decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 900, 23, 900))));
-    assertThat(found.remarks).isEmpty();
-    restart();
-    sendOutCounts(5_000);
-    assertThat(counts()).isEqualTo("0/900 0/900 0/900 back 0/5000");
-    assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(1);
+  void aJumboPacketThatLeavesInFragmentsIsNoReply() {
+    decode(ipfix(NOON, 0, 0, flowSets(fields("1=9000 2=1 23=9120 24=7"))));
+    assertThat(counts()).isEqualTo("1/9000");
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "1001, 1"})
+  @CsvSource({"20000, 0", "20001, 1"})
   void equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies(int equal, int gaps) {
     decoder = new NetflowDecoder(found, _ -> {});
     for (int i = 0; i < equal; i++) {
       sendOutCounts(900);
     }
+    restartCollector();
     sendOutCounts(5_000, 5_000);
+    assertThat(found.rows.size()).isEqualTo(equal + 20_004);
     assertThat(found.remarks).filteredOn(Gap.class::isInstance).hasSize(gaps);
   }
 
   @Test
   @ExpectedFailure("equal-reply-taken-for-a-repeat")
-  void anEqualReplyOutlastsARestart() {
+  void anEqualReplyIsStoredHoweverManyComeBeforeTheProof() {
+    restartCollector();
+    for (int i = 0; i < 20_001; i++) {
+      sendOutCounts(900);
+    }
+    sendOutCounts(5_000);
+    assertThat(found.rows.size()).isEqualTo(2 * 20_002);
+  }
+
+  private void restartCollector() {
+    SavedTemplates saved = decoder.saveTemplates();
     decoder = new NetflowDecoder(found, _ -> {});
+    decoder.restoreTemplates(saved);
+  }
+
+  @Test
+  void anEqualReplyOutlastsARestart() {
+    restartCollector();
     sendOutCounts(900);
-    restart();
+    restartCollector();
     sendOutCounts(5_000);
     assertThat(found.rows).hasSize(4);
   }
@@ -201,7 +212,7 @@ class ElementsTest {
     sendOutCounts(900);
     decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 70, 23, 70))));
     assertThat(counts()).isEqualTo("0/900 0/70");
-    assertThat(found.held).isEmpty();
+    assertThat(found.held).map(HeldRecord::cause).containsOnly(HoldCause.EQUAL_COUNTS);
     sendOutCounts(5_000, 6_000);
     assertThat(counts()).isEqualTo("0/900 0/70 0/900 back 0/5000 back 0/900 0/900 back 0/6000");
   }

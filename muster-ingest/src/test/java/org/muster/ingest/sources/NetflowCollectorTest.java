@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -39,6 +40,7 @@ import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.Withdrawal;
 import org.muster.testkit.world.SimulatedDisk;
 
 /** A collector with its queue and a store, across crashes, overload and an upgrade. */
@@ -122,6 +124,57 @@ class NetflowCollectorTest {
     assertThat(stored("concat(epoch(ts)::BIGINT - " + START + ", ' ', sampling)"))
         .containsExactlyInAnyOrder("-60 10", "40 20");
     assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @ParameterizedTest(name = "the collector crashes meanwhile: {0}")
+  @ValueSource(booleans = {true, false})
+  void runningTotalsGetTheFirstOptionsThatComeAfterThem(boolean crashes) throws Exception {
+    for (int report = 0; report < 4; report++) {
+      byte[] sets =
+          report == 2
+              ? optionSets(Map.of(BOOT_MILLIS, 1_000L * (START - 600), SAMPLING_INTERVAL, 20))
+              : flowSets(Map.of(START_UPTIME, 40_000, TOTAL_BYTES, 1_000 + 100 * report));
+      receive(PORT, ipfix(START + 60 * report, report, 0, sets));
+      if (crashes) {
+        crash();
+      }
+    }
+    assertThat(stored("concat_ws(' ', epoch(ts)::BIGINT - " + START + ", sampling, bytes)"))
+        .containsExactlyInAnyOrder("-560 20 1000", "-560 20 100", "-560 20 200");
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @Test
+  void theRunningTotalsOfAnExporterWithoutOptionsCountOnceAfterItsFirstHour() throws Exception {
+    for (int report = 0; report < 4; report++) {
+      receive(
+          PORT,
+          ipfix(
+              START + 1_500 * report,
+              report,
+              0,
+              flowSets(Map.of(START_UPTIME, 40_000, TOTAL_BYTES, 1_000 + report))));
+      crash();
+    }
+    assertThat(stored("concat_ws(' ', sum(bytes), count(DISTINCT ts))")).containsExactly("1003 1");
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @Test
+  void equalRepliesOutlastACrashUnseenButNoErasure() throws Exception {
+    for (int flow = 0; flow < 3_000; flow++) {
+      receive(PORT, ipfix(START, flow, 0, flowSets(Map.of(SOURCE, 100 + flow, 1, 84, 23, 84))));
+    }
+    crash();
+    assertThat(store.head().heldRecords()).isZero();
+    store.withdraw(Withdrawal.ofAddress(IpAddress.ipv4(100)));
+    close();
+    open();
+    receive(PORT, ipfix(START, 3_000, 0, flowSets(Map.of(SOURCE, 1, 1, 84, 23, 5_000))));
+    crash();
+    receive(PORT, ipfix(START, 3_001, 0, flowSets(Map.of(SOURCE, 1, 1, 84, 23, 5_000))));
+    assertThat(stored("count(*)")).containsExactly("" + 2 * 3_001);
+    assertThat(gaps("cause")).isEmpty();
   }
 
   @Test
