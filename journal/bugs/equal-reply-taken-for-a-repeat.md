@@ -11,11 +11,10 @@ request, until the template had shown a larger one, and each restart of the peer
 equal counts are replies too. Before that, a smaller count in IPFIX is held as `possible_reply`, and is released by the first larger one. Its request is true
 in either meaning, so it is stored at once.
 
-A later record also settles the equal counts before it. An import reads each file ahead for one. A collector keeps the first 1,000 such replies of each of
-32 templates in memory, and stores them when it comes. They are not held, since a FortiGate's would stay in every manifest. Doing that in an import too
+A later record also settles the equal counts before it. An import reads each file ahead for one. A collector sets such replies aside, and stores them when it comes. They are not held, since a FortiGate's would stay in every manifest. Doing that in an import too
 was rejected: the replies would belong to the record that proves them, and overlapping captures would store them twice.
 
-**The limit.** If no such record comes in the same file, or before a restart and within those bounds, a record with equal counts has two histories:
+**The limit.** If no such record comes in the same file, or within a collector's bound, a record with equal counts has two histories:
 
 1. nProbe sees a ping of 84 bytes, and its reply of 84.
 2. A FortiGate sees a ping of 84 bytes and no reply, and repeats its count.
@@ -40,7 +39,19 @@ An independent model reviewer of the known limits found both, at 6c7137c4.
 **Fix.** The time of a template's first equal counts is saved. If any of them were not kept, the proof makes a gap from then on.
 In IPFIX, proof now takes more than encapsulation can add: over 322 bytes for each packet, which is Geneve's most, or over twice the packets. Less is held as `possible_reply`. What 0.2.0 took for proof in IPFIX must be shown again.
 
-**Test.** `LookAlikesTest.oneFlowThatGrewInATunnelGivesNoOtherAReply`, and in `ElementsTest`, `equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies` and `anEqualReplyThatARestartHasLostIsAGapOnceItProvesToBeOne`.
+**Test.** `LookAlikesTest.oneFlowThatGrewInATunnelGivesNoOtherAReply`, and in `ElementsTest`, `equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies`.
 
-**What remains.** Those replies are still lost, so `ElementsTest.anEqualReplyOutlastsARestart` is expected to fail. A packet that leaves in three fragments still passes for proof, and so do any differing counts in version 9.
+## A restart lost the waiting replies, and a withdrawal missed them
+
+**Cause.** A collector kept 1,000 for each template, in memory.
+
+**Fix.** They now wait in the store, in `PresumedRepeats`, in the batch of their requests. No snapshot counts them, so a FortiGate still has nothing held.
+Withdrawals, erasures and retention reach them. A template keeps up to 20,000, and fewer as a collector nears 200,000 in all.
+In IPFIX, further packets are now proof only if fragments of 512 bytes cannot explain them.
+
+**Test.** `ElementsTest.anEqualReplyOutlastsARestart` and `aJumboPacketThatLeavesInFragmentsIsNoReply`. In `NetflowCollectorTest`, `equalRepliesOutlastACrashUnseenButNoErasure` and `aWithdrawnFlowGetsNoReplyLater`.
+
+**Cost.** One more table. A FortiGate's first 20,000 records of each template lie in it until retention passes them.
+
+**What remains.** Equal replies beyond that bound are lost, with a gap, so `ElementsTest.anEqualReplyIsStoredHoweverManyComeBeforeTheProof` is expected to fail. Any differing counts in version 9 still pass for proof.
 A setting could replace the inference, and has not been built. Until it was set, nProbe and Meraki would lose every reply, and a FortiGate would put a gap in every answer.

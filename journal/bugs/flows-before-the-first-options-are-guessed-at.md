@@ -10,15 +10,18 @@
 Any options from that address have it read again, and so does the end of the hour. The hour is saved, so a restart does not begin it anew, and exporters that 0.2.0 knew have had theirs.
 An import reads each file ahead, and awaits only options that will come, so no file is held for this.
 
-**Test.** `FirstOptionsTest`, `LookAlikesTest.aFlowWithUptimesAwaitsItsExportersFirstBootTime` and `OverlappingImportsTest.aFlowGetsTheOptionsThatFollowItAndIsStoredOnceIfItsFileGrowsThem`.
+A running total is counted as it comes, and what it adds is held with its record. So it can be read again, and is right too if the operator stores it. Its later reports get the corrected time.
+An import takes a port's first options from further on in its file, unless it has restarted by then. They hold for all its earlier flows, however many, and for those that name no sampler.
 
-**Cost.** Such an exporter that sends no options is an hour late, once.
+**Test.** `FirstOptionsTest`, `NetflowCollectorTest.runningTotalsGetTheFirstOptionsThatComeAfterThem`, `LookAlikesTest.aFlowWithUptimesAwaitsItsExportersFirstBootTime` and `OverlappingImportsTest.aFlowGetsTheOptionsThatFollowItAndIsStoredOnceIfItsFileGrowsThem`.
+
+**Cost.** Such an exporter that sends no options is an hour late, once. If flows were imported without their options, a second import of their file reports other values, and exits with 1, until `--replace` corrects them.
 
 **What remains.** These are still stored as if their exporter had no options:
 
-- Flows beyond the first 200,000, or 50,000 in a file. A full held area would lose the flows of a busy exporter that has none, and stop the followers.
-- Running totals. They are counted as they come, and cannot be read again. To hold them would leave an hour of flows to the operator.
-  `FirstOptionsTest.aRunningTotalAwaitsItsExportersFirstBootTime` is expected to fail.
-- Flows with dates that name no sampler. Nothing tells them from an unsampled exporter's, and their `sampling` is NULL, which means unknown.
+- A collector's flows beyond the first 200,000. A full held area would lose the flows of a busy exporter that has none, and stop the followers.
+  `FirstOptionsTest.aCollectorGuessesNoTimeHoweverManyFlowsComeFirst` is expected to fail.
+- In a file whose options come from another port or domain: running totals, and flows beyond the first 50,000.
+- A collector's flows with dates that name no sampler. Nothing tells them from an unsampled exporter's, and their `sampling` is NULL, which means unknown.
 
 **Attempt to break it**, by an independent model tester of the fixes. An exporter that fell silent left its flows held. The collector's clock now ends the hour too: `aSilentExportersWaitEndsByTheCollectorsClock`.

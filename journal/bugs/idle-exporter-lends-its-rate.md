@@ -12,7 +12,9 @@ an interface's rate in another observation domain was even borrowed with no look
 now needs the same evidence as another port's. A port that has sent flows, in any domain, lends only to itself and to a port that goes on
 with its numbers.
 
-**Test.** `ExporterOptionsTest.aPortThatSendsOnlyOptionsDoesNotSpeakForOneWithAnotherUptime` and
+An import reads its file ahead, so there a port lends nothing if it sends flows later on.
+
+**Test.** `FirstOptionsTest.inAFileAnExporterLendsNoRateBeforeItsOwnFirstFlow`, `ExporterOptionsTest.aPortThatSendsOnlyOptionsDoesNotSpeakForOneWithAnotherUptime` and
 `aSamplerInAnotherDomainHoldsOnlyForItsOwnDevice` fail without the fix. `aDeviceWithTwoPortsKeepsItsRateWhenItsClockIsSet` guards the other side.
 
 **What cannot be told.** These two histories give the same bytes, in IPFIX, or in v9 if both devices booted within two seconds:

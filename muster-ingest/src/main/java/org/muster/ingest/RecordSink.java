@@ -55,6 +55,14 @@ public interface RecordSink {
   void skipped();
 
   /**
+   * Reports such a record from which release 0.2.0 took a row. It keeps its number in its file, by
+   * which the site knows the records after it.
+   */
+  default void skippedInPlace() {
+    skipped();
+  }
+
+  /**
    * Tells of input that could not be read. A sink that stores rows also makes a gap of it.
    *
    * @param place a file and line, or a sender and byte

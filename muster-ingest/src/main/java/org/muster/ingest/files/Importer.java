@@ -338,6 +338,12 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void skippedInPlace() {
+    present().skippedInPlace();
+    skipped();
+  }
+
+  @Override
   public void malformed(String place, MalformedException problem) {
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {

@@ -121,7 +121,12 @@ final class DataSets {
       Applied applied,
       RecordSink sink,
       Consumer<HeldRecord> awaiting) {
-    if (FlowRecords.isRepeatedAtTeardown(record) || !SampledPacket.expand(record)) {
+    boolean isRepeated = FlowRecords.isRepeatedAtTeardown(record);
+    if (isRepeated && record.get(Element.FIREWALL_EVENT) == 0) {
+      sink.skippedInPlace();
+      return;
+    }
+    if (isRepeated || !SampledPacket.expand(record)) {
       sink.skipped();
       return;
     }

@@ -60,6 +60,11 @@ public class RecordDraft implements RecordSink {
   public void skipped() {}
 
   @Override
+  public void skippedInPlace() {
+    number++;
+  }
+
+  @Override
   public void malformed(String place, MalformedException problem) {
     malformed = text != null;
     unread += problem.missingRecords();

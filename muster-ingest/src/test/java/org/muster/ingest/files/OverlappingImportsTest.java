@@ -12,6 +12,7 @@ import static org.muster.store.SampleRows.count;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -37,8 +38,10 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.RecordDraft;
 import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -306,6 +309,17 @@ class OverlappingImportsTest {
     ahead.teach(new LogFiles(format, found), file, options);
     ahead.read(file, options, found);
     assertThat(found.sum(Flow::timeMillis)).isEqualTo(1_798_999_001_000L);
+  }
+
+  @Test
+  void aNatsCreationsKeepTheNumbersThatTheLastReleaseGaveThem() {
+    RecordDraft draft = new RecordDraft();
+    NetflowDecoder decoder = new NetflowDecoder(draft);
+    for (int event = 1; event <= 2; event++) {
+      byte[] message = ipfix(1_799_000_000, event, 0, flowSets(Map.of(230, event)));
+      decoder.decode("", 0, "nat", ByteBuffer.wrap(message), 0);
+    }
+    assertThat(draft.end(false)).extracting(FileRecord::number).isEqualTo(1L);
   }
 
   @Test

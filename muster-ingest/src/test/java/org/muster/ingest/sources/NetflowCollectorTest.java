@@ -178,6 +178,15 @@ class NetflowCollectorTest {
   }
 
   @Test
+  void aWithdrawnFlowGetsNoReplyLater() throws Exception {
+    receive(PORT, ipfix(START, 0, 0, flowSets(Map.of(1, 84, 23, 84))));
+    queue.close();
+    store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
+    receive(PORT, ipfix(START, 1, 0, flowSets(Map.of(1, 70, 23, 5_000))));
+    assertThat(stored("bytes")).containsExactlyInAnyOrder("70", "5000");
+  }
+
+  @Test
   void rowsThatAFullQueueDropsLeaveAGap() throws Exception {
     // The committer needs this lock, so the store takes nothing meanwhile.
     RowQueue stalled = queue;
@@ -234,6 +243,8 @@ class NetflowCollectorTest {
       crash();
     }
     assertThat(stored("sum(bytes)")).containsExactly("" + (4 + 2) * 3_100);
+    assertThat(SavedTemplates.parseFrom(disk.read("templates").orElseThrow()).hasTotals())
+        .isFalse();
     // Only the flow without a start may have ended, and begun again, while the peer was away. After
     // a
     // crash, nothing proves either that the earlier rows were of these three flows.
