@@ -340,6 +340,12 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void skippedInPlace() {
+    present().skippedInPlace();
+    skipped();
+  }
+
+  @Override
   public void malformed(String place, MalformedException problem) {
     wording.malformed();
     present().malformed(place, problem);
