@@ -23,7 +23,7 @@ Each start has a random number, which its hellos and relayed frames carry. A mem
 - After a loss of power the rebooted machine resets the old connection. That takes one round trip, as does the new run's first frame, and the fence keeps any frame that is early.
 - If the old machine is silent, the second run waits one second, and not at all if TCP has already repeated a segment twice. This is the one restart that got slower: the site is back before a neighbour has missed it, and nothing resets the old connection.
 - If only its kernel replies, the first run is paused. It keeps the link until the failure detector drops it: after two minutes, or sooner if it has cause to dial afresh.
-- If the run replies, each signs the other's challenge, with the number of neighbours that keep to it. A run that is `recovering` yields to one that is intact. Otherwise the one with fewer stops, or the younger in a tie. A run yields only to a claim that beats all that it has lately signed, so both cannot stop.
+- If the run replies, each signs the other's challenge, with the number of neighbours that keep to it. [The later move wins, or else the run at the site's address, or else the original of a copy](bugs/old-machine-stopped-the-new-one.md). Then a run that is `recovering` yields to one that is intact. Otherwise the one with fewer stops, or the younger in a tie. A run yields only to a claim that beats all that it has lately signed, so both cannot stop.
 
 The loser exits with code 4, and systemd does not restart it, or it would take the site's place at the next upgrade.
 
@@ -56,5 +56,5 @@ An independent tester stopped both peers by a move. The old one got SIGTERM with
 lost by 0 neighbours to 2, and exited with the code after which nothing restarts it. The contest had made sure that only one yields, but not that the winner stays.
 A peer that is leaving now signs no claim, so its successor waits at the fence. In the same trial the new peer was ready as soon as the old one had gone. `FenceTest.aRunThatIsLeavingDoesNotStopItsSuccessor` is that history.
 
-These held, on real processes. A copy that had signed a move and started beside the site exited, and the roster kept the site's address. In a pact of one that 3acf31bf had founded, the upgrade, `chown`, `chmod`, `cp -al`
+These held, on real processes. In a pact of one that 3acf31bf had founded, the upgrade, `chown`, `chmod`, `cp -al`
 and a restore of the latest backup raised no alarm. Older folders were noticed when put back by `cp -a`, `cp -rp`, `rsync -a`, `rsync -a --inplace` or `rsync -rt`, and so were those from before the upgrade.

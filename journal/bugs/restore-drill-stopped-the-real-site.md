@@ -10,4 +10,4 @@
 
 **Test.** `FenceTest.aRestoredCopyThatHasEveryLinkYieldsToItsOriginal`, and `RecoveryTest.aRestoredCopyRemembersThatItIsOne`.
 
-**Cost.** A real restore on a new machine yields to the old one, if that boots, until `muster site move` has been run. While the site is down, a drill [is still counted](two-peers-with-one-key.md).
+**Cost.** A real restore on a new machine yields to the old one, if that boots, unless [it has the site's address](old-machine-stopped-the-new-one.md) or `muster site move` has been run. While the site is down, a drill [is still counted](two-peers-with-one-key.md).

@@ -1,6 +1,6 @@
 # A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer
 
-**Known limit.** Wrong answer. It was found by an independent tester of the operator's tools.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the operator's tools.
 
 **How it showed.** In a pact of three, one site's backup was restored on a second machine and started while the site ran on.
 
@@ -22,9 +22,14 @@ The second makes every restart after a crash wait for the old lease, and stops t
 **Fix.** That failed wherever the copy could not dial the real site, as behind NAT. Now [the members fence a second peer](../twins.md), and take neither a link nor a relayed frame from it. A peer that returns after a twin had its place asks its witnesses before it contributes.
 
 **Test.** `FenceTest` has real transports, and `TwinPeersIT.aCopyThatLacksABatchStopsAndCostsNoAnswer` real processes. Also `RelayedTwinTest` and `RecoveryTest.aPeerThatWasDisplacedIsNotCountedBehindItsTwin`.
-`FenceTest.aRunThatReturnsAfterATwinIsToldSoBeforeAnyFrame` pins the limit.
+`TwoMachinesTest` runs every order of copy, move, start and stop. Its `noOtherMachineStandsInWhileTheSiteIsDown` and `evenIfItWasCopiedAfterTheOldMachinesLastStartAndCannotBeDialled` are expected to fail.
 
-**The limit.** Two peers with one key are told apart only once a member reaches both. Until then each acts as the site, takes batches, and can be counted without the other's by the members on its side. Members that run 3acf31bf fence nobody.
+**What is left.** Two peers with one key are told apart only once a member reaches both. Until then each acts as the site, takes batches, and can be counted without the other's by the members on its side. Members that run 3acf31bf fence nobody.
+So a machine that holds the site's latest move stands in while the site is down. If it takes a batch, the site is then `recovering`. Running `muster site move` on the new machine, after the copy, prevents that.
+Without it, an old machine that cannot dial the new one at the site's address also stops it, since those are just the steps of a restore drill.
+
+**Rejected for the stand-in**, by reasoning. A copy that members can dial could sign a move by itself. But a second restore from the same backup would then lack that move, and exit.
+Or a copy that cannot be dialled could wait for `muster site move`. But a site behind NAT is restored without one today, and would stay down.
 
 **The two histories.** In one, a site is cut off. In the other it is cut off too, and a copy starts on the far side. The peer hears the same in both, and in the first it must go on taking logs. The far side hears what it would if the site had moved.
 

@@ -97,6 +97,27 @@ class TwinPeersIT {
     assertCovered(last);
   }
 
+  /** The site's own folders play the new machine, so they are replaced by copies. */
+  @Test
+  void anOldMachineThatRanAfterTheMoveDoesNotStopTheNewOne(@TempDir Path machine) throws Exception {
+    PactSite site = pact.site(1);
+    site.process().kill();
+    String home = site.command().getLast();
+    new SiteFolder(Path.of(home, site.site() + ".toml")).move(site.peerAddress(), 0);
+    pact.get().start(List.of(site));
+    ingest(site, 1);
+    site.process().kill();
+    SiteProcess old = copyOf(site, machine);
+    for (int copy = 0; copy < 2; copy++) {
+      site.process().kill();
+      shell("sh", "-c", "mv $0 $0.old && cp -a $0.old $0 && rm -r $0.old", home);
+      pact.get().start(List.of(site));
+      ingest(site, 1);
+    }
+
+    assertStopsWhileAnswersHold(old, ingest(site, 1));
+  }
+
   private void assertStopsWhileAnswersHold(SiteProcess copy, Receipt last) throws Exception {
     Process twin = copy.start();
     twins.add(twin);

@@ -130,7 +130,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
           "%s speaks %s of the protocol, and the other end %s; upgrade the older peer"
               .formatted(printable(site), theirs, WireVersions.CURRENT));
     }
-    if (site.equals(credentials.site())) {
+    if (site.equals(credentials.site()) && dialled != null && dialled.site() == null) {
       return refuse(channel, "both ends are " + site);
     }
     if (dialled != null && dialled.site() != null && !site.equals(dialled.site())) {

@@ -35,6 +35,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Run run;
   private final LinkedRuns linkedRuns = new LinkedRuns();
   private final Handshaker handshaker;
+  private final OwnAddress ownAddress;
   private final Uplink uplink;
   private final MemoryAccount reassembly = Reassembler.budgetOn(HeapAccounts.OF_THIS_PROCESS);
   private final Map<String, Link> links = new HashMap<>();
@@ -59,8 +60,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
-    run = new Run(loop, credentials, () -> disk.get().setNeighbours(linkedNeighbours()));
+    run = new Run(loop, credentials, this::position);
     handshaker = new Handshaker(loop, tls, credentials, run.number(), settings.handshakeMillis());
+    ownAddress = new OwnAddress(loop, names, handshaker, settings, run.number());
     uplink = new Uplink(loop, settings.uplinkMegabits(), HeapAccounts.OF_THIS_PROCESS);
     listener = new Listener(loop, handshaker, settings, this::accept);
   }
@@ -114,6 +116,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   public void beginLeaving() {
     isLeaving = true;
+  }
+
+  private Claim.Builder position() {
+    return disk.get()
+        .setNeighbours(linkedNeighbours())
+        .setPlacement(credentials.roster().placementOf(credentials.site()))
+        .setAddressLeadsToTwin(ownAddress.leadsToTwin());
   }
 
   private int linkedNeighbours() {
@@ -260,6 +269,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void accept(AuthenticatedSocket authenticated) {
+    if (authenticated.member().site().equals(credentials.site())) {
+      // The hello has told the dialler's OwnAddress which run is here.
+      authenticated.channel().close();
+      return;
+    }
     dialsAccepted++;
     adopt(authenticated);
   }
@@ -345,9 +359,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
       String site = member.authenticated().member().site();
       if (message.hasSummons()) {
         member.say(run.challenge(site));
+        ownAddress.look();
       } else if (message.hasWasDisplaced()) {
         loop.run(displaced);
-      } else if (message.hasTwinsChallenge() && !isLeaving) {
+      } else {
+        ownAddress.afterLook(site, () -> contend(member, message));
+      }
+    }
+
+    private void contend(Connection member, Contest message) {
+      String site = member.authenticated().member().site();
+      if (closed) {
+        return;
+      }
+      if (message.hasTwinsChallenge() && !isLeaving) {
         member.say(run.claim(message.getTwinsChallenge()));
       } else if (message.hasTwinsClaim() && run.mustYieldTo(message.getTwinsClaim(), site)) {
         close();

@@ -15,9 +15,10 @@ import org.slf4j.LoggerFactory;
 /**
  * This start of a site's peer, and its side of a contest with a twin, which is another process with
  * the same key. A member that reaches both summons them ({@link Fence}), and each signs the other's
- * challenge. A copy yields to its original. Otherwise one that knows that it lacks logs yields to
- * one that has them all, or else the one that fewer neighbours keep to, or else the younger. A
- * machine that lacks the site's latest move gets no link, and so enters no contest.
+ * challenge. The site is the run with the later move, or else the one that the other finds at the
+ * site's address, or else the original of a copy. Otherwise one that knows that it lacks logs
+ * yields to one that has them all, or else the one that fewer neighbours keep to, or else the
+ * younger.
  *
  * <p>The member only carries the messages. It cannot make a claim, use one twice, or choose the
  * winner.
@@ -36,6 +37,12 @@ final class Run {
       Comparator.comparingInt(Claim::getNeighbours)
           .thenComparing(Claim::getStartedMillis, Comparator.reverseOrder())
           .thenComparingLong(Claim::getRun);
+
+  /** A run of 0.2.0, whose claims count no copies, knows none of these rules. */
+  private static final Comparator<Claim> REMOTENESS =
+      Comparator.comparing(Claim::getPlacement, Comparator.reverseOrder())
+          .thenComparing(Claim::getAddressLeadsToTwin)
+          .thenComparingInt(Claim::getTimesCopied);
 
   private record Challenge(long nonce, long expiresAt) {}
 
@@ -112,10 +119,8 @@ final class Run {
   }
 
   private static boolean beats(Claim one, Claim other) {
-    if (one.hasTimesCopied()
-        && other.hasTimesCopied()
-        && one.getTimesCopied() != other.getTimesCopied()) {
-      return one.getTimesCopied() < other.getTimesCopied();
+    if (one.hasTimesCopied() && other.hasTimesCopied() && REMOTENESS.compare(one, other) != 0) {
+      return REMOTENESS.compare(one, other) < 0;
     }
     if (EnumSet.of(one.getLogs(), other.getLogs())
         .equals(EnumSet.of(Claim.Logs.LOGS_WHOLE, Claim.Logs.LOGS_LACKING))) {
