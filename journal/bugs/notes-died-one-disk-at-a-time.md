@@ -21,7 +21,7 @@ A site whose [anchor](older-disk-counted-without-its-batches.md) shows that its 
 **Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply and a passed note each have a new field.
 A founder that first starts after most of its witnesses have lost their disks needs that command too. A witness that has lost a disk keeps eight bytes for each site of the pact in its notebook.
 
-**The limit.** If a site's whole machine is set back to an image of its file system, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
+**What is left.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md), and then doubts the old note. But if its whole machine is set back to an image of its file system and rebooted, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
 A site that loses its whole machine, while every member that holds its note loses its disk, takes itself for a new one if those members do not know of their loss either.
 
 **Why the rest stays.** Take a pact of S, A and B. In one history all three lose power, and A's disk dies. In the other B loses power, S takes a batch that A notes, A's disk dies, and S is set back to an image of the moment at which B stopped.

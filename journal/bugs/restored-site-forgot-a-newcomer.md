@@ -17,8 +17,8 @@ It now takes it ten seconds later, and covers five sizes. It demanded a join thr
 **Cost.** A newcomer cannot finish joining an odd number of members, five or more, while only a bare majority answers: it needs four of five, or seven of eleven. The same holds for a site that has lost its marks with its disk. Nothing changes for an even number. A site whose marks were lost or copied needs more than half of the others at its next start.
 That narrows the promise that a site can join while more than half are up. An independent reader accepted the changed test as that cost, and not because its demand was wrong.
 
-**The limit.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
-So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are copied back by a tool such as `cp` or `rsync -a`.
+**What is left.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
+So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are copied back by a tool such as `cp` or `rsync -a`, nor if they are [rolled back without a reboot](sites-restored-together-were-counted.md).
 
 **Why the rest stays.** Take a pact of A, B and C. In one history all lose power, and B and C return. In the other only C loses power, A and B admit a site, B is set back to an image of the moment at which C stopped, and B and C reach only each other.
 They have the same bytes in both, and in the first they must become ready. In the larger pact, both records are on only three of the five members that the older machine knows, so it and the other two are a tie that knows neither. Their disks are exactly those of three of five that restart after a loss of power, which must become ready.

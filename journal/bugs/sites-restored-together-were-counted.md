@@ -11,13 +11,15 @@ A site whose marks are gone, or were copied back, learns that from its [anchor](
 The backups of f9e5d496 know no anchor, so `muster restore` also leaves a file, `.restored`, which has the same effect until the peer has checked its disk.
 A tool that skips unchanged files, such as `rsync -a`, leaves the anchor alone. So the marks also hold a `Tripwire`, a file that the peer writes at its start and after each write of its marks, its roster or its notes.
 That gives the file equal times of modification and of change. Such a tool must put it back, and the copy's times differ. A peer that finds them different changes its anchor, and so knows that it was put back.
+A rollback by LVM or ZFS keeps even those times, but not the machine's memory, as an independent model auditor of the known faults saw. So `FolderMemory` keeps each mark's digest in `/dev/shm`, and a mark that differs changes the anchor too.
+It expects only what has been synced. An unsynced counter would be simpler, but a volume that is detached uncleanly would lose that and raise a false alarm.
 
 **Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`, and so does `aPactThatIsRestoredFromBackupsOfAnEarlierReleaseIsNotCountedUnasked`.
-`TripwireTest` fails without the tripwire. `RecoveryTest.aPactThatIsSetBackToImagesIsNotCounted` is expected to fail.
+`TripwireTest` fails without the tripwire, and with `RolledBackVolumesIT` without the memory. Hard links play the snapshot there; no real volume was rolled back. `RecoveryTest.aPactThatIsSetBackToImagesIsNotCounted` is expected to fail.
 
-**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. The tripwire adds a change of one inode, without a sync, after each write that it covers, on a thread of its own. At first the writer made that change, and so [waited for the key's disk](stalled-key-disk-stopped-all-writes.md). A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
+**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. The tripwire adds a change of one inode, without a sync, after each write that it covers, on a thread of its own. At first the writer made that change, and so [waited for the key's disk](stalled-key-disk-stopped-all-writes.md). The memory adds a read and two links in memory to each mark, and no sync. A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
 
-**The limit.** If all the sites of a pact are put back together from images of their file systems, they are counted without the batches that came after the backup, and nothing reports it. A tool that skips unchanged files and does not keep the times of the others, such as `rsync -rc`, counts as an image. Restore with `muster restore`, `cp -a` or `rsync -a`.
+**What is left.** If all the sites of a pact are put back together from images of their file systems and rebooted, they are counted without the batches that came after the backup, and nothing reports it. A tool that skips unchanged files and does not keep the times of the others, such as `rsync -rc`, counts as an image if a reboot follows. Restore with `muster restore`, `cp -a` or `rsync -a`.
 
 **Attempt to break it**, by an independent tester, on c2c25f2e. Five real peers were all killed twice while they took in batches, and the new marks raised no
 false alarm. But a mark that went back with its machine cleared a site whose witnesses had lost their disks.

@@ -1,6 +1,7 @@
 package org.muster.protocol.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.protocol.recovery.LostDiskIT.shell;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -57,6 +58,8 @@ class TornLogIT {
       }
       Files.write(note, earlierNote);
       Files.write(markedNote, earlierMark);
+      // The machine's memory goes with the power.
+      shell("sh", "-c", "rm -r /dev/shm/muster-$(id -u)/$(stat -c %i $0)-*", marks.toString());
       pact.start(List.of(site));
 
       Answer answer = site.client().ask(Question.of("SELECT count(*) FROM flows"));

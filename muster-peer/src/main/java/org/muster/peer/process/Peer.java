@@ -292,7 +292,7 @@ final class Peer implements Closeable {
             tripwire.cover(state.resolve("roster")),
             new FannedDisk(state.resolve("answers")),
             tripwire.cover(state.resolve("recovery")),
-            tripwire.cover(marks),
+            tripwire.ownDisk(),
             new StoreHistory(store),
             answerLimits(),
             resources.limits);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -30,18 +31,25 @@ public final class FileDisk implements Disk {
   private static final FileTime STAMPS_ARE_OLDER =
       FileTime.from(Instant.parse("2010-01-01T00:00:00Z"));
 
+  /** Hears of each write, on its thread. */
+  interface Observer {
+    default void beforeWrite(Path file, ByteString content) throws IOException {}
+
+    void afterWrite(Path file, ByteString content);
+  }
+
   private final Path folder;
-  private final Runnable afterWrite;
+  private final List<Observer> observers;
   private final AtomicLong writes = new AtomicLong();
 
   /** Makes the folder if need be, and removes what a crash left half written. */
   public FileDisk(Path folder) throws IOException {
-    this(folder, () -> {});
+    this(folder, List.of());
   }
 
-  FileDisk(Path folder, Runnable afterWrite) throws IOException {
+  FileDisk(Path folder, List<Observer> observers) throws IOException {
     this.folder = folder.toAbsolutePath();
-    this.afterWrite = afterWrite;
+    this.observers = observers;
     DurableFiles.createFolders(this.folder);
     try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
       for (Path file : unfinished) {
@@ -57,8 +65,11 @@ public final class FileDisk implements Disk {
 
   /** Writes a file atomically and durably. The target may be in a folder inside this one. */
   void write(Path target, ByteString content) throws IOException {
+    for (Observer observer : observers) {
+      observer.beforeWrite(target, content);
+    }
     DurableFiles.replace(target, newDraft(), content);
-    afterWrite.run();
+    observers.forEach(observer -> observer.afterWrite(target, content));
   }
 
   private Path newDraft() {

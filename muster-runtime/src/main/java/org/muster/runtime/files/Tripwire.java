@@ -1,13 +1,17 @@
 package org.muster.runtime.files;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +21,10 @@ import org.slf4j.LoggerFactory;
  * replace the tripwire, a file that changes after every write. The peer makes that file anew each
  * time, so it was modified when it was born, and when its inode last changed. A new owner or hard
  * link alters only the last of those times. A copy has the modification of its original, and both
- * other times are later. Thread-safe.
+ * other times are later.
+ *
+ * <p>A rollback of the volume keeps all those times. Until the machine reboots, the {@link
+ * FolderMemory} shows that. Thread-safe.
  */
 public final class Tripwire {
   private static final Logger LOG = LoggerFactory.getLogger(Tripwire.class);
@@ -31,6 +38,7 @@ public final class Tripwire {
 
   private final Path file;
   private final Executor renewer;
+  private final FileDisk ownDisk;
 
   /** The writes that no renewal has followed yet. While there are any, the renewer is at work. */
   private final AtomicLong unfollowed = new AtomicLong();
@@ -38,19 +46,43 @@ public final class Tripwire {
   /** A tripwire that was copied is the only evidence until the stamps have changed. */
   private final boolean mustStayTripped;
 
-  /** Gives the folder new stamps if its tripwire is a copy, and then renews the tripwire. */
+  /** Gives the folder new stamps if it has been put back, and then renews the tripwire. */
   public Tripwire(Path folder) throws IOException {
     this(
         folder,
+        Path.of("/dev/shm"),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("tripwire").daemon().factory()));
   }
 
-  Tripwire(Path folder, Executor renewer) throws IOException {
+  Tripwire(Path folder, Path memoryRoot, Executor renewer) throws IOException {
     this.renewer = renewer;
     FileDisk disk = new FileDisk(folder);
     file = disk.file(FILE);
-    mustStayTripped = isCopy(file) && !changeStamps(disk);
+    FolderMemory memory = memoryOf(folder, memoryRoot);
+    boolean isRolledBack = memory != null && memory.isContradicted();
+    mustStayTripped = (isRolledBack || isCopy(file)) && !changeStamps(disk);
+    if (isRolledBack && !mustStayTripped) {
+      requireNonNull(memory).forget();
+    }
+    ownDisk =
+        memory == null || mustStayTripped
+            ? cover(folder)
+            : new FileDisk(folder, List.of(memory, (_, _) -> renewSoon()));
     renew();
+  }
+
+  private static @Nullable FolderMemory memoryOf(Path folder, Path root) {
+    try {
+      return new FolderMemory(folder, root);
+    } catch (IOException unusable) {
+      LOG.warn("Only other members can show a rollback of {}: {}", folder, unusable.toString());
+      return null;
+    }
+  }
+
+  /** Returns the tripwire's own folder, covered. All writes to it must go through this disk. */
+  public FileDisk ownDisk() {
+    return ownDisk;
   }
 
   private static boolean isCopy(Path file) throws IOException {
@@ -77,7 +109,7 @@ public final class Tripwire {
    * folder, so a write does not wait for the tripwire's disk.
    */
   public FileDisk cover(Path folder) throws IOException {
-    return new FileDisk(folder, this::renewSoon);
+    return new FileDisk(folder, List.of((_, _) -> renewSoon()));
   }
 
   private void renewSoon() {

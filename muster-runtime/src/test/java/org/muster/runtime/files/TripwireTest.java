@@ -22,14 +22,15 @@ class TripwireTest {
   @TempDir Path marks;
   @TempDir Path state;
   @TempDir Path backup;
+  @TempDir Path memory;
 
   private Tripwire tripwire;
   private long stamp;
 
   @BeforeEach
   void startForTheFirstTime() throws IOException {
-    tripwire = new Tripwire(marks, Runnable::run);
-    tripwire.cover(marks).writeStamp("anchor");
+    tripwire = new Tripwire(marks, memory, Runnable::run);
+    tripwire.ownDisk().writeStamp("anchor");
     stamp = new FileDisk(marks).stamp("anchor");
   }
 
@@ -38,7 +39,7 @@ class TripwireTest {
   void aRestoreThatSkipsUnchangedFilesChangesTheStampOnce(String lost) throws Exception {
     copyChangedFiles(marks, backup);
     switch (lost) {
-      case "a mark" -> tripwire.cover(marks).write("note", ByteString.EMPTY);
+      case "a mark" -> tripwire.ownDisk().write("note", ByteString.EMPTY);
       case "a write to the state" -> tripwire.cover(state).write("notebook", ByteString.EMPTY);
       default -> stampAtNextStart();
     }
@@ -53,7 +54,7 @@ class TripwireTest {
   @Test
   void writesRestartsAndBackupsLeaveTheStampAlone() throws Exception {
     for (int run = 0; run < 3; run++) {
-      tripwire.cover(marks).write("note", ByteString.EMPTY);
+      tripwire.ownDisk().write("note", ByteString.EMPTY);
       copyChangedFiles(marks, backup);
       assertThat(stampAtNextStart()).isEqualTo(stamp);
     }
@@ -78,6 +79,42 @@ class TripwireTest {
     assertThat(stampAtNextStart()).isNotEqualTo(stamp);
   }
 
+  /** The files' contents go back, and no time shows it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"printf 1 > note", "rm note"})
+  void aRollbackWithoutARebootChangesTheStampOnce(String rollback) throws Exception {
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("1"));
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("2"));
+    shell(rollback);
+
+    long changed = stampAtNextStart();
+    assertThat(changed).isNotEqualTo(stamp);
+    assertThat(stampAtNextStart()).isEqualTo(changed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void aWriteThatWasCutShortIsNoRollback(String found) throws Exception {
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("1"));
+    new FolderMemory(marks, memory)
+        .beforeWrite(marks.resolve("note"), ByteString.copyFromUtf8("2"));
+    Files.writeString(marks.resolve("note"), found);
+
+    assertThat(stampAtNextStart()).isEqualTo(stamp);
+  }
+
+  @Test
+  void aMachineThatLosesItsMemoryOrHasNoneGoesOn() throws Exception {
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("1"));
+    shell("rm -r " + memory + "/*");
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("2"));
+    assertThat(stampAtNextStart()).isEqualTo(stamp);
+
+    Path noFolder = Files.createFile(memory.resolve("file"));
+    assertThat(new Tripwire(marks, noFolder, Runnable::run).ownDisk().stamp("anchor"))
+        .isEqualTo(stamp);
+  }
+
   @Test
   void marksOfStateFormat3KeepTheirStamp() throws Exception {
     shell("rm anchor && touch -d 2000-01-01T00:00:00Z anchor && truncate -s 7 tripwire");
@@ -98,7 +135,7 @@ class TripwireTest {
   @Test
   void aWriteToTheStateDoesNotWaitForTheDiskOfTheMarks() throws Exception {
     List<Runnable> stalled = new ArrayList<>();
-    FileDisk disk = new Tripwire(marks, stalled::add).cover(state);
+    FileDisk disk = new Tripwire(marks, memory, stalled::add).cover(state);
     long length = Files.size(marks.resolve("tripwire"));
 
     disk.write("notebook", ByteString.EMPTY);
@@ -113,7 +150,7 @@ class TripwireTest {
 
   private long stampAtNextStart() throws Exception {
     Thread.sleep(50);
-    return new Tripwire(marks).cover(marks).stamp("anchor");
+    return new Tripwire(marks, memory, Runnable::run).ownDisk().stamp("anchor");
   }
 
   /** Does what {@code rsync -a} does, which leaves a link alone that leads where it should. */
