@@ -777,6 +777,17 @@ class RecoveryTest {
     assertThat(restoreAfterACutWith(site.witnesses().getFirst(), site)).isNotEqualTo(INTACT);
   }
 
+  /** The others see just what they do in the last test. */
+  @Test
+  void aSiteThatLostItsPowerWithAWitnessDoesNotWaitForIt() {
+    Site site = startPact();
+    Site companion = site.witnesses().getFirst();
+    site.host.losePower();
+    companion.host.losePower();
+    world.runFor(30_000);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   private Standing restoreAfterACutWith(Site companion, Site site) {
     Backup old = site.backUp();
     Cancellable cut = world.network().partition(List.of(site.name, companion.name));
