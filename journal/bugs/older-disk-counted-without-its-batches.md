@@ -27,11 +27,16 @@ A site that reaches too few witnesses takes a second for each batch. Notes gaine
 Asking 32 members, and the edition, were measured in two runs of 20 minutes under that churn: the median check grew from 1.6 to 1.9 s, the longest stayed at 4 s, and there were 5% more frames about notes. A site that stores things for others also writes one small file every 5 s at most. A site whose disk is whole waits while half of its witnesses are down and were not replaced, as the contract says it must.
 Reasoned: a site whose marks were copied, deleted, or given another owner or mode waits once for all its 32 nearest members, or for its operator. If that is done to half of a site's witnesses while it is stopped, and to the site too, as when a whole pact is copied, it needs `muster site accept-loss`.
 
-**The limit.** If a site's whole machine is set back to an image of its file system, and the few members that noted its last batches are all away when it starts, it can be counted until one of them returns. That takes a site that was cut off with fewer than half of its witnesses, or most of its witnesses going back in the same way within 15 s of a batch.
+**What is left.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md). But if its whole machine is set back to an image of its file system and rebooted, and the few members that noted its last batches are all away when it starts, it can be counted until one of them returns. That takes a site that was cut off with fewer than half of its witnesses, or most of its witnesses going back in the same way within 15 s of a batch.
 
 **The two histories.** In one, a site and a witness lose power, and only the site returns. In the other, both are cut off at that moment, the witness notes a batch and stops, and the site is set back to an image of that moment.
 Every running machine has the same bytes and has heard the same frames. With 5% of members away, one of a site's 32 nearest is away at four starts in five, so the first must not wait. Likewise a site and five witnesses that return from a loss of power
 look like images of the six, and no note of a note helps, since whoever holds it can be among the images.
+
+**A narrower wait was built**, in e5c3a194, on an independent model auditor's advice: wait only for a witness that the others saw fall silent within 3 s of the site.
+It first caught nothing, since idle members do not notice a cut. With a probe of each neighbour every half second, `anImageIsNotCountedWhileItsOnlyWitnessIsAway` passed.
+But a whole site then waits for good after it lost power with one witness that stays down, so a majority cannot restart. Seven cases of `RecoveryTest` failed, among them `aSiteThatLostItsPowerWithAWitnessDoesNotWaitForIt`.
+Even without the probes, `RestartsTest` was still waiting for its sites when it was stopped, after eight minutes. Waiting only after a reboot would spare killed peers, but not that power cut. So it was removed.
 
 **Attempt to break it.** No noted batch was lost unnoticed in 1,500 simulated runs of 2 to 18 sites with two-way and one-way cuts, and real peers came through a rolling upgrade, an upgrade all at once with one older disk, and a restart of all.
 Two attacks worked and are fixed: a note was lost when its witnesses departed one by one in its site's absence, and witnesses that went back in time together cleared each other with their stale notes

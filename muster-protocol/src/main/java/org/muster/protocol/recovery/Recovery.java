@@ -466,11 +466,6 @@ public final class Recovery {
    * reach. So a site that has lost its marks must hear all that could have been among those.
    */
   private boolean awaitsEveryone() {
-    if (incarnation.get().getWitnessed()
-        && !incarnation.get().getRecovering()
-        && inquiry.missesACompanion()) {
-      return true;
-    }
     return machineWentBack() && !incarnation.get().getRecovering() && !inquiry.silent().isEmpty();
   }
 

@@ -88,32 +88,6 @@ final class Witness {
     saveLazily();
     handOver();
     forgetTakers();
-    watchMembers();
-  }
-
-  private final Map<String, Long> lastInReach = new TreeMap<>();
-  private final Map<String, Long> fellSilentAt = new TreeMap<>();
-
-  private void watchMembers() {
-    overlay.loop().schedule(500, this::watchMembers);
-    for (String site : Witnesses.vicinityOf(overlay.self(), overlay)) {
-      overlay.detector().check(site, 500);
-      if (overlay.detector().hasHeardSince(site, overlay.loop().now() - 1_500)) {
-        lastInReach.put(site, overlay.loop().now());
-      } else if (lastInReach.containsKey(site)) {
-        fellSilentAt.put(site, lastInReach.get(site));
-      }
-    }
-  }
-
-  private List<String> silentApartFrom(String site) {
-    Long silentAt = fellSilentAt.getOrDefault(site, lastInReach.get(site));
-    fellSilentAt.remove(site);
-    return silentAt == null
-        ? List.of()
-        : Witnesses.vicinityOf(site, overlay).stream()
-            .filter(other -> Math.abs(lastInReach.getOrDefault(other, 0L) - silentAt) > 3_000)
-            .toList();
   }
 
   void rosterHasCaughtUp() {
@@ -196,7 +170,6 @@ final class Witness {
     }
     if (request.getStarting()) {
       starts.accept(site, request.getWentBack());
-      reply.addAllSilentApart(silentApartFrom(site));
       passedTo.values().forEach(takers -> takers.remove(site));
     }
     if (request.getPassToCount() > 0) {

@@ -100,13 +100,6 @@ final class WitnessInquiry {
     return isLatest && overlooksNoFullSet(witnesses.withReserves(overlay)) && hasHeardAllInReach();
   }
 
-  private final Set<String> silentApart = new HashSet<>();
-
-  boolean missesACompanion() {
-    return witnesses().sites().stream()
-        .anyMatch(site -> !heard.contains(site) && !silentApart.contains(site));
-  }
-
   boolean hasFoundNote() {
     return !newest.equals(Note.getDefaultInstance());
   }
@@ -186,7 +179,6 @@ final class WitnessInquiry {
 
   private void replied(String site, NoteReply reply) {
     heard.add(site);
-    silentApart.addAll(reply.getSilentApartList());
     if (reply.getForgetful()) {
       forgetful.add(site);
     } else {
