@@ -156,6 +156,44 @@ class BootstrapTest {
         .isFalse();
   }
 
+  private Replica joinAdmitted(int daysAgo, Replica contact) {
+    long date = contact.host.loop().wallClock() / 1_000 - daysAgo * 86_400L;
+    var details = org.muster.testkit.SeededPact.plainDetails(pact.all().size());
+    return pact.joinKnowing(List.of(pact.pact.admit(details, date)), contact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 31})
+  void expiryPreventsCapture(int days) {
+    grow(1);
+    expelFoundersAndRestartThemEmpty();
+    assertThat(pact.world.runUntil(60_000, joinAdmitted(days, founders.getFirst())::isReady))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 31})
+  void expiryLetsAnEmptyMachineJoinTheTruePact(int days) {
+    grow(1);
+    assertThat(pact.world.runUntil(60_000, joinAdmitted(days, members.getFirst())::isReady))
+        .isTrue();
+  }
+
+  @Test
+  void aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember() {
+    grow(1);
+    expelFoundersAndRestartThemEmpty();
+    Replica newcomer = pact.join(founders.getFirst());
+    pact.world.runFor(30_000);
+
+    var admission = newcomer.directory.get().recordsOf(newcomer.site()).orElseThrow();
+    members.getFirst().membership.publish(admission, _ -> {});
+
+    String captor = founders.getFirst().site();
+    assertThat(pact.world.runUntil(30_000, () -> newcomer.directory.get().hasDeparted(captor)))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNotFromOneThatStartsWithAnExportedRoster(boolean isExportedBeforeTheExpulsion) {
