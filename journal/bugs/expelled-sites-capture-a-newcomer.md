@@ -31,5 +31,7 @@ The open part could be narrowed, which gave the names in the request.
 **Another attempt**, by an independent tester, on a7edb4e0. A newcomer's only running contact was a founder that had been expelled, unknown to itself, before
 the request was signed. The newcomer stayed unready, also after it had signed a move, and joined once the true members returned.
 
-**Letting an admission's roster expire** was considered, and not built. The two histories would stay the same until it expires, and that is when nearly every site joins.
-An admission from 0.2.0 has no date, so its site could no longer start from its key and admission alone, or else would stay as exposed as now.
+**Letting an admission's roster expire** was built in 9393bddf, with the admission's generation as its date and 30 days of life. In the simulator it saved a site whose admission was 31 days old, and not one of a day, which is when nearly every site joins.
+It also kept an empty machine with an admission of 31 days out of the true pact, and so would hold nearly every site that loses its machine. It was removed.
+
+**What stewards can do** is to publish each admission at a member too, with `muster pact publish`. The true members then dial the newcomer, and it learns of the expulsions (`BootstrapTest.aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember`).

@@ -23,7 +23,9 @@ Either the first is true and the second is the former stewards' revenge, or the 
 **Attempt to break it.** [An amendment that was published at a member that was behind](amendment-at-a-stale-member-voided-records.md) voided records in force, and is mended. It was not true that a wiped site cannot tell: [its marks now keep the amendment](wiped-site-forgot-who-had-lost-power.md).
 Holding a new site to the chain in its own admission was considered, and not built. Stewards may sign an admission under an amendment that is then refused and written anew, and to the site the true one would look just like a rival.
 
-**A vote of the members** was considered next: an amendment would replace its rival if a majority holds it. It was argued, and not built, because former stewards also sign who the members are.
+**A vote of the members** was built next, in 9393bddf: an amendment replaces its rival if a majority holds it. The first and the last of these electorates were tried, in a simulated pact of five.
+Both freed a peer that had been shown only the rival. Neither did once it had also been shown three admissions, or three expulsions, since former stewards also sign who the members are.
+So the vote stops no attacker, and gives former stewards a way to turn peers that are safe today. It was removed.
 
 | who votes | why it fails |
 | --- | --- |

@@ -46,10 +46,6 @@ public final class Directory implements Supplier<Roster> {
     update(current -> current.with(records));
   }
 
-  public void changeOverTo(SiteRecords rival) {
-    update(now -> Roster.founding(now.charter()).with(List.of(rival)).with(now.records()));
-  }
-
   /** Adds records from this peer's own disk, without checking their signatures again. */
   public void recall(List<SiteRecords> records) {
     update(current -> current.withStored(records));

@@ -52,7 +52,6 @@ final class Bootstrap {
   private final ContactAddresses contacts;
   private final List<String> awaited;
   private final boolean needsAContact;
-  private final boolean hasExpired;
   private final BooleanSupplier selfIsEstablished;
   private final Runnable done;
   private final long startedAt;
@@ -85,11 +84,6 @@ final class Bootstrap {
     this.selfIsEstablished = selfIsEstablished;
     this.done = done;
     this.startedAt = overlay.loop().now();
-    long admittedAt = 1_000 * overlay.roster().generationOf(overlay.self());
-    this.hasExpired =
-        standing.getGeneration() <= 0
-            && admittedAt > 1e12
-            && overlay.loop().wallClock() - admittedAt > 30 * 86_400_000L;
     this.needsAContact =
         !contacts.addresses().isEmpty()
             && standing.getGeneration() <= 0
@@ -220,7 +214,6 @@ final class Bootstrap {
 
   private void finishIfDue() {
     if (!finished
-        && !hasExpired
         && (!needsAContact || hasHeardAContact())
         && (awaited.isEmpty() || hasHeardEnough())) {
       finish();

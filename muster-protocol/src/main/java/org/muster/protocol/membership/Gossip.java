@@ -46,7 +46,6 @@ final class Gossip {
 
   private final Overlay overlay;
   private final Directory directory;
-  private final RivalVote vote;
 
   /** The digests of rosters that this peer's roster is known to include. */
   private final Queue<Long> included = EvictingQueue.create(REMEMBERED_DIGESTS);
@@ -60,7 +59,6 @@ final class Gossip {
   Gossip(Overlay overlay, Directory directory) {
     this.overlay = overlay;
     this.directory = directory;
-    vote = new RivalVote(overlay, directory);
     overlay.calls().serve(HINT, (hint, responder) -> answerHint(responder.caller(), hint));
     overlay.calls().serve(COMPARE, this::compare);
     overlay.calls().serve(PAGE, this::servePage);
@@ -126,7 +124,6 @@ final class Gossip {
       done.accept(true);
       return;
     }
-    records.stream().filter(directory.get()::isRivalledBy).forEach(vote::hold);
     overlay
         .loop()
         .compute(

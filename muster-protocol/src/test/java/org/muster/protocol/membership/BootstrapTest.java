@@ -156,29 +156,6 @@ class BootstrapTest {
         .isFalse();
   }
 
-  private Replica joinAdmitted(int daysAgo, Replica contact) {
-    long date = contact.host.loop().wallClock() / 1_000 - daysAgo * 86_400L;
-    var details = org.muster.testkit.SeededPact.plainDetails(pact.all().size());
-    return pact.joinKnowing(List.of(pact.pact.admit(details, date)), contact);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 31})
-  void expiryPreventsCapture(int days) {
-    grow(1);
-    expelFoundersAndRestartThemEmpty();
-    assertThat(pact.world.runUntil(60_000, joinAdmitted(days, founders.getFirst())::isReady))
-        .isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 31})
-  void expiryLetsAnEmptyMachineJoinTheTruePact(int days) {
-    grow(1);
-    assertThat(pact.world.runUntil(60_000, joinAdmitted(days, members.getFirst())::isReady))
-        .isTrue();
-  }
-
   @Test
   void aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember() {
     grow(1);
