@@ -1,6 +1,6 @@
 # Many sites that lost their disks together wait for members that are gone for good
 
-**Known limit.** Owed answer. It was found by seeds 282 and 593 of `./muster simulate mixed` on 11e73549, and is a cost of [an earlier fix](wiped-replicas-vouched-for-each-other.md).
+**Open.** Owed answer. It was found by seeds 282 and 593 of `./muster simulate mixed` on 11e73549, and is a cost of [an earlier fix](wiped-replicas-vouched-for-each-other.md).
 
 **How it showed.** Three founders were destroyed, and not expelled. Ten other sites of 54 lost their disks in seed 282, and nine of 32 in seed 593. None of those was ready a minute after the pact had been mended.
 
@@ -13,7 +13,8 @@ The peers thus do what the earlier fix intends, and need an operator. But the si
 In a trial, `Progress.awaitReady` also accepted the loss at every site that was `AWAITING_ANSWERS`, at the same moment as for the others, and every promise then held in both seeds. That was not kept, since it would hide any other reason for such a wait.
 A check as strict as the present one would act only where twelve disks were harmed and every silent member is destroyed.
 
-**Test.** An independent reader agreed, and counted 13 lost disks in seed 282 and 12 in seed 593. `Operators` now accepts at a wiped site that waits for answers only if a member is destroyed, and as many disks as an answer has copies are destroyed, or lost and not ready since.
+**Test.** `CatchingUpOnAnswersTest.someOfNineWipedSitesGetReadyThoughThreeMembersAreGone` is expected to fail, and the same with eight passes.
+An independent reader agreed, and counted 13 lost disks in seed 282 and 12 in seed 593. `Operators` now accepts at a wiped site that waits for answers only if a member is destroyed, and as many disks as an answer has copies are destroyed, or lost and not ready since.
 With it, both seeds pass on the protocol of 3acf31bf. `./muster simulate lost-replicas` replaces them: it demands the wait with twelve disks, and no operator with eleven. `DeliberateBugsTest` plants a read quorum that is one too large, and `Progress` catches it.
 
-**The limit.** If twelve or more members of a small pact have lost their disks or are away at one time, and even one of them is gone for good, those that lost their disks are not ready, even after they have fetched all that the live members hold. Have the dead members expelled, or run `muster site accept-loss` at the waiting sites once they have waited for half a minute.
+**What is left.** If twelve or more members of a small pact have lost their disks or are away at one time, and even one of them is gone for good, those that lost their disks are not ready, even after they have fetched all that the live members hold. Have the dead members expelled, or run `muster site accept-loss` at the waiting sites once they have waited for half a minute.

@@ -1,6 +1,6 @@
 # In a few seeds a site waits for an operator who does not come
 
-**Known limit.** Owed answer. `simulate mixed` failed on seeds 316, 462, 775 and 1212 of 2,000, at 30b80e5a and 71595edc. Nothing is lost or wrong.
+**Open.** Owed answer. `simulate mixed` failed on seeds 316, 462, 775 and 1212 of 2,000, at 30b80e5a and 71595edc. Nothing is lost or wrong.
 
 **No peer was changed. The simulator's operator was.** In each seed the site waits rightly, and the operator misread the faults.
 A harsher storm, which always loses disks and strikes about one to seven times a second, failed in 7 of about 2,900 seeds. Four were of the same kinds, two of the fourth kind below, and one of the fifth.
@@ -11,7 +11,7 @@ Cuts shrink the site's witnesses to two in seed 316, and to four in 462. Half of
 The site restarts too, and its mark (batch 20, and 22) is later than any note that is left (18, and 12).
 
 **The two histories.** In one that is all. In the other, the site's machine is imaged and those witnesses' state folders are copied. They then note one more batch, which is acknowledged with a full quorum, and the image and the copies are put back.
-Every disk holds the same in both. This is [a known limit](intact-site-recovers-after-its-witnesses-are-wiped.md).
+Every disk holds the same in both. This is [an open bug](intact-site-recovers-after-its-witnesses-are-wiped.md).
 
 **The operator** had this rule, but took the witnesses from the note that was delivered last. In 462 that was an old note, which a mended link delivered late. In 316 it had reached only a full disk.
 It now ignores late notes, and takes the witnesses from the newest note that the site was given back.
@@ -70,7 +70,7 @@ Needless waits were planted in the peers of 71595edc, and each operator ran 100 
 
 The first form of the third rule excused one of the 28, a newcomer that had been given a provisional note back. It was tightened, and only that row was run again.
 
-**Test.** In `RecoveryTest`, both histories of the first three kinds are run by `norCanItIfTheWipedWitnessTookANoteAndRestartedDuringItsCheck`, `norCanASiteWithTwoWitnessesWipedAndTwoSilent` and `norCanANewcomerThatLostItsDiskBeforeItsFirstNote`.
+**Test.** In `RecoveryTest`, the first three kinds are shown by `aWholeSiteIsCountedIfAWipedWitnessRestartsDuringItsCheck`, `aWholeSiteIsCountedWithoutThoseTwo` and `aNewcomerThatLostADiskWithoutBatchesIsCounted`, which are expected to fail. Beside each is a test of its second history, which passes.
 `norByNewcomersWhenItHasLostItsWholeMachine` is the second history of the fourth. The fifth has no test of its own. `LostNotesTest` has a near miss for each rule about notes, and `ScenariosTest` runs the four seeds.
 
 **What is left.** Run `muster site accept-loss` at the site that waits.

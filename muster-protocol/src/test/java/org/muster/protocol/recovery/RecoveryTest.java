@@ -666,10 +666,19 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(losesABatch ? RECOVERING : INTACT);
   }
 
-  /** A known limit: the two histories leave the same disks, and in one a noted batch is lost. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSiteThatWasCutOffWhileHalfOfItsWitnessesWereWipedCannotTell(boolean losesABatch) {
+  @Test
+  void aLossThatOnlyAWipedWitnessKnewOfIsNotOverlooked() {
+    assertThat(afterACutAndAWipedWitness(true)).isEqualTo(RECOVERING);
+  }
+
+  /** This history leaves the same disks as the last test's. */
+  @Test
+  @ExpectedFailure("intact-site-recovers-after-its-witnesses-are-wiped")
+  void aWholeSiteIsCountedAfterACutAndAWipedWitness() {
+    assertThat(afterACutAndAWipedWitness(false)).isEqualTo(INTACT);
+  }
+
+  private Standing afterACutAndAWipedWitness(boolean losesABatch) {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
     Site sound = site.witnesses().getFirst();
@@ -689,13 +698,22 @@ class RecoveryTest {
     mendOnceItsFramesAreLost(away);
     world.network().heal();
     wiped.boot();
-    assertThat(site.restart()).isEqualTo(RECOVERING);
+    return site.restart();
   }
 
-  /** A known limit. Both histories end with the same disks, since the same copies are put back. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norCanItIfTheWipedWitnessTookANoteAndRestartedDuringItsCheck(boolean losesABatch) {
+  @Test
+  void aLossIsNotOverlookedIfAWipedWitnessGoesBackDuringItsCheck() {
+    assertThat(afterAWitnessRestartedInItsCheck(true)).isEqualTo(RECOVERING);
+  }
+
+  /** This history leaves the same disks as the last test's. */
+  @Test
+  @ExpectedFailure("simulated-sites-wait-without-their-operator")
+  void aWholeSiteIsCountedIfAWipedWitnessRestartsDuringItsCheck() {
+    assertThat(afterAWitnessRestartedInItsCheck(false)).isEqualTo(INTACT);
+  }
+
+  private Standing afterAWitnessRestartedInItsCheck(boolean losesABatch) {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
     Site sound = site.witnesses().getFirst();
@@ -718,13 +736,22 @@ class RecoveryTest {
     mendOnceItsFramesAreLost(away);
     wiped.isRosterCaughtUp = true;
     wiped.boot();
-    assertThat(site.restart()).isEqualTo(RECOVERING);
+    return site.restart();
   }
 
-  /** A known limit: in both histories the disk is empty, and no note or mark was ever written. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norCanANewcomerThatLostItsDiskBeforeItsFirstNote(boolean losesABatch) {
+  @Test
+  void aLossBeforeANewcomersFirstNoteIsNotOverlooked() {
+    assertThat(afterANewcomerLostItsDisk(true)).isEqualTo(RECOVERING);
+  }
+
+  /** This history leaves the same disks as the last test's. */
+  @Test
+  @ExpectedFailure("simulated-sites-wait-without-their-operator")
+  void aNewcomerThatLostADiskWithoutBatchesIsCounted() {
+    assertThat(afterANewcomerLostItsDisk(false)).isEqualTo(INTACT);
+  }
+
+  private Standing afterANewcomerLostItsDisk(boolean losesABatch) {
     Site site = join();
     Cancellable cut = world.network().partition(List.of(site.name));
     if (losesABatch) {
@@ -736,13 +763,44 @@ class RecoveryTest {
     site.host.keyDisk().setFull(false);
     site.missesItsRoster = true;
     mendOnceItsFramesAreLost(cut);
-    assertThat(site.restart()).isEqualTo(RECOVERING);
+    return site.restart();
   }
 
-  /** A known limit: only the silent two can say which history it was. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norCanASiteWithTwoWitnessesWipedAndTwoSilent(boolean losesABatch) {
+  @Test
+  void aLossIsNotOverlookedWithTwoWitnessesWipedAndTwoSilent() {
+    assertThat(whileTwoAreSilentAndAfter(true)).containsExactly(CHECKING, RECOVERING);
+  }
+
+  @Test
+  void aWholeSiteIsCountedOnceThoseTwoAreBack() {
+    assertThat(whileTwoAreSilentAndAfter(false)).endsWith(INTACT);
+  }
+
+  @Test
+  @ExpectedFailure("simulated-sites-wait-without-their-operator")
+  void aWholeSiteIsCountedWithoutThoseTwo() {
+    assertThat(whileTwoAreSilentAndAfter(false)).startsWith(INTACT);
+  }
+
+  @Test
+  @ExpectedFailure("five-neighbours-lost-their-disks")
+  void aSiteWithAllItsBatchesIsCountedAfterItAndFourWitnessesLostTheirState() {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    List<Site> struck = new ArrayList<>(site.witnesses().subList(0, 4));
+    struck.add(site);
+    for (Site each : struck) {
+      each.host.crash();
+      each.host.disk().wipe();
+      each.missesItsRoster = true;
+    }
+    struck.forEach(Site::boot);
+    world.runFor(60_000);
+    assertThat(site.standing()).isEqualTo(INTACT);
+  }
+
+  private List<Standing> whileTwoAreSilentAndAfter(boolean losesABatch) {
     Site site = startPact();
     List<Site> quorum = site.witnesses().subList(0, 4);
     List<Site> wiped = quorum.subList(0, 2);
@@ -763,11 +821,11 @@ class RecoveryTest {
     wiped.forEach(Site::boot);
     site.boot();
     world.runFor(60_000);
-    assertThat(site.standing()).isEqualTo(CHECKING);
+    Standing withoutThem = site.standing();
 
     silent.forEach(Site::boot);
     world.runFor(20_000);
-    assertThat(site.standing()).isEqualTo(losesABatch ? RECOVERING : INTACT);
+    return List.of(withoutThem, site.standing());
   }
 
   @Test

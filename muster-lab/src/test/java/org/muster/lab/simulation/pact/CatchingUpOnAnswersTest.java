@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.promises.Progress;
 import org.muster.protocol.Readiness;
@@ -124,14 +125,14 @@ class CatchingUpOnAnswersTest {
     assertThat(trial.world.runUntil(60_000, newcomer.stack()::isReady)).isFalse();
   }
 
-  /** A known limit: to the newcomers, this is the history of the next test. */
-  @Test
-  void newcomersAreReadyWithoutAnAnswerOfSilentJuniorsButDoNotVouchForIt() {
-    AnswerPact trial = new AnswerPact(3);
+  private static String storeAmongJuniors(AnswerPact trial) {
     trial.growTo(7);
     trial.pact.founders().forEach(founder -> founder.answersDisk().setFull(true));
-    String id = trial.store(trial.pact.sites().getLast(), 1).getFirst();
-    List<Site> holders = trial.holdersOf(id);
+    return trial.store(trial.pact.sites().getLast(), 1).getFirst();
+  }
+
+  /** Returns the outages of the holders. */
+  private static List<Cancellable> admitEightWithout(List<Site> holders, AnswerPact trial) {
     List<Site> newcomers = Stream.generate(trial.pact::admit).limit(8).toList();
     newcomers.forEach(site -> site.answersDisk().setFull(true));
     trial.world.runFor(30_000);
@@ -140,8 +141,29 @@ class CatchingUpOnAnswersTest {
     for (Site site : newcomers) {
       site.answersDisk().setFull(false);
       trial.faults.strike(site, Outage.CRASH).cancel();
-      assertThat(trial.world.runUntil(60_000, site.stack()::isReady)).isTrue();
+      trial.world.runUntil(60_000, site.stack()::isReady);
     }
+    return outages;
+  }
+
+  /** To the newcomers, this is a join while a minority is down. */
+  @Test
+  @ExpectedFailure("newcomers-vouched-for-each-other")
+  void noNewcomerIsReadyWithoutAnAnswerOfSilentJuniors() {
+    AnswerPact trial = new AnswerPact(3);
+    String id = storeAmongJuniors(trial);
+    var _ = admitEightWithout(trial.holdersOf(id), trial);
+
+    Site newcomer = trial.pact.sites().getLast();
+    assertThat(newcomer.stack().isReady() && !trial.holdersOf(id).contains(newcomer)).isFalse();
+  }
+
+  @Test
+  void newcomersDoNotVouchForAnAnswerOfSilentJuniors() {
+    AnswerPact trial = new AnswerPact(3);
+    String id = storeAmongJuniors(trial);
+    List<Site> holders = trial.holdersOf(id);
+    List<Cancellable> outages = admitEightWithout(holders, trial);
     assertThat(trial.holdersOf(id)).isEqualTo(holders);
 
     Site wiped = holders.getFirst();
@@ -205,16 +227,22 @@ class CatchingUpOnAnswersTest {
 
   /** One of the two may have gone back, and have lost an answer that only the third still has. */
   @Test
-  void aSiteThatJoinsTwoRestartedMembersOfThreeWaitsForTheThird() {
-    assertCanJoinTwoOfThree(true);
+  @ExpectedFailure("newcomer-waits-for-members-that-check-their-disks")
+  void aSiteCanJoinTwoRestartedMembersOfThree() {
+    assertCanJoinTwoOfThree(/* haveRestarted= */ true, /* thirdReturns= */ false);
+  }
+
+  @Test
+  void aSiteThatJoinsTwoRestartedMembersIsReadyOnceTheThirdIsBack() {
+    assertCanJoinTwoOfThree(/* haveRestarted= */ true, /* thirdReturns= */ true);
   }
 
   @Test
   void aSiteCanJoinTwoOfThreeMembers() {
-    assertCanJoinTwoOfThree(false);
+    assertCanJoinTwoOfThree(/* haveRestarted= */ false, /* thirdReturns= */ false);
   }
 
-  private static void assertCanJoinTwoOfThree(boolean haveRestarted) {
+  private static void assertCanJoinTwoOfThree(boolean haveRestarted, boolean thirdReturns) {
     AnswerPact trial = new AnswerPact(3);
     List<Site> founders = List.copyOf(trial.pact.sites());
     trial.store(founders.getFirst(), 8);
@@ -224,12 +252,38 @@ class CatchingUpOnAnswersTest {
       founders.subList(0, 2).forEach(site -> trial.faults.strike(site, Outage.CRASH).cancel());
     }
     Site newcomer = trial.pact.admit();
-    if (haveRestarted) {
-      assertThat(trial.world.runUntil(90_000, newcomer.stack()::isReady)).isFalse();
+    if (thirdReturns) {
+      trial.world.runFor(90_000);
       absence.cancel();
     }
 
     assertThat(trial.world.runUntil(90_000, newcomer.stack()::isReady)).isTrue();
+  }
+
+  @Test
+  void someOfEightWipedSitesGetReadyThoughThreeMembersAreGone() {
+    assertReadyBesideThreeDestroyed(8);
+  }
+
+  @Test
+  @ExpectedFailure("many-wiped-sites-wait-for-destroyed-ones")
+  void someOfNineWipedSitesGetReadyThoughThreeMembersAreGone() {
+    assertReadyBesideThreeDestroyed(9);
+  }
+
+  private static void assertReadyBesideThreeDestroyed(int wipedSites) {
+    AnswerPact trial = new AnswerPact(32);
+    List<Site> sites = List.copyOf(trial.pact.sites());
+    trial.store(sites.getFirst(), 1);
+    trial.world.runFor(10_000);
+    sites.subList(29, 32).forEach(site -> trial.faults.strike(site, Outage.CRASH));
+    List<Site> wiped = sites.subList(10, 10 + wipedSites);
+    wiped.forEach(site -> wipe(trial, site));
+
+    assertThat(
+            trial.world.runUntil(
+                90_000, () -> wiped.stream().anyMatch(site -> site.stack().isReady())))
+        .isTrue();
   }
 
   @Test
