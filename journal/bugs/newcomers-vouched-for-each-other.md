@@ -24,6 +24,8 @@ A member that sends it copies very slowly, or keeps making up answers for it, ca
 **The two histories.** A site joins while some members are silent who are enough for a write quorum: any twelve in a large pact, or as many lately admitted ones as there are others. Either they stored an answer among themselves, or they did not.
 All that the newcomer hears is the same, and a site must be able to join while others are down. So it can be ready without that answer. It gives a 503 for the ID until a holder returns. Nothing is lost by it: a holder whose disk is replaced still waits for the other holders.
 
+**Never letting a newcomer settle** was tried. The open test then passes, and `manyThatJoinTogetherGetReadyThoughAMinorityIsDown` fails, so it was not kept.
+
 **Attempt to break it.** The first fix only waited for copies that were coming. A second developer restarted a newcomer during the copying while the holders were away, and a newcomer was ready without its answers. That led to the second quorum.
 
 **Another attempt**, by an independent tester of catching up, on adfba3ea. A tester tried joins beside dead, expelled and wiped founders, restarts while

@@ -10,7 +10,7 @@
 
 **Cause.** In [a contest](../twins.md), a copy always yielded to its original. A later move counted only once members had stored it, which a peer behind their fence cannot bring about.
 
-**Fix.** A claim carries its signer's latest move, and the later one wins. With the same move, each run dials the site's address, and one that finds its twin there says so in its claim, and loses.
+**Fix.** A claim carries its signer's latest move, and under the same admission the later one wins. With the same move, each run dials the site's address, and one that finds its twin there says so in its claim, and loses.
 Reaching itself gains a run nothing, since a clone may resolve the site's name to itself. A member could dial instead, which would work without hairpin NAT, but it could then choose the winner.
 
 **Test.** `TwoMachinesTest.ofTwoRunningPeersTheSiteStaysAndTheOtherStops` failed for six kinds of start without the fix. `TwinPeersIT.anOldMachineThatRanAfterTheMoveDoesNotStopTheNewOne` has real processes.

@@ -10,6 +10,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Statement;
 import org.muster.core.roster.Steward;
 
 /**
@@ -94,6 +95,18 @@ public final class SeededPact {
 
   public SiteRecords expel(String site) {
     return approve(records.expulsion(site, "test"));
+  }
+
+  /** Returns a founder's move to its own address, as its operator would sign it. */
+  public SiteRecords move(String site, long sequence) {
+    Statement.Move move =
+        Statement.Move.newBuilder()
+            .setSequence(sequence)
+            .setPlacement(sequence)
+            .setLinkMegabits(100)
+            .setAddress(roster().find(site).orElseThrow().address())
+            .build();
+    return Records.alone(new Records(charter()).move(site, move, key(site)));
   }
 
   /** Has enough stewards sign. */

@@ -7,10 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
-import org.muster.core.roster.SiteRecords;
-import org.muster.core.roster.Statement;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
@@ -100,17 +97,6 @@ record TwoMachines(Machine starter, Machine other, String addressee, int knownMo
     return starts;
   }
 
-  static List<SiteRecords> move(SeededPact pact, int number) {
-    Statement.Move move =
-        Statement.Move.newBuilder()
-            .setSequence(number)
-            .setPlacement(number)
-            .setLinkMegabits(100)
-            .setAddress(pact.roster().find(SITE).orElseThrow().address())
-            .build();
-    return List.of(Records.alone(new Records(pact.charter()).move(SITE, move, pact.key(SITE))));
-  }
-
   /** The site is where its latest move is, or else its address, or else the original files. */
   boolean starterIsTheSite() {
     if (starter.move < knownMove || other.move != knownMove) {
@@ -177,7 +163,7 @@ record TwoMachines(Machine starter, Machine other, String addressee, int knownMo
   }
 
   private static Roster rosterAfter(int move) {
-    return PACT.roster().with(move(PACT, move));
+    return PACT.roster().with(List.of(PACT.move(SITE, move)));
   }
 
   private static Recovery recover(Host host, Roster roster) {

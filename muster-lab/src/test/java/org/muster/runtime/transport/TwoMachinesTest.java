@@ -89,7 +89,7 @@ class TwoMachinesTest {
       BlockingQueue<Endpoint> stopped = new LinkedBlockingQueue<>();
       Endpoint member = network.start(1);
       boolean bringsMove = start.otherRuns() && start.other().lacksMove();
-      member.directory.learn(TwoMachines.move(network.pact, bringsMove ? 1 : 2));
+      member.directory.learn(List.of(network.pact.move(Loopback.name(0), bringsMove ? 1 : 2)));
       if (start.otherRuns()) {
         Endpoint other = boot(network, start.other(), 10, stopped);
         member.receive();
@@ -114,7 +114,7 @@ class TwoMachinesTest {
     LinkSettings settings =
         LinkSettings.listeningOn(network.address(side.hasAddress() ? 0 : spareAddress));
     Endpoint peer = network.start(0, _ -> settings);
-    peer.directory.learn(TwoMachines.move(network.pact, side.lacksMove() ? 1 : 2));
+    peer.directory.learn(List.of(network.pact.move(Loopback.name(0), side.lacksMove() ? 1 : 2)));
     var _ =
         OwnMove.whenSuperseded(peer.directory)
             .thenRun(peer.transport::close)

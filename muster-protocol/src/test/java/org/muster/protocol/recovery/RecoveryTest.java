@@ -27,7 +27,6 @@ import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
-import org.muster.core.roster.Statement;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.overlay.Overlay;
@@ -1730,20 +1729,8 @@ class RecoveryTest {
     SeededPact pact = SeededPact.of(4);
     roster = pact.roster();
     Site site = startPact();
-    var move =
-        Statement.Move.newBuilder()
-            .setGeneration(roster.generationOf(site.name))
-            .setSequence(1)
-            .setPlacement(1)
-            .setLinkMegabits(100)
-            .setAddress("192.0.2.9:7400")
-            .build();
     site.restoreOnANewMachine(site.backUp());
-    roster =
-        roster.with(
-            List.of(
-                Records.alone(
-                    new Records(pact.charter()).move(site.name, move, pact.key(site.name)))));
+    roster = roster.with(List.of(pact.move(site.name, 1)));
     site.restart();
     assertThat(site.recovery.timesCopied()).isZero();
     site.restoreOnANewMachine(site.backUp());

@@ -121,6 +121,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private Claim.Builder position() {
     return disk.get()
         .setNeighbours(linkedNeighbours())
+        .setGeneration(credentials.roster().generationOf(credentials.site()))
         .setPlacement(credentials.roster().placementOf(credentials.site()))
         .setAddressLeadsToTwin(ownAddress.leadsToTwin());
   }

@@ -38,11 +38,8 @@ final class Run {
           .thenComparing(Claim::getStartedMillis, Comparator.reverseOrder())
           .thenComparingLong(Claim::getRun);
 
-  /** A run of 0.2.0, whose claims count no copies, knows none of these rules. */
   private static final Comparator<Claim> REMOTENESS =
-      Comparator.comparing(Claim::getPlacement, Comparator.reverseOrder())
-          .thenComparing(Claim::getAddressLeadsToTwin)
-          .thenComparingInt(Claim::getTimesCopied);
+      Comparator.comparing(Claim::getAddressLeadsToTwin).thenComparingInt(Claim::getTimesCopied);
 
   private record Challenge(long nonce, long expiresAt) {}
 
@@ -119,7 +116,14 @@ final class Run {
   }
 
   private static boolean beats(Claim one, Claim other) {
-    if (one.hasTimesCopied() && other.hasTimesCopied() && REMOTENESS.compare(one, other) != 0) {
+    // A run of 0.2.0 counts no copies, and knows neither of the first two rules.
+    boolean bothKnowThem = one.hasTimesCopied() && other.hasTimesCopied();
+    if (bothKnowThem
+        && one.getGeneration() == other.getGeneration()
+        && one.getPlacement() != other.getPlacement()) {
+      return one.getPlacement() > other.getPlacement();
+    }
+    if (bothKnowThem && REMOTENESS.compare(one, other) != 0) {
       return REMOTENESS.compare(one, other) < 0;
     }
     if (EnumSet.of(one.getLogs(), other.getLogs())

@@ -113,6 +113,22 @@ class FenceTest {
   }
 
   @Test
+  void aMoveThatALaterAdmissionHasVoidedWinsNoContest() throws Exception {
+    var readmission = List.of(network.pact.admit(network.details(0), 2_000));
+    Endpoint member = network.start(1);
+    Endpoint real = startRun();
+    member.directory.learn(readmission);
+    real.directory.learn(readmission);
+    link(real, member);
+    Endpoint copy = startRun();
+    copy.directory.learn(List.of(network.pact.move(name(0), 1_000)));
+
+    copy.send(member.site(), frame(1, 10), 0);
+
+    assertThat(next(yielded)).isSameAs(copy);
+  }
+
+  @Test
   void aMemberThatMetTheCopyFirstDoesNotStopTheRealSite() throws Exception {
     Endpoint misled = network.start(1);
     Endpoint copy = startRun();
