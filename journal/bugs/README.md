@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A moved site's old machine stopped the new one when it booted](old-machine-stopped-the-new-one.md)
 - [Two numberings on one port gave false losses](two-numberings-gave-false-losses.md)
 - [Two close IPFIX numberings on one port looked like restarts](close-ipfix-numberings-looked-like-restarts.md)
 - [A pattern lost, in silence, the files that came and were archived while the peer was down](pattern-passed-over-archived-files.md)
@@ -124,6 +125,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A withdrawn blocklist returned when its file was copied](withdrawn-list-returned-as-a-copy.md)
+- [A number in place of a Palo Alto's time was stored in 1970](palo-altos-number-was-a-time-in-1970.md)
+- [Going back to 0.2.0 and upgrading again let removed rows return](going-back-lost-the-bars.md)
 - [A blocklist that had once been withdrawn was never loaded again](withdrawn-list-never-loaded-again.md)
 - [A standing question never reported a record that came after its window](standing-question-missed-late-records.md)
 - [One or two overloaded ticks were neither made up nor reported](overloaded-ticks-vanished.md)
@@ -408,6 +412,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [A question by kind showed an earlier answer to a site that it was not for](scoped-answer-shown-to-a-newcomer.md)
 - [An erasure left held records that spelt its IPv6 address otherwise](erasure-missed-other-spellings.md)
 - [A replayed frame of 0.2.0 turned encryption off](replayed-frame-turned-encryption-off.md)
 - [A relay could pass off another site's encrypted frame as its own](relay-could-pass-off-an-envelope-as-its-own.md)
@@ -458,6 +463,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [DShield's header made its source fail](dshields-header-was-malformed.md)
 - [A shipper's retry of one record was held](retry-of-one-record-was-held.md)
 - [A site whose engine worked again was still taken for mute](recovered-site-stayed-mute.md)
 - [Starting sites were taken for overload](starting-sites-were-taken-for-overload.md)
