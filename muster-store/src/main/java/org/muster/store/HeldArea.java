@@ -57,7 +57,7 @@ record HeldArea(DuckDBConnection connection) {
       String pattern =
           address.family() == 4
               ? "(^|[^0-9.])\\Q" + address + "\\E($|[^0-9])"
-              : "(?i)(^|[^0-9a-f:])\\Q" + address + "\\E($|[^0-9a-f:])";
+              : "(?i)(^|[^0-9a-f:])(" + HostErasure.spellingsOf(address) + ")($|[^0-9a-f:])";
       return new Filter("regexp_matches(addresses || ' ' || raw, ?)", List.of(pattern));
     }
 

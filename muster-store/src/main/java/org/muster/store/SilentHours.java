@@ -84,10 +84,7 @@ final class SilentHours {
             long hour = hourOf(segment.firstMicros());
             note(new Hours(hours.table(), hour, hour), true, snapshot.head());
           }
-          String rows = reader.rows(hours.table(), new Restriction(hours.period(), null));
-          found[0] =
-              Database.number(reader.connection(), "SELECT max(1) FROM (FROM " + rows + " LIMIT 1)")
-                  .isPresent();
+          found[0] = reader.hasRow(hours.table(), new Restriction(hours.period(), null));
         });
     return found[0];
   }

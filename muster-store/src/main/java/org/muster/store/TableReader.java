@@ -250,6 +250,11 @@ public final class TableReader {
     return known;
   }
 
+  boolean hasRow(Table table, Restriction wanted) throws SQLException {
+    String sql = "SELECT max(1) FROM (FROM %s LIMIT 1)".formatted(rows(table, wanted));
+    return Database.number(connection, sql).isPresent();
+  }
+
   /** The segments of which this snapshot has every row. */
   List<Segment> wholeSegments(Table table) throws SQLException {
     return segments(table).stream()

@@ -282,7 +282,7 @@ final class Withdrawing {
             StoredTables.equalsAddress("dst_ip", address));
   }
 
-  private static Restriction rowsOf(IpAddress address) {
+  static Restriction rowsOf(IpAddress address) {
     return new Restriction(
         Period.ALWAYS,
         new Restriction.Addresses(

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
 import org.muster.client.Addressees;
@@ -237,7 +238,11 @@ final class Session {
     Answer answer = last();
     StringWriter text = new StringWriter();
     if (file.toString().endsWith(".json")) {
-      text.write(Format.JSON.render(answer));
+      for (Optional<Answer> page = Optional.of(answer);
+          page.isPresent();
+          page = client.pageAfter(page.get())) {
+        text.write(Format.JSON.render(page.get()));
+      }
     } else {
       Export.CSV.write(answer, null, text);
     }

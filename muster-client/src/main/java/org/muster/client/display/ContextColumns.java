@@ -47,12 +47,16 @@ public final class ContextColumns {
             .map(JsonNode::asText)
             .distinct()
             .toList();
-    if (addresses.isEmpty()) {
+    if (described.isEmpty()) {
       return answer;
     }
     Map<String, JsonNode> context = new HashMap<>();
     List<String> databases = List.of();
-    for (List<String> some : Iterables.partition(addresses, ADDRESSES_PER_CALL)) {
+    // A page without addresses must get the same columns as the others.
+    for (List<String> some :
+        addresses.isEmpty()
+            ? List.of(addresses)
+            : Iterables.partition(addresses, ADDRESSES_PER_CALL)) {
       ObjectNode request = JsonNodeFactory.instance.objectNode();
       some.forEach(request.putArray("addresses")::add);
       JsonNode reply =

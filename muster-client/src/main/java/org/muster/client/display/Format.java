@@ -21,6 +21,9 @@ public enum Format {
   /** The whole answer, exactly as the peer gave it. */
   JSON;
 
+  /** A numeric has no more. A double may, and then keeps its exponent. */
+  private static final int MOST_PLAIN_DIGITS = 38;
+
   /**
    * Returns whether programs read this format, in which case nothing else may go to the same
    * stream.
@@ -90,6 +93,9 @@ public enum Format {
   private static String text(JsonNode value) {
     if (value.isNull()) {
       return "NULL";
+    } else if (value.isBigDecimal()
+        && Math.abs(value.decimalValue().scale()) <= MOST_PLAIN_DIGITS) {
+      return value.decimalValue().toPlainString();
     }
     return value.isContainerNode() ? value.toString() : value.asText();
   }

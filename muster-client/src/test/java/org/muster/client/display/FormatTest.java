@@ -22,6 +22,12 @@ class FormatTest {
   }
 
   @Test
+  void aSmallNumericHasNoExponent() throws IOException {
+    assertThat(Format.CSV.render(Answer.parse(ANSWER.replace("0.10", "0.00000000"))))
+        .contains(",0.00000000\n");
+  }
+
+  @Test
   void textFromLogsCannotDriveTheTerminal() throws IOException {
     assertThat(Format.TABLE.render(Answer.parse(ANSWER)))
         .contains("\\u001b[2J")

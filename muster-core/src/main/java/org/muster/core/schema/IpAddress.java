@@ -10,6 +10,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedLongs;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * One IPv4 or IPv6 address. Unlike {@link java.net.InetAddress}, it keeps an IPv4 address apart
@@ -126,7 +127,7 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
     if (family == 4) {
       return dottedTail();
     }
-    if (high == 0 && low >>> 32 == 0xffff) {
+    if (isMapped()) {
       return "::ffff:" + dottedTail();
     }
     if (high == 0 && low >>> 32 == 0 && low >>> 16 != 0) {
@@ -134,6 +135,18 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
     }
     return InetAddresses.toAddrString(
         InetAddresses.fromIPv6BigInteger(new BigInteger(1, toBytes())));
+  }
+
+  /** The IPv6-mapped form of an IPv4 address, or the reverse. */
+  public Optional<IpAddress> otherForm() {
+    if (family == 4) {
+      return Optional.of(ipv6(0, MAPPED_PREFIX | low));
+    }
+    return isMapped() ? Optional.of(ipv4((int) low)) : Optional.empty();
+  }
+
+  private boolean isMapped() {
+    return high == 0 && low >>> 32 == 0xffff;
   }
 
   private String dottedTail() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Answer;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
@@ -123,6 +124,19 @@ class ShellIT {
           .contains("Nothing was asked")
           .doesNotContain("42 found");
     }
+  }
+
+  @Test
+  void everyPageOfALocalAnswerIsSaved() throws Exception {
+    Path file = home.resolve("pages.json");
+    String sql = "SELECT n FROM generate_series(1, 500) a (n), generate_series(1, 300) b (m);";
+    piped("\\\\local\\n" + sql + "\\n\\\\save " + file + "\\n", "> /dev/null");
+
+    int rows = 0;
+    for (String page : Files.readAllLines(file)) {
+      rows += Answer.parse(page).rows().size();
+    }
+    assertThat(rows).isEqualTo(150_000);
   }
 
   /** The input is a format for printf. */

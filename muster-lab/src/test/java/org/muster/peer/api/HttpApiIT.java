@@ -82,6 +82,13 @@ class HttpApiIT {
   }
 
   @Test
+  void aTimeBeyondTheCalendarIsTheClientsMistake() throws Exception {
+    for (String time : List.of("+999999-01-01T00:00:00Z", "-999999-01-01T00:00:00Z")) {
+      assertThat(ask(0, question("SELECT now()").put("as_of", time)).status()).isEqualTo(400);
+    }
+  }
+
+  @Test
   void anAnswerIsExactAndEveryPeerGivesItsBytesAgain() throws Exception {
     Reply first = api(1).call("POST /v1/tables/flows", FLOWS + flow(1, 100) + flow(1, 20));
     api(3).call("POST /v1/tables/flows", FLOWS + flow(1, 3));

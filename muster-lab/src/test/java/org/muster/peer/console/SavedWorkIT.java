@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
+import org.openqa.selenium.Keys;
 
 /** The console loses no saved work, and carries no terms over to another question. */
 class SavedWorkIT {
@@ -134,6 +135,31 @@ class SavedWorkIT {
     assertThat(browser.value("#coverage")).isEqualTo("90");
     assertThat(browser.text("#other-terms")).isEmpty();
     assertThat(browser.find("#export").isDisplayed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local", "some"})
+  void aRecipeGoesToThoseWhomTheAnalystHasChosen(String whom) throws IOException {
+    call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    browser.click("#whom option[value=" + whom + "]");
+    browser.click("#tab-recipes");
+    browser.click("#library", "Beacons");
+
+    assertThat(browser.value("#whom")).isEqualTo(whom);
+  }
+
+  @Test
+  void invalidSqlIsNotSavedOverAWatchedQuestion() throws IOException {
+    JsonNode before = call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    call("PUT", "standing", "{'every_ms': 60000}");
+    open("SELECT 1");
+    browser.type(Keys.END, " FROM flws");
+    browser.click("#save");
+    browser.fill("#saved-name", "kept");
+    browser.click("#confirm");
+
+    browser.see("#dialog", "flws");
+    assertThat(call("GET", "saved", "")).isEqualTo(before);
   }
 
   @Test

@@ -60,7 +60,8 @@ class WholeQuestionsIT {
 
     browser.click("#tab-recipes");
     browser.click("#library", "Beacons");
-    assertThat(browser.value("#whom")).isEqualTo("all");
+    assertThat(browser.value("#whom")).isEqualTo("local");
+    browser.click("#whom option[value=all]");
     browser.typeWithControl("z");
     seePrivateDraft();
   }

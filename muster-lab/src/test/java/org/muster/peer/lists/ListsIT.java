@@ -104,6 +104,12 @@ class ListsIT {
   }
 
   @Test
+  void aPageWithoutAddressesHasTheColumnsOfContextToo() throws Exception {
+    assertThat(muster(0, "query", "--context", "--format", "csv", "SELECT NULL::inet AS ip").out())
+        .isEqualTo("ip,ip_asn,ip_owner,ip_country\n,,,\n");
+  }
+
+  @Test
   void theCommandLineAttachesAFileAndTheStoredAnswerNamesIt() throws Exception {
     Path file =
         Files.writeString(

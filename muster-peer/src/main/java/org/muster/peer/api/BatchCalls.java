@@ -26,6 +26,7 @@ import org.muster.store.BatchEntry;
 import org.muster.store.HeldGroup;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
+import org.muster.store.HostErasure;
 import org.muster.store.ImportEntry;
 import org.muster.store.Origin;
 import org.muster.store.SiteStore;
@@ -152,11 +153,16 @@ public final class BatchCalls {
   /** The address is in the body, since proxies log URLs. */
   private void erase(Call call) throws HttpException, IOException {
     String address = fields(call, List.of("address")).getOrDefault("address", "");
+    IpAddress host;
     try {
-      withdraw(call, Withdrawal.ofAddress(IpAddress.parse(address.strip())));
+      host = IpAddress.parse(address.strip());
     } catch (IllegalArgumentException notAnAddress) {
       throw HttpException.badRequest("Give one IPv4 or IPv6 address, as \"address\".");
     }
+    whenDone(
+        call.exchange(),
+        logs.change(store -> HostErasure.of(host, store)),
+        done -> call.exchange().reply(Replies.receipt(done.receipt()).put("rows", done.rows())));
   }
 
   private void withdraw(Call call, Withdrawal withdrawal) {

@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.muster.peer.api.Questions.DEFAULT_DEADLINE_MILLIS;
 import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
 import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
@@ -213,7 +214,9 @@ public final class QuestionReader {
       return System.currentTimeMillis();
     }
     try {
-      return Timestamps.parse(body.path("as_of").asText());
+      long millis = Timestamps.parse(body.path("as_of").asText());
+      checkArgument(millis >= Timestamps.MIN_MILLIS && millis <= Timestamps.MAX_MILLIS);
+      return millis;
     } catch (IllegalArgumentException malformed) {
       throw invalid("as_of must be a time in ISO 8601, such as 2027-01-04T13:00:00.000Z.");
     }

@@ -7,16 +7,27 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.LargeRequests;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.Planner;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 
 /** The HTTP calls that save, list, read and delete the site's saved questions. */
 public final class SavedQuestionCalls {
@@ -76,12 +87,26 @@ public final class SavedQuestionCalls {
     String analyst = call.caller().name();
     String now = Timestamps.format(System.currentTimeMillis());
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
-    // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
-    entry.askedBy(analyst);
+    // Reading it checks its terms. Unless it is watched, its SQL may be a draft.
+    Question asked = entry.askedBy(analyst);
     if (dependants.asks(call.name())) {
       entry.checkCanStand();
+      checkSql(asked);
     }
     return JSON.valueToTree(saved.save(call.caller(), entry).withoutTables());
+  }
+
+  private static void checkSql(Question question) throws HttpException {
+    Interruption deadline = new Interruption();
+    CompletableFuture.delayedExecutor(Questions.DEFAULT_DEADLINE_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(deadline::request);
+    try {
+      Attachments lists = new Attachments(question.lists(), NetworkDirectory.EMPTY);
+      var _ = deadline.call(() -> new Planner().plainPlan(question.sql(), lists, Instant.now()));
+    } catch (InvalidQueryException | CancellationException unplanned) {
+      throw HttpException.badRequest(
+          "A standing question has this name, and could not ask this: " + unplanned.getMessage());
+    }
   }
 
   private JsonNode delete(Call call) throws HttpException, IOException {

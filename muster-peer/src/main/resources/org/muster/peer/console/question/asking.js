@@ -8,7 +8,7 @@ import { share } from "../format.js";
 import { keep, kept } from "../kept.js";
 import { addEntry, amendEntry, enterAnswer, entry, fragment } from "../navigation.js";
 import { showDialog } from "../widgets.js";
-import { showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
+import { currentAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { bodyOf, fillForm, readForm } from "./form.js";
 import { keepLists, listsNamedIn, listsReadBy } from "./lists.js";
@@ -74,7 +74,7 @@ export function startAsking() {
     hideOutcome();
     addEntry();
     typed = {};
-    fillForm({ sql });
+    fillForm({ sql, ...currentAddressees() });
     editor.focus();
   });
 }

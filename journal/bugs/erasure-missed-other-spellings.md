@@ -1,0 +1,13 @@
+# An erasure missed other spellings of its address
+
+**Fixed.** Security. An independent model tester of the guards found it.
+
+**How it showed.** An erasure of `203.0.113.177` left a flow from `::ffff:203.0.113.177`. One of an IPv6 address left a held line that had its long form.
+
+**Cause.** The schema keeps the two forms apart, and lines were searched for one spelling.
+
+**Fix.** The other form is erased too if a row has it. Lines are searched for every spelling of an IPv6 address.
+
+**Test.** `HostErasureTest`.
+
+**Cost.** One more look-up, and at times a second batch.
