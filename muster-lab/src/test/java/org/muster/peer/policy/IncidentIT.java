@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
+import org.muster.core.schema.IpAddress;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
@@ -68,6 +70,31 @@ class IncidentIT {
     assertThat(rowsPerHourOf(2)).isEqualTo(12_000);
     muster(0, "grant", "revoke", id);
     assertThatThrownBy(() -> hospital.ask(Question.of(LIST))).hasMessageContaining("Retry in");
+  }
+
+  @Test
+  void aThousandWholeFirewallRowsAreReleasedUnlessTheirRulesNameAddresses() throws IOException {
+    Random random = new Random(1);
+    StringBuilder log = new StringBuilder("ts,action,src_ip,dst_ip,src_port,dst_port,proto,rule\n");
+    for (int row = 0; row < 2_000; row++) {
+      IpAddress source = IpAddress.ipv4(random.nextInt());
+      log.append(
+          "%s,deny,%s,%s,%d,%d,%s\n"
+              .formatted(
+                  Instant.now().minusMillis(random.nextInt(3_600_000)),
+                  source,
+                  IpAddress.ipv4(random.nextInt()),
+                  random.nextInt(65_536),
+                  random.nextInt(65_536),
+                  row < 1_000 ? "6,rule " + random.nextInt(30) : "17,from " + source));
+    }
+    MusterClient client = pact.site(0).client();
+    client.ingest("firewall", BodyPublishers.ofString(log.toString()), "denials");
+
+    String rows = "SELECT * FROM firewall WHERE proto = %d ORDER BY ts DESC LIMIT 1000";
+    assertThat(client.ask(Question.of(rows.formatted(6))).rows()).hasSize(1_000);
+    assertThatThrownBy(() -> client.ask(Question.of(rows.formatted(17))))
+        .hasMessageContaining("disclosed_rows");
   }
 
   @Test

@@ -134,7 +134,10 @@ final class Disclosure {
       Size rows = shortestRowOf(relation).times((double) batch.getRows());
       if (relation.hasValueOfAnyLength()) {
         // The bytes alone would not do: the addresses of a sweep pack into a few bits each.
-        rows = rows.atLeast(ofPacked(batch.getData().size()));
+        Size whole = rows.atLeast(ofPacked(batch.getData().size()));
+        Size apart = rows.plus(ofPacked(batch.getTextBytes()));
+        boolean hasOnlyStoredTexts = batch.getTextBytes() > 0 && !relation.hasBuiltText();
+        rows = hasOnlyStoredTexts && apart.burden() < whole.burden() ? apart : whole;
       }
       // The number of rows tells something too, even if they have no columns.
       sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
@@ -180,7 +183,7 @@ final class Disclosure {
   }
 
   /** Bytes that a plan can have filled as it likes. */
-  private static Size ofPacked(int bytes) {
+  private static Size ofPacked(long bytes) {
     Weight encoded = Weight.packed(8.0 * bytes, Weight.Detail.IDENTITY);
     return new Size(encoded.bits(), encoded.identifying());
   }

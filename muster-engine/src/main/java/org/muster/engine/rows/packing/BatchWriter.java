@@ -37,6 +37,7 @@ public final class BatchWriter {
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
   private long rowCount;
+  private long textBytes;
 
   /** What was written before all that is in {@link #bytes}. */
   private ByteString spilled = ByteString.EMPTY;
@@ -96,6 +97,7 @@ public final class BatchWriter {
     return Batch.newBuilder()
         .setExchange(exchange)
         .setRows(rowCount)
+        .setTextBytes(textBytes)
         .setSpilled(!spilled.isEmpty())
         .setData(spilled.concat(bytes.toByteString()));
   }
@@ -108,7 +110,11 @@ public final class BatchWriter {
       for (Vector vector : page.vectors()) {
         // Equal rows must give equal bytes, whatever rows they were picked from.
         vector.dropUnusedMarks();
+        int start = out.getTotalBytesWritten();
         write(vector);
+        if (vector.field() == Field.VARCHAR) {
+          textBytes += out.getTotalBytesWritten() - start;
+        }
         vector.clear();
       }
       budget.add(out.getTotalBytesWritten() - before);
