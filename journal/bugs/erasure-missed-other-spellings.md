@@ -1,13 +1,13 @@
-# An erasure left held records that spelt its IPv6 address otherwise
+# An erasure missed other spellings of its address
 
-**Fixed.** Leak. An independent model tester of the fixes suspected it from the code.
+**Fixed.** Security. An independent model tester of the guards found it.
 
-**How it showed.** A held line that named the address only before a translation, with leading zeros as Linux writes them, stayed on the disk.
+**How it showed.** An erasure of `203.0.113.177` left a flow from `::ffff:203.0.113.177`. One of an IPv6 address left a held line that had its long form.
 
-**Cause.** The search knew only the shortest spelling.
+**Cause.** The schema keeps the two forms apart, and lines were searched for one spelling.
 
-**Fix.** It knows them all. The mapped form of an IPv4 address is another address in stored rows, as in every question, and the manual now says to erase both.
+**Fix.** The other form is erased too if a row has it. Lines are searched for every spelling of an IPv6 address.
 
-**Test.** `RemarksTest.anErasureFindsItsAddressInHeldTextInAnySpelling`.
+**Test.** `HostErasureTest`.
 
-**Cost.** A pattern of up to 38 alternatives, once for each erasure.
+**Cost.** One more look-up, and at times a second batch.

@@ -68,7 +68,7 @@ record HeldArea(DuckDBConnection connection, String table) {
       String pattern =
           address.family() == 4
               ? "(^|[^0-9.])\\Q" + address + "\\E($|[^0-9])"
-              : "(?i)(^|[^0-9a-f:])(" + spellings(address) + ")($|[^0-9a-f:])";
+              : "(?i)(^|[^0-9a-f:])(" + HostErasure.spellingsOf(address) + ")($|[^0-9a-f:])";
       return new Filter("regexp_matches(addresses || ' ' || raw, ?)", List.of(pattern));
     }
 
@@ -164,7 +164,8 @@ record HeldArea(DuckDBConnection connection, String table) {
       return 0;
     }
     Filter some = filter.and("rowid <= ?", last);
-    String sql = "SELECT source, import_id, rows, batch, line FROM " + table + " WHERE " + some.condition();
+    String sql =
+        "SELECT source, import_id, rows, batch, line FROM " + table + " WHERE " + some.condition();
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);
