@@ -4,18 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.ByteBuffer;
-import java.nio.ShortBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -70,24 +65,6 @@ record HeldArea(DuckDBConnection connection, String table) {
               ? "(^|[^0-9.])\\Q" + address + "\\E($|[^0-9])"
               : "(?i)(^|[^0-9a-f:])(" + HostErasure.spellingsOf(address) + ")($|[^0-9a-f:])";
       return new Filter("regexp_matches(addresses || ' ' || raw, ?)", List.of(pattern));
-    }
-
-    /** With or without leading zeros, and with any one run of zero groups left out. */
-    private static String spellings(IpAddress address) {
-      ShortBuffer values = ByteBuffer.wrap(address.toBytes()).asShortBuffer();
-      List<String> groups =
-          IntStream.range(0, 8).mapToObj(i -> "0*%x".formatted(values.get(i))).toList();
-      List<String> all =
-          Lists.newArrayList(Pattern.quote(address.toString()), String.join(":", groups));
-      for (int from = 0; from < 8; from++) {
-        for (int last = from; last < 8 && values.get(last) == 0; last++) {
-          all.add(
-              String.join(":", groups.subList(0, from))
-                  + "::"
-                  + String.join(":", groups.subList(last + 1, 8)));
-        }
-      }
-      return String.join("|", all);
     }
 
     Filter and(String test, Object parameter) {
