@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.runtime.SpilledBytes;
+import org.muster.store.StoreLimits;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,19 +27,25 @@ import org.slf4j.LoggerFactory;
 public final class Spool {
   private static final long MOST_BYTES = 8L << 30;
 
-  /** Other sites' rows must not take the room that this site needs for its own logs. */
-  private static final long RESERVE_BYTES = 1L << 30;
+  /** This much is enough to leave to the site's own logs, however much is spilled. */
+  private static final long AMPLE_BYTES = 1L << 30;
 
   /** Pieces share a file until it has this size, since each file stays open. */
   private static final long FILE_BYTES = 16 << 20;
 
   private final Path directory;
+  private final LongSupplier freeBytes;
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicBoolean wasUsed = new AtomicBoolean();
   private @Nullable SpillFile current;
 
   public Spool(Path directory) {
+    this(directory, directory.toFile()::getUsableSpace);
+  }
+
+  Spool(Path directory, LongSupplier freeBytes) {
     this.directory = directory;
+    this.freeBytes = freeBytes;
   }
 
   /** The same bundle, with each batch's rows on disk. */
@@ -65,8 +73,7 @@ public final class Spool {
       return data;
     }
     wasUsed.set(true);
-    if (heldBytes.get() + size > MOST_BYTES
-        || directory.toFile().getUsableSpace() < RESERVE_BYTES) {
+    if (!hasRoomFor(size)) {
       // Much of what is held may be garbage, and the next query can then have its room.
       System.gc();
       throw new IOException("there is no room on the disk to spill rows to");
@@ -79,6 +86,13 @@ public final class Spool {
       abandon(file);
       throw failure;
     }
+  }
+
+  /** Spilled rows leave the site's own logs at least as much room as they take. */
+  private boolean hasRoomFor(int size) {
+    long held = heldBytes.get() + size;
+    long left = Math.min(AMPLE_BYTES, StoreLimits.DEFAULT.reservedDiskBytes() + held);
+    return held <= MOST_BYTES && freeBytes.getAsLong() - size >= left;
   }
 
   private synchronized Place placeFor(int size) throws IOException {

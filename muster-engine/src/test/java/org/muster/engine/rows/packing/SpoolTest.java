@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,19 @@ class SpoolTest {
     assertThat(spilled).isEqualTo(rows.build());
     assertThat(spilled.getBatches(0).getData().asReadOnlyByteBuffer().isDirect()).isTrue();
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aNearlyFullDiskTakesRowsThatLeaveTheLogsAsMuch(@TempDir Path folder) throws IOException {
+    ByteString rows = ByteString.copyFrom(new byte[4 << 20]);
+    AtomicLong free = new AtomicLong(44 << 20);
+    Spool spool = new Spool(folder, free::get);
+
+    ByteString spilled = spool.spill(rows);
+    free.addAndGet(-rows.size());
+
+    assertThatThrownBy(() -> spool.spill(rows)).hasMessageContaining("no room on the disk");
+    assertThat(spilled).isEqualTo(rows);
   }
 
   @ParameterizedTest
