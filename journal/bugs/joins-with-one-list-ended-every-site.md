@@ -10,4 +10,4 @@ A `UNION ALL` of 95 joins with one list of 100,000 rows, each filtered different
 
 **Test.** `CrowdedPeerIT.eachUseOfAListIsCounted`.
 
-**Cost.** A cached index is counted twice while a job uses it. The site with logs still could not compute those 95 joins at 1364m, and was missing as `failed`.
+**Cost.** A cached index is counted twice while a job uses it. The question itself [was then refused](large-questions-were-refused-for-coverage.md).

@@ -10,4 +10,4 @@ A grouping by `src_port` with 1,500 filtered sums of doubles ended both sites of
 
 **Test.** `GroupedTest.totalsThatFindNoRoomAreNeverMade`.
 
-**Cost.** The totals are measured twice for each page. The question itself was then refused, with both sites `late`, in one run on three busy cores.
+**Cost.** The totals are measured twice for each page. The question itself [was then refused](large-questions-were-refused-for-coverage.md).

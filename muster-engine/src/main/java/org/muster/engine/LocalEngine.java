@@ -84,7 +84,10 @@ public final class LocalEngine implements Engine {
       case Computed.Value(Contribution contribution) -> contribution;
       case Computed.QueryFault(String message, FailureCause cause) ->
           Contribution.newBuilder().setFailure(message).setProblem(cause.getProblem()).build();
-      case Computed.PeerFault(_) -> Contributions.absent(MissingSite.Reason.FAILED);
+      case Computed.PeerFault<Contribution> fault ->
+          Contributions.absent(MissingSite.Reason.FAILED).toBuilder()
+              .setLacksMemory(fault.isLackOfMemory())
+              .build();
     };
   }
 

@@ -61,7 +61,10 @@ final class Task<T> implements Workers.Work {
       LOG.debug("The failure in full", e);
       // After some errors a database refuses all further statements.
       workspace.close();
-      deliver(new Computed.PeerFault<>(e.toString()));
+      deliver(
+          e instanceof SQLException && DuckDbErrors.lacksMemory(e)
+              ? Computed.PeerFault.lackOfMemory()
+              : new Computed.PeerFault<>(e.toString()));
     }
   }
 

@@ -43,7 +43,7 @@ public final class DuckDbErrors {
     return lacksMemory(failure) || reason(failure).equals(ConnectionPool.CLOSED);
   }
 
-  static boolean lacksMemory(Throwable failure) {
+  public static boolean lacksMemory(Throwable failure) {
     return NO_MEMORY.matcher(reason(failure)).find();
   }
 }

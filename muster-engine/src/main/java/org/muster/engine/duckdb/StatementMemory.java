@@ -38,7 +38,7 @@ final class StatementMemory {
     if (!job.growTo(Math.ceilDiv(outside, PARTS - 1) * PARTS)) {
       // This is not the query's fault, since a peer with more memory could run it.
       throw new SQLException(
-          "A statement needs over %d MB, which is more than MUSTER_MEMORY leaves for one job."
+          "Out of Memory: a statement needs over %d MB, which is more than MUSTER_MEMORY leaves for one job."
               .formatted(outside >> 20));
     }
     long whole = job.bytes();

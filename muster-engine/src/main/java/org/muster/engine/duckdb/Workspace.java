@@ -107,7 +107,9 @@ public final class Workspace implements AutoCloseable {
     if (bytes > Math.max(0, heap.roomOnHeap())) {
       throw new UncheckedSqlException(
           new SQLException(
-              "A question needs more of the heap than MUSTER_MEMORY leaves just now."));
+              reservedBytes + bytes > heap.limit()
+                  ? "Out of Memory: a question needs more of the heap than all operators may have."
+                  : "A question needs more of the heap than MUSTER_MEMORY leaves just now."));
     }
     long taken = Math.max(bytes, -reservedBytes);
     heap.add(taken);

@@ -56,6 +56,9 @@ final class Aggregation {
   /** Most places of a larger array stay empty, and a hash table takes less room. */
   private static final int MOST_DENSE_VALUES = 1 << 19;
 
+  /** A few groups can fill the heap too, if each has very many measures. */
+  private static final int FEWEST_VALUES_TO_SPLIT = 1 << 17;
+
   private static final int BITS_OF_A_SPLIT = 2;
   private static final int MOST_PARTITION_BITS = 8;
 
@@ -447,7 +450,8 @@ final class Aggregation {
     }
     boolean maySplit =
         numbers instanceof GroupNumbers.Hashed
-            && numbers.count() > Page.MOST_ROWS
+            && (numbers.count() > Page.MOST_ROWS
+                || (long) numbers.count() * types.size() > FEWEST_VALUES_TO_SPLIT)
             && partition.bits + (hasRanges() ? 0 : partitionBitsBelow()) < MOST_PARTITION_BITS;
     // A hash table grows with every page, and reserving takes a lock.
     long ahead = bytes + Math.min(bytes / 4, MOST_BYTES_AHEAD);

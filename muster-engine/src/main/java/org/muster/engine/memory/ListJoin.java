@@ -92,7 +92,7 @@ public record ListJoin(
   }
 
   /** Throws {@link Fallback} as the other operators do. */
-  public Pipeline run(
+  public Pipeline.Held run(
       Pipeline rows, List<Type> listTypes, Rows list, NetworkIndex index, Resources resources) {
     Fallback.unless(suits(rows, listTypes), Fallback.Reason.EXPRESSION);
     // In the logs, the listed addresses are found by their codes.
@@ -105,8 +105,7 @@ public record ListJoin(
                 .search(rows, address.getColumn(), index.outermost(), Join.Kind.SEMI)
             : rows;
     ListProbe probe = new ListProbe(this, candidates, listTypes, list, index, resources);
-    return Pipeline.of(
-        InMemoryEngine.gather(probe.read(), resultTypes(rows.types(), listTypes), 0, resources));
+    return InMemoryEngine.gather(probe.read(), resultTypes(rows.types(), listTypes), 0, resources);
   }
 
   /** The parts of both sides, in the join's order. */

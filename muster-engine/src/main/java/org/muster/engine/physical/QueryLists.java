@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -49,6 +48,7 @@ public final class QueryLists {
   /** A relation that comes to more than this is computed like any other, and is not kept. */
   private static final long MOST_COMPUTED_BYTES = 32 << 20;
 
+  private static final long MOST_IDLE_BYTES = 4 << 20;
   private static final int LONGEST_KEY_BYTES = 8 << 10;
   private static final int INDEX_BYTES_PER_ROW = 128;
 
@@ -56,7 +56,11 @@ public final class QueryLists {
   private static final long UNCOUNTED_BYTES = 8 << 20;
 
   /** A list's rows, with an index of one column. */
-  public record Indexed(Rows rows, NetworkIndex index) {}
+  public record Indexed(Rows rows, NetworkIndex index) {
+    long bytes() {
+      return rows.bytes() + index.bytes();
+    }
+  }
 
   private record RowsKey(Relation relation) {}
 
@@ -67,7 +71,10 @@ public final class QueryLists {
   private long slightBytesLeft = 1 << 20;
   private final Map<Record, Object> held = new HashMap<>();
   private final Set<ListReference> scanned = new HashSet<>();
+  private final Map<IndexKey, Long> reservedForOneJoin = new HashMap<>();
   private long furtherScansBytes;
+  private long insistedBytes;
+  private long idleBytes;
 
   /** For one job. */
   public QueryLists(Query query, ListCache cache) {
@@ -113,6 +120,7 @@ public final class QueryLists {
     furtherScansBytes += scanned.contains(scan.getList()) ? bytes : 0;
     if (!scanned.add(scan.getList()) && furtherScansBytes > UNCOUNTED_BYTES) {
       place.workspace().insistOnHeap(bytes);
+      insistedBytes += bytes;
     }
     return true;
   }
@@ -120,6 +128,8 @@ public final class QueryLists {
   /** As {@link #rows}, with an index. The two are kept together, since rows have no fixed order. */
   public Optional<Indexed> indexed(
       Relation relation, int column, Place place, Consumer<RowSink> compute) {
+    // An earlier join that has not released it may still need it.
+    reservedForOneJoin.remove(new IndexKey(relation, column));
     return hold(
         new IndexKey(relation, column),
         Indexed.class,
@@ -132,8 +142,32 @@ public final class QueryLists {
                           rows,
                           new NetworkIndex(Arrays.stream(fields).mapToObj(rows::vector).toList()));
                     }),
-        made -> made.rows.bytes() + made.index.bytes(),
-        bytes -> isSlight(bytes) || place.reserveSpareHeap(bytes, 0));
+        Indexed::bytes,
+        bytes -> isSlight(bytes) || reserveIndex(new IndexKey(relation, column), bytes, place));
+  }
+
+  private boolean reserveIndex(IndexKey key, long bytes, Heap heap) {
+    boolean isGranted = heap.reserveSpareHeap(bytes, 0);
+    if (isGranted) {
+      reservedForOneJoin.put(key, bytes);
+    }
+    return isGranted;
+  }
+
+  /**
+   * Says that the join which has just got this index no longer refers to it. The first few stay,
+   * since each slice of a stage runs its joins again.
+   */
+  public void release(Relation relation, int column, Heap heap) {
+    IndexKey key = new IndexKey(relation, column);
+    Long bytes = reservedForOneJoin.remove(key);
+    if (bytes != null) {
+      if (idleBytes > MOST_IDLE_BYTES) {
+        held.remove(key);
+        heap.releaseHeap(bytes);
+      }
+      idleBytes += bytes;
+    }
   }
 
   /** Takes so many bytes from the little that a job's lists may have while the pool is empty. */
@@ -159,13 +193,14 @@ public final class QueryLists {
   }
 
   private Optional<Rows> make(
-      Relation relation, int moreBytesPerRow, Heap heap, Consumer<RowSink> compute) {
+      Relation relation, int moreBytesPerRow, Place place, Consumer<RowSink> compute) {
     Rows all = Rows.empty(Field.of(typesOf(relation)));
     if (relation.hasList()) {
       decode(relation.getList(), all);
     } else {
       AtomicBoolean isWhole = new AtomicBoolean(true);
-      AtomicLong reserved = new AtomicLong();
+      Set<Record> heldBefore = Set.copyOf(held.keySet());
+      long reservedBefore = place.workspace().reservedHeap() - insistedBytes;
       compute.accept(
           run -> {
             // Vectors grow by doubling.
@@ -174,14 +209,19 @@ public final class QueryLists {
               all.append(run);
             } else if (isWhole.get()
                 && all.bytes() <= MOST_COMPUTED_BYTES
-                && heap.reserveHeap(bytes, 1)) {
-              reserved.addAndGet(bytes);
+                && place.reserveHeap(bytes, 1)) {
               all.append(run);
             } else {
               isWhole.set(false);
             }
           });
-      heap.releaseHeap(reserved.get());
+      // Of the steps that led to these rows, only the list's own scan is worth holding.
+      held.keySet()
+          .removeIf(
+              key ->
+                  !heldBefore.contains(key)
+                      && !(key instanceof RowsKey(Relation below) && below.hasList()));
+      place.releaseHeap(place.workspace().reservedHeap() - insistedBytes - reservedBefore);
       if (!isWhole.get() || all.bytes() > MOST_COMPUTED_BYTES) {
         return Optional.empty();
       }

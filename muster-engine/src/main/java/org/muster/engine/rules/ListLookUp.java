@@ -87,13 +87,18 @@ record ListLookUp(ListJoin join, Step keyed, KeptList maker, Operator otherwise)
     NetworkIndex index = kept.get().index();
     Rows listed = new Rows(kept.get().rows().vectors().subList(0, Field.of(types).size()));
     StepResult other = executor.resultOf(rowsAndList(step, join).getFirst());
-    return executor.result(
+    Optional<Pipeline.Held> joined =
         other
             .pipeline()
             .filter(_ -> step.inMemory())
             .flatMap(
                 rows ->
-                    executor.attempt(() -> join.run(rows, types, listed, index, executor.place()))),
+                    executor.attempt(() -> join.run(rows, types, listed, index, executor.place())));
+    if (joined.isPresent()) {
+      executor.place().lists().release(keyed.relation(), column, executor.place());
+      return executor.ofRows(step.types(), joined.get().rows());
+    }
+    return executor.inDuckDb(
         () ->
             inDuckDb(
                 step,

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.client.Question;
 import org.muster.core.memory.PeerMemory;
 import org.muster.lab.testpact.PactDesign;
@@ -115,11 +118,34 @@ class CrowdedPeerIT {
             .collect(joining(" UNION ALL "));
     String question =
         """
-        {"sql": "%s", "tables": {"iocs": {"rows": [%s],
+        {"sql": "%s", "deadline_ms": 100000, "tables": {"iocs": {"rows": [%s],
           "columns": [{"name": "ip", "type": "inet"}, {"name": "score", "type": "integer"}]}}}"""
             .formatted(sql, rows);
 
-    assertThat(atOnce(1, "POST /v1/queries", question)).isSubsetOf(200, 503);
+    assertThat(atOnce(1, "POST /v1/queries", question)).containsExactly(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 200", "1500, 422"})
+  void aWideGroupingIsAnsweredOrToldThatItIsTooLarge(int measures, int status) {
+    String flows =
+        IntStream.range(0, 2_000)
+            .mapToObj(
+                n ->
+                    "%s,198.51.100.1,192.0.2.1,%d,%d,6,1,60\n"
+                        .formatted(Instant.now(), 32_768 + 16 * n, n % 1_024))
+            .collect(joining("", "ts,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes\n", ""));
+    assertThat(atOnce(1, "POST /v1/tables/flows", flows)).containsExactly(200);
+    String question =
+        IntStream.range(0, measures)
+            .mapToObj("sum(bytes::float8) FILTER (WHERE dst_port = %d)"::formatted)
+            .collect(
+                joining(
+                    ", ",
+                    "{\"deadline_ms\": 100000, \"sql\": \"SELECT src_port, ",
+                    " FROM flows WHERE ts > now() - INTERVAL '15 minutes' GROUP BY 1 ORDER BY 1 LIMIT 1\"}"));
+
+    assertThat(atOnce(1, "POST /v1/queries", question)).containsExactly(status);
   }
 
   private static String nested(int arrays) {

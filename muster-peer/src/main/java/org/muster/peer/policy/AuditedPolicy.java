@@ -45,8 +45,10 @@ public record AuditedPolicy(
           cause.hasProblem() || cause.equals(FailureCause.getDefaultInstance())
               ? new Computed.QueryFault<>(policy.shown(message, cause.getProblem()))
               : computed;
-      case Computed.PeerFault<T> _ ->
-          policy.quotesData() ? computed : new Computed.PeerFault<>("It could not do the work.");
+      case Computed.PeerFault<T> fault ->
+          policy.quotesData() || fault.isLackOfMemory()
+              ? computed
+              : new Computed.PeerFault<>("It could not do the work.");
     };
   }
 

@@ -168,6 +168,8 @@ final class LocalInquiry implements Lanes.Work {
       case Computed.Value(OwnRows rows) ->
           new Verdict.Local(new LocalAnswer(asked.toBuilder().clearListContents().build(), rows));
       case Computed.QueryFault(String why, _) -> new Verdict.Failed(why);
+      case Computed.PeerFault<?> fault when fault.isLackOfMemory() ->
+          new Verdict.Failed(fault.message());
       case Computed.PeerFault(String why) ->
           new Verdict.Overloaded("This peer could not compute the question: " + why);
     };

@@ -13,6 +13,9 @@ public record CostEstimator(SiteStatistics statistics, int sites) {
   public static final CostEstimator TYPICAL = new CostEstimator(SiteStatistics.NONE, 3000);
 
   private static final int LARGE_PACT = 1000;
+  private static final int ARRAYS_OF_AN_EXCHANGE = 16;
+  private static final int MOST_WHOLE_ARRAYS = 300;
+  private static final int FEWEST_ROWS = 128;
 
   /** The likely cost of a plan in which {@code now()} was {@code asOf}. */
   public Cost estimate(Plan plan, Instant asOf) {
@@ -35,7 +38,17 @@ public record CostEstimator(SiteStatistics statistics, int sites) {
 
   private Cost estimate(Plan plan, Instant asOf, Outlook outlook) {
     var setting =
-        new SampleRelations.Setting(statistics, sites, asOf.toEpochMilli() * 1000, outlook);
+        new SampleRelations.Setting(
+            statistics, sites, asOf.toEpochMilli() * 1000, outlook, strideFor(plan));
     return new Estimation(plan, setting).cost();
+  }
+
+  /** An estimate holds a sample for each column of each exchange, so a wide plan gets thin ones. */
+  private static int strideFor(Plan plan) {
+    long arrays =
+        plan.getExchangesList().stream()
+            .mapToLong(exchange -> exchange.getTypesCount() + ARRAYS_OF_AN_EXCHANGE)
+            .sum();
+    return Math.clamp(Math.ceilDiv(arrays, MOST_WHOLE_ARRAYS), 1, TableSample.ROWS / FEWEST_ROWS);
   }
 }

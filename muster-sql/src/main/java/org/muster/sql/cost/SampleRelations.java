@@ -34,8 +34,13 @@ import org.muster.sql.cost.SampledRows.Origin;
 
 /** Estimates the relations of one stage, and adds up the work of computing them. */
 final class SampleRelations {
-  /** What every stage of one estimate is told. */
-  record Setting(SiteStatistics statistics, int sites, long asOfMicros, Outlook outlook) {}
+  /**
+   * What every stage of one estimate is told.
+   *
+   * @param stride one in so many of a sample's rows is used
+   */
+  record Setting(
+      SiteStatistics statistics, int sites, long asOfMicros, Outlook outlook, int stride) {}
 
   private static final long SPAN_MICROS = TableSample.SPAN.toNanos() / 1000;
 
@@ -153,13 +158,15 @@ final class SampleRelations {
       }
     }
     long span = to > from ? to - from : 0;
+    int stride = setting.stride;
+    int size = Math.ceilDiv(sample.size(), stride);
     List<SampledColumn> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
       Column column = Schema.columns(table).get(position);
       columns.add(
           isLog && position == timeColumn
-              ? times(table, sample.size(), from, span)
-              : SampledColumn.stored(column, sample.columns[position]));
+              ? times(table, size, from, span)
+              : SampledColumn.stored(column, every(stride, sample.columns[position])));
     }
     double population = sample.population * (isLog ? (double) span / SPAN_MICROS : 1);
     if (isLog && outlook.isHopeful()) {
@@ -177,7 +184,15 @@ final class SampleRelations {
     lastScanShare = 1 - compacted * (1 - SHARE_READ_OF_SEGMENTS);
     work += SCAN_WORK * population * meanToOwn * lastScanShare;
     return SampledRows.evenly(
-        columns, sample.size(), population * meanToOwn, new Origin(population, meanToOwn, 1));
+        columns, size, population * meanToOwn, new Origin(population, meanToOwn, 1));
+  }
+
+  private static long[] every(int stride, long[] codes) {
+    return stride == 1
+        ? codes
+        : IntStream.range(0, Math.ceilDiv(codes.length, stride))
+            .mapToLong(row -> codes[row * stride])
+            .toArray();
   }
 
   private static SampledColumn times(Table table, int size, long from, long span) {
@@ -204,9 +219,9 @@ final class SampleRelations {
   }
 
   /** The plan does not hold a list's values, so they are taken to be all different. */
-  private static SampledRows list(ListScan scan) {
+  private SampledRows list(ListScan scan) {
     int rows = scan.getList().getRows();
-    int size = Math.clamp(rows, 1, TableSample.ROWS);
+    int size = Math.clamp(rows, 1, TableSample.ROWS / setting.stride);
     List<SampledColumn> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
       long[] codes = new long[size];

@@ -358,6 +358,7 @@ public final class Aggregator implements BlockStore.Listener {
         AggregateReport.newBuilder()
             .addAllSeals(Lists.transform(published, SealedRows::seal))
             .addAllFailures(sites.failures())
+            .addAllLackingMemory(sites.lackingMemory())
             .setComplete(complete)
             .setNewlySilent(newlySilent)
             .setDelivered(delivered ? assignment.getNumber() : 0);

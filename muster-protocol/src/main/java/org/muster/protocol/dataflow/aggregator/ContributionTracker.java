@@ -92,6 +92,7 @@ final class ContributionTracker implements Cancellable {
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
+  private final List<String> lackingMemory = new ArrayList<>();
   private long askAgainAt = Long.MIN_VALUE;
   private long lastArrivalAt;
 
@@ -212,6 +213,10 @@ final class ContributionTracker implements Cancellable {
 
   List<FailureReport> failures() {
     return Collections.unmodifiableList(failures);
+  }
+
+  List<String> lackingMemory() {
+    return Collections.unmodifiableList(lackingMemory);
   }
 
   /** Has the site show, outside this query, whether it still answers requests. */
@@ -425,6 +430,9 @@ final class ContributionTracker implements Cancellable {
       Contribution contribution = reply.getContribution();
       if (failures.size() < FailureReports.ENOUGH) {
         job.context().failures().reportOf(job.query(), name, contribution).ifPresent(failures::add);
+      }
+      if (contribution.getLacksMemory() && contribution.getAbsent() == Reason.FAILED) {
+        lackingMemory.add(name);
       }
       if (!contribution.hasRows() || (reply.hasBlock() && !store.has(name, reply.getBlock()))) {
         becomeAbsent(

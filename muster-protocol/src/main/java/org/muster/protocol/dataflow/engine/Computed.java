@@ -17,7 +17,16 @@ public sealed interface Computed<T> {
   }
 
   /** This peer is at fault (a full disk, say), so another should take its role. */
-  record PeerFault<T>(String message) implements Computed<T> {}
+  record PeerFault<T>(String message) implements Computed<T> {
+    /** One that this peer would meet again, however idle it were. */
+    public static <T> PeerFault<T> lackOfMemory() {
+      return new PeerFault<>("Out of Memory: MUSTER_MEMORY leaves too little for this query");
+    }
+
+    public boolean isLackOfMemory() {
+      return equals(lackOfMemory());
+    }
+  }
 
   /** The same fault, or the changed value. */
   default <U> Computed<U> map(Function<T, U> change) {

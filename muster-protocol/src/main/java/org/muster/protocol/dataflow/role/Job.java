@@ -139,7 +139,12 @@ public final class Job implements Cancellable {
                 case Computed.Value<T>(T value) -> finish(done, value);
                 case Computed.QueryFault<T>(String message, FailureCause cause) ->
                     fail(Ending.newBuilder().setFailure(message).setCause(cause).build());
-                case Computed.PeerFault<T>(String message) -> resign(message);
+                case Computed.PeerFault<T> fault ->
+                    fail(
+                        Ending.newBuilder()
+                            .setResigned(fault.message())
+                            .setLacksMemory(fault.isLackOfMemory())
+                            .build());
               }
             }));
   }

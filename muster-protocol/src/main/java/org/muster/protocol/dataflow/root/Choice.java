@@ -113,6 +113,17 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
+  /** Whether the terms need sites that have too little memory for the query. */
+  boolean lacksMemory(Terms terms) {
+    Set<String> lacking = new HashSet<>();
+    offers.forEach(offer -> lacking.addAll(offer.report().getLackingMemoryList()));
+    return objection(
+                terms,
+                site -> site.getReason() != Reason.FAILED || !lacking.contains(site.getSite()))
+            .isPresent()
+        && objection(terms, _ -> true).isEmpty();
+  }
+
   Outcome refusal(String message) {
     var refusal =
         Outcome.Refusal.newBuilder()

@@ -180,6 +180,9 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   @Override
   public void replied(Holder holder, ReduceReport reply) {
     rootContext.ended(put, holder, reply.getEnding());
+    if (reply.getEnding().getLacksMemory() && put.holders().isEmpty()) {
+      rootContext.failForLackOfMemory();
+    }
   }
 
   @Override

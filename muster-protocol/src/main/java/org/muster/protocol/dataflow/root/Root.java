@@ -257,7 +257,7 @@ final class Root implements Cancellable {
       leaveQueue(Standing.SET_ASIDE);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
-        finish(choice.refusal(objection.get()));
+        refuse(choice, objection.get());
       } else {
         vanished
             .whyHopeless(choice, site -> groupOf(Member.idOf(site)).isLongSilent(site))
@@ -429,11 +429,19 @@ final class Root implements Cancellable {
 
   private void runOutOfTime() {
     Choice choice = newestChoice();
-    finish(
-        choice.refusal(
-            choice
-                .objection(query.getTerms())
-                .orElse("The query could not be finished by the deadline.")));
+    refuse(
+        choice,
+        choice
+            .objection(query.getTerms())
+            .orElse("The query could not be finished by the deadline."));
+  }
+
+  private void refuse(Choice choice, String why) {
+    if (choice.lacksMemory(query.getTerms()) || rootContext.rolesLackedMemory()) {
+      rootContext.failForLackOfMemory();
+    } else {
+      finish(choice.refusal(why));
+    }
   }
 
   private void fail(Ending ending) {

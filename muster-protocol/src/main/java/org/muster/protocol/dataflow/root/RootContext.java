@@ -46,6 +46,7 @@ final class RootContext {
   private final Consumer<Ending> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
   private final Set<String> outdated = new HashSet<>();
+  private final Set<String> holdersLackingMemory = new HashSet<>();
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
@@ -111,7 +112,7 @@ final class RootContext {
 
   /**
    * Handles a holder that has given up its role. It may be asked again if it only resigned, but not
-   * if it reported a failure or is outdated.
+   * if it reported a failure, is outdated or has too little memory.
    */
   void ended(Put<?, ?> put, Holder holder, Ending ending) {
     if (ending.hasFailure()) {
@@ -120,9 +121,27 @@ final class RootContext {
           .map(believed -> ending.toBuilder().setFailure(believed).build())
           .ifPresent(onFailure);
     }
-    if (ending.hasFailure() || ending.hasOutdated()) {
+    if (ending.getLacksMemory()) {
+      holdersLackingMemory.add(holder.site());
+    }
+    if (ending.hasFailure() || ending.hasOutdated() || ending.getLacksMemory()) {
       put.dismiss(holder);
     }
+  }
+
+  /** Whether so many peers had too little memory for a role that they cannot all be lying. */
+  boolean rolesLackedMemory() {
+    return holdersLackingMemory.size() >= FailureReports.ENOUGH;
+  }
+
+  /** Asking again, as a refusal advises, would not help. */
+  void failForLackOfMemory() {
+    onFailure.accept(
+        Ending.newBuilder()
+            .setFailure(
+                "the query needs more memory than its sites give to one question; ask for fewer"
+                    + " columns, joins or groups, or split it into several")
+            .build());
   }
 
   /** Takes the role from a holder whose report cannot be true, for the rest of the query. */
