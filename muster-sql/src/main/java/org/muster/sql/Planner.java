@@ -251,7 +251,9 @@ public final class Planner {
             > ListEncoding.MOST_BYTES) {
       throw new Rejection("a question can read 32 lists at most, of 16 MB in all");
     }
-    PlanChecker.check(plan);
+    if (!PlanChecker.isNarrowEnough(plan)) {
+      throw new Rejection("one step needs more than 4096 columns; use fewer keys or measures");
+    }
     return plan;
   }
 }

@@ -227,6 +227,16 @@ final class PlanShapeTest {
     }
   }
 
+  @Test
+  void aStepThatSitesWouldDeclineAsTooWideIsRejected() {
+    String sql =
+        IntStream.range(2, 4_200)
+            .mapToObj("src_port %% %d"::formatted)
+            .collect(Collectors.joining(", ", "SELECT src_ip FROM flows ORDER BY ", " LIMIT 1"));
+
+    assertThatThrownBy(() -> plan(sql)).hasMessageContaining("more than 4096 columns");
+  }
+
   /** At 3,000 sites the listings are millions of rows, which cannot all go to every reducer. */
   @Test
   @ExpectedFailure("join-with-all-blocklists-is-refused-late")

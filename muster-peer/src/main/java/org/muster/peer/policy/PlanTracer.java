@@ -19,13 +19,12 @@ import org.muster.core.plan.Table;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
+import org.muster.core.plan.checks.PlanChecker;
 
 /**
  * Follows stored columns through the part of a plan that runs at a site, to the rows that leave.
  */
 final class PlanTracer {
-  /** Joins of shared relations could otherwise double the width again and again. */
-  private static final int MAX_COLUMNS = 4096;
 
   private final ExpressionTracer expressions;
   private final List<List<Lineage>> shared = new ArrayList<>();
@@ -87,7 +86,7 @@ final class PlanTracer {
           case WINDOW -> window(relation.getWindow());
           case RECEIVE, KIND_NOT_SET -> throw Declined.malformed();
         };
-    Declined.unlessWellFormed(columns.size() <= MAX_COLUMNS);
+    Declined.unlessWellFormed(columns.size() <= PlanChecker.MOST_COLUMNS_AT_A_SITE);
     return columns;
   }
 

@@ -48,12 +48,16 @@ public final class PlanChecker {
   /** Over all relations. Joining a shared relation to itself doubles a plan's width each time. */
   private static final int MOST_COLUMNS = 4_000_000;
 
+  /** In one relation. A site's policy follows no more. */
+  public static final int MOST_COLUMNS_AT_A_SITE = 4096;
+
   private static final int DIGEST_BYTES = 32;
   private static final int LONGEST_LIST_NAME = 200;
 
   private final Plan plan;
   private final List<List<Kind>> exchanges = new ArrayList<>();
   private int columnsLeft = MOST_COLUMNS;
+  private int widestAtASite;
 
   private PlanChecker(Plan plan) {
     this.plan = plan;
@@ -66,6 +70,13 @@ public final class PlanChecker {
    */
   public static void check(Plan plan) {
     new PlanChecker(plan).check();
+  }
+
+  /** Checks the plan, and says whether it keeps to {@link #MOST_COLUMNS_AT_A_SITE}. */
+  public static boolean isNarrowEnough(Plan plan) {
+    PlanChecker checker = new PlanChecker(plan);
+    checker.check();
+    return checker.widestAtASite <= MOST_COLUMNS_AT_A_SITE;
   }
 
   private void check() {
@@ -217,6 +228,7 @@ public final class PlanChecker {
             case KIND_NOT_SET -> throw new InvalidPlanException("an empty relation");
           };
       columnsLeft -= kinds.size();
+      widestAtASite = Math.max(widestAtASite, atSite ? kinds.size() : 0);
       unless(columnsLeft >= 0, "too many columns");
       return kinds;
     }
