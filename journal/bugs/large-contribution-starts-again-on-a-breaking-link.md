@@ -1,6 +1,6 @@
 # On links that keep breaking, a large contribution starts again and again
 
-**Partly fixed.** Owed answer. `simulate mixed` found it with seed 1017, at 71595edc and c369a4dd. Nothing is lost or wrong.
+**Fixed.** Owed answer. `simulate mixed` found it with seed 1017, at 71595edc and c369a4dd. Nothing is lost or wrong.
 
 **How it shows.** In a pact of six, 3 to 6% of the frames break their link, and a fifth are held back for up to two seconds. One healthy site is `late` for 20 s, so a question that needs every site is refused.
 
@@ -12,10 +12,20 @@ In that seed this happened eight times, four of them after credit. By the code, 
 | contributions fit in the reply | 0 | 0 |
 | they take three chunks | 2 | 11 |
 
-**Fix.** A site remembers the block that it has delivered for as long as it keeps the contribution, and names it when the same aggregator asks again. With both faults, 13 of 600 questions now go unanswered, where 47 did.
+**Fix.** Each step was measured on the 600 questions of the test, with both faults.
 
-**What failed.** Ignoring the reply to a probe that is older than the session's last report left 17 of 600, and was taken back.
+| step | unanswered |
+| --- | --- |
+| none | 47 |
+| A site names the block that it has delivered when it is asked again | 13 |
+| A contribution's session is put again under its own number, with its credit, so an overtaken frame ends nothing | 5 |
+| That last reply is kept for 20 s from the push. It used to go with the rows, 8 s after the scan, and was never kept for over 32 MB | 1 |
+| No further probes are queued while a broken link is dialled again. They used to leave in one burst, and break the new link | 0 |
 
-**Tests.** `BreakingLinksTest.theyCostFewAnswers`, and `theyCostTimeButNoAnswer`, which is expected to fail.
+On the six worst seeds, the last step cut the waits of over 12 s from 35 to 13 of 300.
 
-**Still open.** A session that is taken for lost before its last chunk has been acknowledged still starts again. Ask again, or allow more time or a lower coverage.
+**What failed.** Ignoring the reply to a probe that is older than the session's last report, or than the request's last sending, gained nothing. Both were taken back.
+
+**Tests.** `BreakingLinksTest`.
+
+**Cost.** A site keeps a few hundred bytes for 20 s after each push. A link that is down for most of a question's time can still make its site `late`.

@@ -250,6 +250,13 @@ public final class FailureDetector {
     if (contact.isRelayed() && isRedialDue(contact) && !relays.isOutboundOnly(site)) {
       redial(contact);
     }
+    if (contact.state.isAwaited()
+        && contact.wasEverHeard()
+        && !contact.hasLink()
+        && !contact.isRelayed()) {
+      // A probe already waits for the dial, and a new link has all calls renewed.
+      return;
+    }
     sendProbe(contact.route, contact.hasLink() ? loop.now() : UNTIMED, calls);
     if (contact.state == State.TRUSTED) {
       await(contact, State.PROBED);

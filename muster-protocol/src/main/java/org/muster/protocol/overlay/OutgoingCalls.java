@@ -264,6 +264,10 @@ final class OutgoingCalls {
       }
       if (session == null) {
         send();
+      } else if (session.isRepeatable()) {
+        request.setOpens(true);
+        newestReport = 0;
+        send();
       } else {
         cancel();
         session.forgotten();

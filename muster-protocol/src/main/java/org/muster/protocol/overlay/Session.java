@@ -21,5 +21,14 @@ public interface Session<Q> extends Cancellable {
      * callee's state would not be the same.
      */
     void forgotten();
+
+    /**
+     * Whether the callee may as well begin afresh from the newest request. Such a session is put
+     * again, like a call, and is never {@link #forgotten}. So a frame that was only overtaken does
+     * not end it.
+     */
+    default boolean isRepeatable() {
+      return false;
+    }
   }
 }

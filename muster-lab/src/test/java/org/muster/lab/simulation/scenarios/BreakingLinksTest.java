@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.Reply;
@@ -14,7 +13,10 @@ import org.muster.testkit.world.Flakiness;
 class BreakingLinksTest {
   private static final Terms EVERY_SITE = Trial.TERMS.toBuilder().setMinCoverage(1).build();
 
-  /** One question in 45 fails, so this many show that whatever the draws are. */
+  /**
+   * One question in 45 would fail if pushes began again, so this many show that whatever the draws
+   * are.
+   */
   private static final int QUESTIONS = 600;
 
   private static int unanswered;
@@ -35,7 +37,6 @@ class BreakingLinksTest {
   }
 
   @Test
-  @ExpectedFailure("large-contribution-starts-again-on-a-breaking-link")
   void theyCostTimeButNoAnswer() {
     assertThat(unanswered).isZero();
   }

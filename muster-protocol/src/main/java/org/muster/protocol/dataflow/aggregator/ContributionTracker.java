@@ -294,6 +294,7 @@ final class ContributionTracker implements Cancellable {
 
     boolean hasOffered;
     boolean hasCredit;
+    int credits;
     int smallBlocks;
     long bytes;
     @Nullable MissingSite absence;
@@ -325,7 +326,8 @@ final class ContributionTracker implements Cancellable {
 
     void giveCredit() {
       hasCredit = true;
-      requireNonNull(session).update(request.toBuilder().setCredit(true).build());
+      requireNonNull(session)
+          .update(request.toBuilder().setCredit(true).setCreditNumber(credits++).build());
     }
 
     MissingSite asMissing() {
@@ -343,6 +345,9 @@ final class ContributionTracker implements Cancellable {
       state = State.AWAITED;
       hasOffered = true;
       bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
+      if (hasCredit) {
+        giveCredit();
+      }
       job.reviewSoon();
     }
 
@@ -389,10 +394,12 @@ final class ContributionTracker implements Cancellable {
     }
 
     @Override
-    public void forgotten() {
-      hangUp();
-      ask();
+    public boolean isRepeatable() {
+      return true;
     }
+
+    @Override
+    public void forgotten() {}
 
     @Override
     public void silent() {

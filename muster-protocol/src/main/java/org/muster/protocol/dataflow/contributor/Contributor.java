@@ -2,9 +2,7 @@ package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -26,7 +24,6 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
-import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
@@ -42,6 +39,7 @@ import org.muster.protocol.overlay.SoftTable;
  */
 public final class Contributor {
   private static final long KEPT_MILLIS = 8_000;
+  private static final long PUSHED_MILLIS = 20_000;
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
@@ -58,6 +56,8 @@ public final class Contributor {
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
+  private record Pushed(ByteString signature, String aggregator, long store) {}
+
   /** A contribution that is being computed, or is kept. */
   private static final class Entry {
     final Query query;
@@ -65,9 +65,6 @@ public final class Contributor {
 
     /** The run, the room for its query, and the leases on its lists. */
     final Scope work = new Scope();
-
-    /** The blocks under which aggregators hold the result already. */
-    final Map<Destination, Long> delivered = new HashMap<>();
 
     ContributionRun.@Nullable Result result;
     long keptBytes;
@@ -83,6 +80,9 @@ public final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
+  /** The last replies for rows that have been pushed, which may outlast the rows here. */
+  private final SoftTable<Pushed, ContributeReply> pushed;
+
   private final DeltaQueue queue;
   private final Trains trains;
   private final Pacing pacing;
@@ -94,6 +94,7 @@ public final class Contributor {
     this.witnesses = witnesses;
     this.context = context;
     this.entries = new SoftTable<>(context.loop(), this::drop);
+    this.pushed = new SoftTable<>(context.loop(), _ -> {});
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
@@ -211,6 +212,12 @@ public final class Contributor {
       ContributeRequest request,
       SessionResponder<ContributeRequest, ContributeReply> responder) {
     ByteString key = request.getQuery().getSignature();
+    Pushed name = new Pushed(key, responder.caller(), request.getStore());
+    ContributeReply lost = pushed.get(name);
+    if (lost != null) {
+      responder.reply(lost);
+      return;
+    }
     Entry known = entries.get(key);
     Optional<Query> admitted = context.queries().admit(query);
     if (known == null
@@ -225,7 +232,13 @@ public final class Contributor {
     entry.work.add(lease);
     Consumer<ContributionRun.Result> deliver =
         result ->
-            new Delivery(context, entry.query, result, entry.delivered, request, responder)
+            new Delivery(
+                    context,
+                    entry.query,
+                    result,
+                    reply -> pushed.put(name, reply, PUSHED_MILLIS),
+                    request,
+                    responder)
                 .start(queue);
     if (entry.result != null) {
       deliver.accept(entry.result);

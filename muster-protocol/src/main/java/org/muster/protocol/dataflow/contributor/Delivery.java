@@ -39,7 +39,7 @@ final class Delivery implements Cancellable {
   private final Context context;
   private final Query query;
   private final Destination to;
-  private final Map<Destination, Long> delivered;
+  private final Consumer<ContributeReply> delivered;
   private final SessionResponder<ContributeRequest, ContributeReply> responder;
   private final ContributeReply reply;
   private final SitePolicy.Permit permit;
@@ -52,7 +52,7 @@ final class Delivery implements Cancellable {
       Context context,
       Query query,
       ContributionRun.Result result,
-      Map<Destination, Long> delivered,
+      Consumer<ContributeReply> delivered,
       ContributeRequest request,
       SessionResponder<ContributeRequest, ContributeReply> responder) {
     this.context = context;
@@ -88,11 +88,7 @@ final class Delivery implements Cancellable {
 
   private void offerOrQueue(DeltaQueue queue) {
     int bytes = rows().getSerializedSize();
-    Long block = delivered.get(to);
-    if (block != null) {
-      // Only the reply was lost.
-      replyWithBlock(block);
-    } else if (!context.transfers().fitsInAMessage(rows())) {
+    if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else if (isGiant) {
@@ -142,9 +138,13 @@ final class Delivery implements Cancellable {
 
   /** Replies without the rows, which the aggregator has stored under that name. */
   void replyWithBlock(long block) {
+    responder.reply(naming(block));
+  }
+
+  private ContributeReply naming(long block) {
     ContributeReply.Builder without = reply.toBuilder().setBlock(block);
     without.getContributionBuilder().getRowsBuilder().clearBundle();
-    responder.reply(without.build());
+    return without.build();
   }
 
   /** Whether a copy for that relay has been paid for and logged. The first call sees to that. */
@@ -195,7 +195,7 @@ final class Delivery implements Cancellable {
                 rows(),
                 1,
                 () -> {
-                  delivered.put(to, block);
+                  delivered.accept(naming(block));
                   replyWithBlock(block);
                 },
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
