@@ -92,6 +92,7 @@ final class ContributionTracker implements Cancellable {
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
+  private final List<String> lackingMemory = new ArrayList<>();
   private long askAgainAt = Long.MIN_VALUE;
   private long lastArrivalAt;
 
@@ -214,6 +215,10 @@ final class ContributionTracker implements Cancellable {
     return Collections.unmodifiableList(failures);
   }
 
+  List<String> lackingMemory() {
+    return Collections.unmodifiableList(lackingMemory);
+  }
+
   /** Has the site show, outside this query, whether it still answers requests. */
   void keepOnTrial(String site, long millis) {
     job.context().stragglers().keepOnTrial(job.dht(), site, request, millis);
@@ -289,6 +294,7 @@ final class ContributionTracker implements Cancellable {
 
     boolean hasOffered;
     boolean hasCredit;
+    int credits;
     int smallBlocks;
     long bytes;
     @Nullable MissingSite absence;
@@ -320,7 +326,8 @@ final class ContributionTracker implements Cancellable {
 
     void giveCredit() {
       hasCredit = true;
-      requireNonNull(session).update(request.toBuilder().setCredit(true).build());
+      requireNonNull(session)
+          .update(request.toBuilder().setCredit(true).setCreditNumber(credits++).build());
     }
 
     MissingSite asMissing() {
@@ -338,6 +345,9 @@ final class ContributionTracker implements Cancellable {
       state = State.AWAITED;
       hasOffered = true;
       bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
+      if (hasCredit) {
+        giveCredit();
+      }
       job.reviewSoon();
     }
 
@@ -384,10 +394,12 @@ final class ContributionTracker implements Cancellable {
     }
 
     @Override
-    public void forgotten() {
-      hangUp();
-      ask();
+    public boolean isRepeatable() {
+      return true;
     }
+
+    @Override
+    public void forgotten() {}
 
     @Override
     public void silent() {
@@ -425,6 +437,9 @@ final class ContributionTracker implements Cancellable {
       Contribution contribution = reply.getContribution();
       if (failures.size() < FailureReports.ENOUGH) {
         job.context().failures().reportOf(job.query(), name, contribution).ifPresent(failures::add);
+      }
+      if (contribution.getLacksMemory() && contribution.getAbsent() == Reason.FAILED) {
+        lackingMemory.add(name);
       }
       if (!contribution.hasRows() || (reply.hasBlock() && !store.has(name, reply.getBlock()))) {
         becomeAbsent(
