@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Invalid SQL could be saved over a watched question](invalid-sql-replaced-a-watched-question.md)
 - [A moved site's old machine stopped the new one when it booted](old-machine-stopped-the-new-one.md)
 - [Two numberings on one port gave false losses](two-numberings-gave-false-losses.md)
 - [Two close IPFIX numberings on one port looked like restarts](close-ipfix-numberings-looked-like-restarts.md)
@@ -125,6 +126,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A question with 4,096 keys was declined as malformed](wide-step-was-called-malformed.md)
+- [The command line mishandled a local answer's later pages](clients-mishandled-pages.md)
 - [A withdrawn blocklist returned when its file was copied](withdrawn-list-returned-as-a-copy.md)
 - [A number in place of a Palo Alto's time was stored in 1970](palo-altos-number-was-a-time-in-1970.md)
 - [Going back to 0.2.0 and upgrading again let removed rows return](going-back-lost-the-bars.md)
@@ -412,6 +415,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [A recipe sent a private question to the whole pact](recipe-reset-the-scope.md)
 - [A question by kind showed an earlier answer to a site that it was not for](scoped-answer-shown-to-a-newcomer.md)
 - [An erasure left held records that spelt its IPv6 address otherwise](erasure-missed-other-spellings.md)
 - [A replayed frame of 0.2.0 turned encryption off](replayed-frame-turned-encryption-off.md)
@@ -463,6 +467,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [An `as_of` beyond the calendar got a 500](time-beyond-the-calendar-got-a-500.md)
+- [A site with under 1 GiB free refused to spill anything](small-spill-refused-on-a-small-disk.md)
+- [The command line wrote a small numeric with an exponent](small-numeric-had-an-exponent.md)
+- [A site declined a thousand whole firewall rows](raw-firewall-rows-cost-too-much.md)
+- [A wide grouping, and many joins with one list, were refused for coverage](large-questions-were-refused-for-coverage.md)
 - [DShield's header made its source fail](dshields-header-was-malformed.md)
 - [A shipper's retry of one record was held](retry-of-one-record-was-held.md)
 - [A site whose engine worked again was still taken for mute](recovered-site-stayed-mute.md)
