@@ -294,6 +294,12 @@ public final class FailureDetector {
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
+      if (contact.state == State.SILENT) {
+        // Links that have been idle may be cut too, so one relay would often be too few.
+        neighbours
+            .some(RELAYS_TRIED_AT_ONCE, this::isLinkedDirectly)
+            .forEach(relay -> tryRoute(new Route(site, relay)));
+      }
       Cancellable limit =
           loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);

@@ -1,9 +1,12 @@
 package org.muster.protocol.overlay;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.muster.core.runtime.Loop;
 
 /** A peer's neighbours, and which of them it has links to just now. */
@@ -36,6 +39,14 @@ final class Neighbourhood {
     return anyOf(all.get())
         .filter(isSuitable)
         .or(() -> anyOf(all.get().stream().filter(isSuitable).toList()));
+  }
+
+  /** So many at most, drawn at random. */
+  List<String> some(int most, Predicate<String> isSuitable) {
+    List<String> suitable =
+        all.get().stream().filter(isSuitable).collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(suitable, loop.random());
+    return suitable.subList(0, Math.min(most, suitable.size()));
   }
 
   /** Who is to hear of one more silent site: nobody, after a few in one second. */

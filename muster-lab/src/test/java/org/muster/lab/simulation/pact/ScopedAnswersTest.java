@@ -67,6 +67,24 @@ class ScopedAnswersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 7_000, 12_000})
+  void coverASiteBehindACutWhileOthersReachBoth(int millisAfterTheCut) {
+    for (int seed = 0; seed < 20; seed++) {
+      Pact pact = new Pact(new World(seed), new PactSize(6, 0.01, 1));
+      Site asker = pact.sites().getFirst();
+      pact.world().runFor(30_000);
+      for (Site other : pact.sites().subList(1, 4)) {
+        var _ = pact.world().network().cutPair(asker.name(), other.name());
+      }
+      pact.world().runFor(millisAfterTheCut);
+
+      assertThat(ask(pact, asker, named(asker, pact.sites().get(1))).covered())
+          .as("seed %d", seed)
+          .hasSize(2);
+    }
+  }
+
   private static Audience named(Site one, Site other) {
     return Audience.of(List.of(one.name(), other.name()), List.of(), List.of());
   }

@@ -124,6 +124,10 @@ public final class Asking implements Cancellable {
   private final Map<Holder, Outcome> unlessRootReplies = new LinkedHashMap<>();
 
   private @Nullable Outcome ownRefusal;
+
+  /** Takes in the answer that this peer gave as the last resort. */
+  private @Nullable Runnable ownAnswer;
+
   private boolean oneHasResigned;
   private Cancellable unled = Cancellable.NOTHING;
 
@@ -298,6 +302,11 @@ public final class Asking implements Cancellable {
 
   private void review() {
     roots.review();
+    Runnable own = ownAnswer;
+    if (own != null && !mayAnotherRootAnswer()) {
+      ownAnswer = null;
+      own.run();
+    }
     if (hasWorkingRoot() || (roots.backUp() && hasWorkingRoot())) {
       return;
     }
@@ -307,6 +316,18 @@ public final class Asking implements Cancellable {
       // Nobody is left to give a second opinion.
       giveUp();
     }
+  }
+
+  /** A root that has just fallen silent may only have lost its direct link. */
+  private boolean mayAnotherRootAnswer() {
+    return !job.hasReached(deadline - (deadline - startedAt) / 3)
+        && roots.holders().stream()
+            .filter(root -> !root.site().equals(lastResort))
+            .anyMatch(
+                root ->
+                    root.isLive()
+                        || (root.state() == Holder.State.SILENT
+                            && job.mayBeBusy(root.site(), startedAt, deadline)));
   }
 
   /**
@@ -508,6 +529,10 @@ public final class Asking implements Cancellable {
       unlessRootReplies.remove(root);
       if (!context.transfers().limits().canOpen(outcome.getAnswer())) {
         weigh(root, Outcome.newBuilder().setFailure(Engine.TOO_LARGE_FOR_PEER).build());
+      } else if (outcome.hasAnswer() && root.site().equals(lastResort)) {
+        // Others do not follow this peer, so any other root would cover more sites.
+        ownAnswer = () -> receive(root, outcome);
+        job.reviewSoon();
       } else if (outcome.hasAnswer()) {
         receive(root, outcome);
       } else if (outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
