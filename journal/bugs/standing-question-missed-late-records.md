@@ -12,4 +12,4 @@ follow each present tick, and the question remembers when it had each of its las
 
 **Test.** `StandingQuestionsIT.itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow`, `StandingQuestionTest.ticksThatAreAskedAgainRepeatNoNewsAndDoNotHoldUpThePresent` and the one after it.
 
-**Cost.** Each tick takes a few more statements at each site. While records keep coming late, a cheap question is asked up to five times as often, and one that is already slowed gives every second tick to the past.
+**Cost.** Each tick takes a few more statements at each site. While records keep coming late, a cheap question is asked up to five times as often, and one that is already slowed gets a quarter slower. Giving each present tick at least one past one was tried, and doubled its interval.

@@ -19,6 +19,11 @@ import org.muster.core.schema.Timestamps;
 final class Revisits {
   private static final int MOST_AFTER_A_TICK = 4;
 
+  /**
+   * Even a question without room to spare pays for this much of a past tick with each present one.
+   */
+  private static final double LEAST_PAYMENT = 0.25;
+
   /** A sweep may have so many ticks, or span so much time. Its older part is skipped. */
   private static final int MOST_IN_A_SWEEP = 240;
 
@@ -33,7 +38,11 @@ final class Revisits {
 
   private final State state;
   private final Consumer<Span> reportSkipped;
-  private long turnsLeft;
+
+  /** Ticks that were asked again, and for which {@link Pacing} has yet to be charged. */
+  private double unpaid;
+
+  private boolean hasSeenThePresent;
 
   Revisits(State state, Consumer<Span> reportSkipped) {
     this.state = state;
@@ -56,8 +65,9 @@ final class Revisits {
    * Takes in what the sites have told a present tick.
    *
    * @param spareTicks how many more {@link Pacing} allows in one interval
+   * @return for how many past ticks this one pays
    */
-  void notePresent(long asOf, Answer answer, long spareTicks) {
+  double notePresent(long asOf, Answer answer, double spareTicks) {
     state.presentAsOfMillis = asOf;
     if (state.firstAsOfMillis == 0 || state.firstAsOfMillis > asOf) {
       state.firstAsOfMillis = asOf;
@@ -70,11 +80,16 @@ final class Revisits {
         state.nextSweep = state.nextSweep == null ? span : span.and(state.nextSweep);
       }
     }
-    turnsLeft = Math.clamp(spareTicks, 1, MOST_AFTER_A_TICK);
+    hasSeenThePresent = true;
+    double paid = Math.min(unpaid, Math.max(spareTicks, LEAST_PAYMENT));
+    unpaid -= paid;
+    return paid;
   }
 
   boolean isDue() {
-    return turnsLeft > 0 && (state.sweep != null || state.nextSweep != null);
+    return hasSeenThePresent
+        && unpaid + 1 <= MOST_AFTER_A_TICK
+        && (state.sweep != null || state.nextSweep != null);
   }
 
   /** The time of the tick that is to be asked again now, if any. */
@@ -82,7 +97,7 @@ final class Revisits {
     if (!isDue()) {
       return OptionalLong.empty();
     }
-    turnsLeft--;
+    unpaid++;
     if (state.sweep == null) {
       Span all = requireNonNull(state.nextSweep);
       long cut = all.toMillis() - Math.max(LONGEST_SWEEP_MILLIS, MOST_IN_A_SWEEP * intervalMillis);

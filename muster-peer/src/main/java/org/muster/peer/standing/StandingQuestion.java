@@ -350,7 +350,6 @@ final class StandingQuestion {
         result.verdict() instanceof Verdict.Failed
             || result.verdict() instanceof Verdict.TurnedAway;
     if (tick.purpose == Purpose.REVISIT) {
-      state.costMillis += Pacing.costMillis(result);
       if (isHopeless) {
         revisits.abandon();
       } else if (tick.draft == null && tick.objection.isEmpty()) {
@@ -418,9 +417,9 @@ final class StandingQuestion {
     }
     state.appearances = state.appearances.and(tick.keys, tick.asOf, tick.intervalMillis);
     if (tick.purpose == Purpose.PRESENT) {
-      long affordable =
-          (long) (settings.everyMillis() * allowedLoad / Math.max(1, state.costMillis));
-      revisits.notePresent(tick.asOf, draft, affordable - 1);
+      double affordable = settings.everyMillis() * allowedLoad / Math.max(1, state.costMillis);
+      state.costMillis +=
+          Math.round(state.costMillis * revisits.notePresent(tick.asOf, draft, affordable - 1));
     }
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());

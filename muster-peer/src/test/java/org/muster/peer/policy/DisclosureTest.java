@@ -21,6 +21,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.Pass;
@@ -377,6 +378,16 @@ class DisclosureTest {
       }
     }
     return bundle.build();
+  }
+
+  @Test
+  @ExpectedFailure("absence-gives-a-sites-totals")
+  void totalsThatASitesAbsenceWouldRevealCountAsDisclosed() throws Declined {
+    Plan plan =
+        plan(
+            "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 1000");
+    assertThat(new Disclosure(Query.newBuilder().setPlan(plan).build()).atMost())
+        .containsKey(Resource.DISCLOSED_BYTES);
   }
 
   @Test

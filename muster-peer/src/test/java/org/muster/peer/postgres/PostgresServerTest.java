@@ -787,6 +787,19 @@ class PostgresServerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "COMMIT, ROLLBACK, CLOSE CURSOR",
+    "ROLLBACK, COMMIT, 34000",
+    "COMMIT, DISCARD ALL, 34000"
+  })
+  void aHeldCursorEndsWithItsRollbackOrItsSession(String end, String later, String outcome)
+      throws IOException {
+    assertThat(
+            psql("").run("BEGIN", "DECLARE c CURSOR WITH HOLD FOR SELECT 1", end, later, "CLOSE c"))
+        .contains(outcome);
+  }
+
   @Test
   void closingACursorThatFailedGivesNoSecondError() throws IOException {
     assertThat(

@@ -505,6 +505,20 @@ class StandingQuestionTest {
   }
 
   @Test
+  void recordsThatAlwaysComeLateSlowACostlyQuestionByAQuarterAtMost() throws Exception {
+    pact.budgetShare = 1.0 / 30;
+    long first = now + MINUTE;
+    for (int minute = 0; minute < 90; minute++) {
+      pact.late.put("there", new Revisits.Span(first, now));
+      pass(1);
+      catchUp();
+      assertThat(status().path("paced_every_ms").asLong()).isBetween(4 * MINUTE, 5 * MINUTE);
+    }
+
+    assertThat(pact.asOfs).hasSizeLessThanOrEqualTo(1 + 90 / 4 + 4);
+  }
+
+  @Test
   void lateRecordsOfTooManyTicksAreReportedAsSkipped() throws Exception {
     question.renew(new Settings("scans", "alice", MINUTE, 999 * MINUTE, null, List.of(), false));
     long first = now + MINUTE;

@@ -33,6 +33,7 @@ public final class Cursors {
     final Result result;
     final long bytes;
     final boolean outlivesTransaction;
+    boolean isCommitted;
 
     /**
      * The row that was read last, counting from 1. It is one more than the rows once they ran out.
@@ -138,6 +139,22 @@ public final class Cursors {
   public void endTransaction() {
     transactionHadError = false;
     open.values().removeIf(cursor -> !cursor.outlivesTransaction);
+    noteCommit();
+  }
+
+  /** Closes the cursors that a command for the session has ended. */
+  void follow(SqlText command) {
+    if (command.has(0, "discard", "all")) {
+      open.clear();
+    } else if (command.has(0, "commit") || command.has(0, "end")) {
+      noteCommit();
+    } else if ((command.has(0, "rollback") || command.has(0, "abort")) && command.find("to") < 0) {
+      open.values().removeIf(cursor -> !cursor.isCommitted);
+    }
+  }
+
+  private void noteCommit() {
+    open.values().forEach(cursor -> cursor.isCommitted = true);
   }
 
   private Result declare(SqlText statement, Query query) throws SqlError {

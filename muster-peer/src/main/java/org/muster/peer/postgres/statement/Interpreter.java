@@ -48,7 +48,9 @@ public final class Interpreter {
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
-      return session.run(statement);
+      Result done = session.run(statement);
+      cursors.follow(statement);
+      return done;
     } else if (SessionCommands.setsConfiguration(statement)) {
       return catalogue.query(session.setConfiguration(statement, true));
     }
