@@ -1,6 +1,6 @@
 # A starting peer on full cores replies late
 
-**Open.** Broken promise. An independent model checker of the promises saw it in two of six runs, at 6c7137c4.
+**Fixed.** Broken promise. An independent model checker of the promises saw it in two of six runs, at 6c7137c4.
 
 **How it shows.** While all 34 sites were starting, one refused a question 1.23 s after its deadline of 1.5 s. A second is allowed.
 
@@ -9,4 +9,6 @@ The rest of the time that a cold or starved process needs to accept and read a r
 
 **Test.** `LateRepliesIT` shows that with a paused peer.
 
-**Still open.** Nothing was tried. The kernel knows when a request arrived, and the deadline could run from then.
+**Fix.** Over HTTP, the deadline runs from when the kernel got the request's last byte (`TCP_INFO`). For that the port is served by epoll, as links already were. A question that has waited unread for over half of its time gets a 429.
+
+**Cost.** Such a question might still have been answered in the rest. Without epoll, as on macOS, and on the PostgreSQL port, only `PauseDetector` applies, as before.

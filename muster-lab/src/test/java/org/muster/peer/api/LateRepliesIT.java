@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -20,7 +19,6 @@ class LateRepliesIT {
 
   /** The pause stands for a start on full cores. The peer runs again before the deadline. */
   @Test
-  @ExpectedFailure("starting-peer-replies-late")
   void theTimeBeforeAQuestionIsReadCountsAgainstItsDeadline() throws Exception {
     PactSite asker = pact.site(0);
     Question question =

@@ -26,6 +26,12 @@ import org.muster.sql.explain.TooExpensive;
 /** The HTTP calls that ask a question, watch it, cancel it, and fetch an answer again. */
 public final class QueryCalls {
 
+  /** A question that is read this soon keeps the very terms that it was asked with. */
+  private static final Duration PROMPT = Duration.ofMillis(250);
+
+  /** Half of the usual deadline. A question's own is not known until it has been read. */
+  private static final Duration LONGEST_QUEUE = Duration.ofSeconds(10);
+
   private final Questions questions;
   private final LargeRequests large;
   private final LocalPages pages;
@@ -52,7 +58,8 @@ public final class QueryCalls {
   }
 
   private void ask(Call call) throws HttpException, IOException {
-    long arrivedAt = System.nanoTime();
+    long queuedAt = System.nanoTime();
+    long arrivedAt = queuedAt - call.exchange().age().toNanos();
     if (call.exchange().hasParameters()) {
       throw new HttpException(
           400, "invalid_query", "A question's terms belong in the body, and not in the URL.");
@@ -60,14 +67,26 @@ public final class QueryCalls {
     large.serve(
         call,
         _ -> {
+          Duration waited = Duration.ofNanos(System.nanoTime() - arrivedAt);
+          turnAwayIfOver(Duration.ofNanos(System.nanoTime() - queuedAt), LONGEST_QUEUE);
           Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
           if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
             throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
           }
-          // The time that it took to read a question's lists counts against its deadline.
+          turnAwayIfOver(waited, PROMPT.plusMillis(question.terms().getDeadlineMillis() / 2));
+          // The time that a question waited, and took to read, counts against its deadline.
           Duration taken = Duration.ofNanos(System.nanoTime() - arrivedAt);
-          ask(call.exchange(), question.lists().isEmpty() ? question : question.after(taken));
+          ask(call.exchange(), taken.compareTo(PROMPT) < 0 ? question : question.after(taken));
         });
+  }
+
+  private static void turnAwayIfOver(Duration waited, Duration limit) throws HttpException {
+    if (waited.compareTo(limit) > 0) {
+      throw new HttpException(
+          429,
+          "overloaded",
+          "This peer could not read the question in time. Ask again soon, or ask another.");
+    }
   }
 
   private void ask(Exchange exchange, Question question) {

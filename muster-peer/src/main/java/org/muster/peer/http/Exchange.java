@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
+import org.muster.runtime.loop.EventLoops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +74,11 @@ public final class Exchange {
 
   void reportFailingDiskAs(int status) {
     statusOfFailingDisk = status;
+  }
+
+  /** How long ago the request's last byte reached this machine, which may have left it unread. */
+  public Duration age() {
+    return EventLoops.sinceLastReceived(channel);
   }
 
   /** Counts the reply towards what this holder of a token has. */

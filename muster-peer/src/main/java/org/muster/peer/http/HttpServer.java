@@ -10,7 +10,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.ssl.SslContext;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.clients.ConnectionLimit;
+import org.muster.runtime.loop.EventLoops;
 
 /** Listens on one address, until it is closed. */
 public final class HttpServer implements AutoCloseable {
@@ -53,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
-            .channel(NioServerSocketChannel.class)
+            .channel(EventLoops.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -123,7 +122,7 @@ final class SharedResources implements Closeable {
     loops = new EventLoops(peers);
     httpThreads =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+            1, new DefaultThreadFactory("http", true), EventLoops.sockets());
     pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     listThreads = pool("list", LargeRequests.threadsFor(HeapAccounts.OF_THIS_PROCESS.bytes()));

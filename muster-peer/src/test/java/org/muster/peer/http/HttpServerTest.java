@@ -8,7 +8,6 @@ import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.http.RequestRouter.Action;
+import org.muster.runtime.loop.EventLoops;
 
 @Timeout(60)
 class HttpServerTest {
@@ -39,8 +39,7 @@ class HttpServerTest {
   private static final ByteString LARGE =
       ByteString.copyFromUtf8("0123456789abcde\n".repeat(1 << 20));
 
-  private final EventLoopGroup threads =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, EventLoops.sockets());
   private final CountDownLatch abandoned = new CountDownLatch(1);
   private final AtomicInteger largeReplies = new AtomicInteger();
   private HttpServer server;

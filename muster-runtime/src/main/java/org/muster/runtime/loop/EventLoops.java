@@ -2,6 +2,7 @@ package org.muster.runtime.loop;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -76,6 +77,18 @@ public final class EventLoops implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  /** For another group of threads, which can then serve the same kinds of channel. */
+  public static IoHandlerFactory sockets() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** How long ago this machine got the channel's last bytes. Zero if the kernel does not say. */
+  public static Duration sinceLastReceived(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+        : Duration.ZERO;
   }
 
   /** The kind of listening channel that these loops can serve. */
