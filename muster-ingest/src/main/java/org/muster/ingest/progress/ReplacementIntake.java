@@ -1,6 +1,10 @@
 package org.muster.ingest.progress;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.ByteSource;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
@@ -26,6 +30,9 @@ import org.muster.store.Transaction;
 public final class ReplacementIntake {
   /** Other batches wait for a replacement, so this bounds their wait. */
   public static final long LARGEST_REQUEST_BYTES = 256 << 20;
+
+  /** A part is held in memory. It has one batch of an import, which has at most 16 MB. */
+  private static final int LARGEST_PART_BYTES = 17 << 20;
 
   private record Part(ReplacementPart sent, @Nullable ImportedRecords records) {}
 
@@ -157,10 +164,13 @@ public final class ReplacementIntake {
    */
   private static @Nullable Part next(InputStream in, boolean wantsLines) {
     try {
-      ReplacementPart sent = ReplacementPart.parseDelimitedFrom(in);
-      if (sent == null) {
+      int first = in.read();
+      if (first < 0) {
         return null;
       }
+      int size = CodedInputStream.readRawVarint32(first, in);
+      checkArgument(0 <= size && size <= LARGEST_PART_BYTES, "a part is too long");
+      ReplacementPart sent = ReplacementPart.parseFrom(ByteStreams.limit(in, size));
       boolean wanted = wantsLines ? sent.hasRecords() : !sent.getRecords().getTotals().isEmpty();
       return new Part(sent, wanted ? ImportedRecords.of(sent.getRecords()) : null);
     } catch (IOException | IllegalArgumentException e) {

@@ -46,7 +46,7 @@ public final class ImportCalls {
         call ->
             whenDone(
                 call.exchange(),
-                intake.take(records(call.exchange())),
+                intake.take(() -> records(call.exchange())),
                 outcome ->
                     call.exchange().reply(200, "application/x-protobuf", outcome.toByteString())));
     routes.add(
@@ -78,11 +78,14 @@ public final class ImportCalls {
     }
   }
 
-  private static ImportedRecords records(Exchange exchange) throws HttpException, IOException {
+  private static ImportedRecords records(Exchange exchange) {
     try {
       return ImportedRecords.of(RecordBatch.parseFrom(exchange.body()));
     } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
-      throw HttpException.badRequest("The body is not a batch of an import's records.");
+      throw new CompletionException(
+          HttpException.badRequest("The body is not a batch of an import's records."));
+    } catch (IOException unreadable) {
+      throw new CompletionException(unreadable);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -47,7 +48,8 @@ public final class TableCalls {
     CompletableFuture<Outcome> append(LogBatch batch);
 
     /** Likewise for the records of an import. */
-    CompletableFuture<Admitted> take(ImportedRecords records);
+    /** The records are read only when their turn comes, and wait on the disk until then. */
+    CompletableFuture<Admitted> take(Supplier<ImportedRecords> records);
   }
 
   private TableCalls() {}

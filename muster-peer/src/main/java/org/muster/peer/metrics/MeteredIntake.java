@@ -8,7 +8,9 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.progress.Admitted;
@@ -61,13 +63,20 @@ final class MeteredIntake implements TableCalls.Intake {
   }
 
   @Override
-  public CompletableFuture<Admitted> take(ImportedRecords records) {
+  public CompletableFuture<Admitted> take(Supplier<ImportedRecords> records) {
     long startNanos = System.nanoTime();
+    AtomicBoolean isDryRun = new AtomicBoolean();
+    Supplier<ImportedRecords> noting =
+        () -> {
+          ImportedRecords read = records.get();
+          isDryRun.set(read.isDryRun());
+          return read;
+        };
     return intake
-        .take(records)
+        .take(noting)
         .whenComplete(
             (outcome, _) -> {
-              if (records.isDryRun()) {
+              if (isDryRun.get()) {
                 return;
               }
               if (outcome != null) {

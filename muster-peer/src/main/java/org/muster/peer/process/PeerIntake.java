@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.ImportedRecords;
@@ -39,8 +40,8 @@ final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
   }
 
   @Override
-  public CompletableFuture<Admitted> take(ImportedRecords batch) {
-    return change(_ -> records.take(batch));
+  public CompletableFuture<Admitted> take(Supplier<ImportedRecords> batch) {
+    return change(_ -> records.take(batch.get()));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,7 +54,7 @@ class PeerMetricsTest {
     }
 
     @Override
-    public CompletableFuture<Admitted> take(ImportedRecords records) {
+    public CompletableFuture<Admitted> take(Supplier<ImportedRecords> records) {
       return new CompletableFuture<>();
     }
   }
