@@ -9,3 +9,5 @@
 **Test.** `PlanShapeTest.aJoinWithEveryListingIsNotBroadcastOrIsTurnedAwayAtOnce`.
 
 **Still open.** The planner could broadcast only the distinct networks, and join those that match with their listings afterwards. That has not been tried.
+Two ways to turn it away were weighed, and not built. The asker could trust its likely estimate, but that assumes 20,000 listings if it has none, and that a twentieth are wide, so pacts with short lists would lose answers.
+The root could add up the broadcast rows of its first seals, but no run has measured how many a reducer can take.

@@ -48,6 +48,7 @@ final class GroupKeys {
   private final Pages pages;
   private final Interpreter interpreter;
   private final SharedCodes.Maker sharedCodes;
+  private final Heap heap;
   private final List<Part> parts = new ArrayList<>();
   private final Map<Expression, Expression> restored = new HashMap<>();
   private final Map<Integer, List<String>> texts = new HashMap<>();
@@ -62,6 +63,7 @@ final class GroupKeys {
       Pages pages,
       Interpreter interpreter,
       Heap heap) {
+    this.heap = heap;
     sharedCodes = new SharedCodes.Maker(pages.mostRows(), heap);
     this.source = source;
     this.pages = pages;
@@ -333,7 +335,11 @@ final class GroupKeys {
       int from = leads ? fromCode : 0;
       int to = leads ? toCode : dictionary.size();
       if (from != tableFrom || to != tableTo) {
-        table = table.length < to - from ? new int[(to - from) * 9 / 8] : table;
+        if (table.length < to - from) {
+          int length = (to - from) * 9 / 8;
+          heap.requireHeap(length - table.length, Integer.BYTES);
+          table = new int[length];
+        }
         dictionary.firstsOfSubnets(from, to, subnets.ipv4Bits(), subnets.ipv6Bits(), table);
         tableFrom = from;
         tableTo = to;

@@ -1,5 +1,6 @@
 package org.muster.engine.physical;
 
+import com.google.common.collect.Streams;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -189,7 +190,8 @@ public final class PlanExecutor {
     HeldRows rows = new HeldRows();
     try {
       execute(List.of(), List.of(new Target(result.forDuckDb(), types, rows)));
-      return ofRows(types, rows);
+      long bytes = Streams.stream(rows.read()).mapToLong(Rows::bytes).sum();
+      return place.reserveHeap(bytes, 1) ? ofRows(types, rows) : result;
     } catch (QueryException perhapsNeverNeeded) {
       return result;
     }

@@ -179,8 +179,10 @@ final class TimeFunctions {
     if (end < written.length()) {
       throw new Rejection("to_char of a timestamp supports " + String.join(", ", FORMATS.keySet()));
     }
-    return Apply.of(
-        Operator.FORMAT_TIME, SqlType.TEXT, call.timestamp(0), Constant.text(format.toString()));
+    Term time = call.timestamp(0);
+    return written.isEmpty()
+        ? Constant.nullOf(SqlType.TEXT)
+        : Apply.of(Operator.FORMAT_TIME, SqlType.TEXT, time, Constant.text(format.toString()));
   }
 
   private static Term within(Term microseconds, long period, long unit) {
