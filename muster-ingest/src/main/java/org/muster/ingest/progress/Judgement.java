@@ -32,7 +32,7 @@ import org.muster.store.RecordHashes;
  *   <li>So are the records in which two logs agree line for line, for as long as both last, if they
  *       begin together or retried packets cannot explain it.
  *   <li>A repeat of the second in which one file ends and the next begins is new.
- *   <li>Any other repeat is held. 
+ *   <li>Any other repeat is held.
  * </ol>
  *
  * <p>Rules 2 to 4 do not apply between two followed sources. A follower holds a copy that may be an
@@ -53,7 +53,7 @@ final class Judgement {
   private final Set<Long> batchesWithOtherHashes = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
   private final Set<Long> storedWithoutAName = new HashSet<>();
-private boolean copyGoesOn;
+  private boolean copyGoesOn;
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
     this.offer = offer;
@@ -70,7 +70,7 @@ private boolean copyGoesOn;
 
   private void findThoseStoredWithoutAName(RecordHashes site) throws SQLException {
     long renaming = offer.scope() ^ offer.scopeOf("");
-    
+
     for (RecordHash theirs :
         site.originals(
             Lists.transform(records, ours -> ours.hash() ^ renaming),
@@ -80,7 +80,6 @@ private boolean copyGoesOn;
       storedWithoutAName.add(theirs.hash() ^ renaming);
       batchesWithOtherHashes.add(theirs.batch());
     }
-    
   }
 
   private void compare(RecordHashes site) throws SQLException {
@@ -117,9 +116,11 @@ private boolean copyGoesOn;
   }
 
   /** Whether a named device's record may be one that the site has under no device's name. */
-boolean isStoredWithoutAName(RecordHash record) { return storedWithoutAName.contains(record.hash()); }
+  boolean isStoredWithoutAName(RecordHash record) {
+    return storedWithoutAName.contains(record.hash());
+  }
 
-/** Returns whether the offer is skipped as a copy of a log that has further records. */
+  /** Returns whether the offer is skipped as a copy of a log that has further records. */
   boolean copyGoesOn() {
     return copyGoesOn;
   }

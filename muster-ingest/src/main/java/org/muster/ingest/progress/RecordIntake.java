@@ -214,7 +214,8 @@ public final class RecordIntake {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (rows.stream().anyMatch(erased::mayInclude)) {
         part.add(record.heldAs(HoldCause.POSSIBLY_ERASED));
-      } else if ((hash.fate() == Fate.HELD || judgement.isStoredWithoutAName(hash)) && !rows.isEmpty()) {
+      } else if ((hash.fate() == Fate.HELD || judgement.isStoredWithoutAName(hash))
+          && !rows.isEmpty()) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()

@@ -1,12 +1,15 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.Sets;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FormerLog;
@@ -21,6 +24,7 @@ import org.muster.store.SiteStore;
  * its start, which does no harm, since the site knows the records that it has.
  *
  * @param isOfPattern its name may go for good, which is no trouble
+ * @param wasAway the live file has gone unwatched, so that files may have come and gone
  * @param losses hears why lines may have been missed
  */
 record FileChooser(
@@ -31,6 +35,7 @@ record FileChooser(
     SiteStore store,
     OtherSources others,
     boolean isOfPattern,
+    boolean wasAway,
     Consumer<Loss> losses) {
 
   /** A reason why lines may be missing. */
@@ -59,11 +64,13 @@ record FileChooser(
         store,
         others,
         isOfPattern,
+        wasAway,
         losses);
   }
 
   /** Empty if there is nothing to read yet. */
   Optional<FollowedFile> next() throws IOException {
+    EmptyFile ifEmpty = liveAsEmpty();
     Optional<FileStart> liveStart = FileStart.ifThere(live);
     if (history.position().hasFile()) {
       Optional<FollowedFile> found = findAgain(liveStart);
@@ -87,6 +94,12 @@ record FileChooser(
       }
     }
     List<Rotated> rotated = rotations.list();
+    if (history.position().hasEmpty() && watched.getLength() == 0) {
+      Optional<Rotated> stray = findOnceEmpty(history.position().getEmpty(), rotated);
+      if (stray.isPresent()) {
+        return Optional.of(open(stray.get().path(), stray.get().start()));
+      }
+    }
     for (Rotated file : rotated) {
       boolean beginsLikeLive =
           liveStart.filter(now -> now.matches(file.start().fingerprint())).isPresent();
@@ -96,10 +109,89 @@ record FileChooser(
       }
     }
     if (isOfPattern && liveStart.isEmpty()) {
+      history.forgetEmpty();
       return Optional.empty();
     }
     FileStart start = liveStart.orElseThrow(this::noFile);
-    return start.bytes().isEmpty() ? Optional.empty() : Optional.of(open(live, start));
+    if (start.bytes().isEmpty()) {
+      history.watch(ifEmpty);
+      return Optional.empty();
+    }
+    return Optional.of(open(live, start));
+  }
+
+  private EmptyFile liveAsEmpty() throws IOException {
+    return Files.exists(live)
+        ? EmptyFile.newBuilder()
+            .setInode(OpenLog.inodeOf(live))
+            .setSinceMillis(Files.getLastModifiedTime(live).toMillis())
+            .build()
+        : EmptyFile.getDefaultInstance();
+  }
+
+  /** Finds the file that was empty, if it has strayed with lines. Only its inode tells it. */
+  private Optional<Rotated> findOnceEmpty(EmptyFile empty, List<Rotated> rotated)
+      throws IOException {
+    EmptyFile now = liveAsEmpty();
+    if (now.equals(empty)) {
+      return Optional.empty();
+    }
+    boolean hasLeft = empty.getInode() != 0 && empty.getInode() != now.getInode();
+    boolean isGone = hasLeft && wasAway && !others.haveTakenOver(empty.getInode());
+    Rotated found = null;
+    for (Rotated file : Sets.union(Set.copyOf(rotated), Set.copyOf(rotations.strays()))) {
+      boolean hasLines = !file.start().bytes().isEmpty();
+      if (file.modifiedMillis() < empty.getSinceMillis()
+          || !history.logsOf(file.start()).isEmpty()) {
+        continue;
+      }
+      if (rotated.contains(file)) {
+        isGone = false;
+      } else if (hasLeft && OpenLog.inodeOf(file.path()) == empty.getInode()) {
+        isGone = false;
+        found = hasLines ? file : null;
+        if (wasAway && rotations.hasLaterFolder(file, unreadStrays())) {
+          losses.accept(Loss.STRAYED);
+        }
+      } else if (rotations.isArchived(file)) {
+        isGone = false;
+        if (hasLines) {
+          losses.accept(Loss.STRAYED);
+        }
+      }
+    }
+    if (isGone) {
+      losses.accept(Loss.GONE);
+    }
+    return Optional.ofNullable(found);
+  }
+
+  /**
+   * Finds an earlier file than the open one that has changed since it was left, as it does if one
+   * of its writers has not heard of the rotation.
+   */
+  Optional<Rotated> grownBeside(OpenLog open) throws IOException {
+    List<Rotated> rotated = rotations.list();
+    List<Rotated> changed = new ArrayList<>(rotations.unfollowed(history.changedStray().stream()));
+    rotated.stream().filter(history::isUnread).forEach(changed::add);
+    Optional<FileStart> liveStart = FileStart.ifThere(live);
+    for (Rotated file : changed) {
+      Fingerprint its = file.start().fingerprint();
+      boolean isEarlier =
+          !history.logsOf(file.start()).isEmpty()
+              || (rotated.contains(file)
+                  && rotations.isNumberedOrDated(file.path())
+                  && open.isStillAt(live));
+      if (isEarlier
+          && !file.start().matches(open.start().fingerprint())
+          && liveStart.filter(start -> start.matches(its)).isEmpty()
+          && !rotations.fitsPattern(file.path())
+          && !Rotations.mayBeUnderCompression(file)
+          && !isSuperseded(file, rotated)) {
+        return Optional.of(file);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns how far the file that was read last had got. */
@@ -172,7 +264,7 @@ record FileChooser(
   }
 
   /** Opens a file after the longest of the logs that it continues, or else at its start. */
-  private FollowedFile open(Path file, FileStart start) throws IOException {
+  FollowedFile open(Path file, FileStart start) throws IOException {
     List<Resumable> logs = new ArrayList<>();
     for (NamedFile named : history.logsOf(start)) {
       logs.add(load(named.getLog()));
@@ -287,11 +379,29 @@ record FileChooser(
     }
     if (copies.isEmpty()) {
       copies = Rotations.startingWith(wanted, rotations.strays());
-      if (copies.stream().anyMatch(stray -> rotations.hasSuccessors(stray, opener))) {
+      if (haveSuccessors(copies)) {
         losses.accept(Loss.STRAYED);
       }
     }
     return copies.stream().map(Rotated::path).toList();
+  }
+
+  /** Returns whether the log may have had later files than these strays, which are out of reach. */
+  boolean haveSuccessors(List<Rotated> strays) throws IOException {
+    for (Rotated stray : strays) {
+      List<Rotated> unread = unreadStrays();
+      if (rotations.hasSuccessors(stray, unread, opener)
+          || (wasAway && rotations.hasLaterFolder(stray, unread))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Rotated> unreadStrays() {
+    return rotations.strays().stream()
+        .filter(file -> history.logsOf(file.start()).isEmpty())
+        .toList();
   }
 
   private boolean hasContent(FileStart start) throws IOException {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
@@ -54,6 +55,9 @@ final class FileFollower implements Closeable {
   /** A file that is renamed out of its pattern is read on until it has rested for so many. */
   private static final int QUIET_TIMES_OF_A_STRAY = 1_800;
 
+  /** Within so many, no file is made, written and taken away. */
+  private static final int QUIET_TIMES_OF_A_MOMENT = 5;
+
   private final Path live;
   private final SiteStore store;
   private final SourceStatus status;
@@ -81,6 +85,12 @@ final class FileFollower implements Closeable {
   /** That of a last line without its newline, which cannot be stored as it is. */
   private volatile List<Gap> gapOfLastLine = List.of();
 
+  /** Null until the first look at the live file. */
+  private @Nullable Long watchedAtNanos;
+
+  private boolean wasAway;
+  private boolean rotationsAreDue = true;
+  private long rotationsSeenNanos;
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
@@ -141,6 +151,17 @@ final class FileFollower implements Closeable {
     mayBeGone = wasFinished;
   }
 
+  /** For a pattern's log, whose folder is listed for it. */
+  synchronized void noteListing(boolean rotationsHaveChanged) {
+    rotationsAreDue |= rotationsHaveChanged || history.changedStray().isPresent();
+    noteLook();
+  }
+
+  /** Returns whether the files that it has left are yet to be looked at. */
+  synchronized boolean mayHaveLateLines() {
+    return rotationsAreDue && current != null;
+  }
+
   synchronized boolean hasOpenFile() {
     return current != null;
   }
@@ -183,8 +204,7 @@ final class FileFollower implements Closeable {
       gapOfLastLine = List.of();
       return true;
     }
-    long idleMillis = Math.abs(System.currentTimeMillis() - file.log().writtenMillis());
-    if (idleMillis < quietTime.toMillis() * QUIET_TIMES_OF_A_LAST_LINE) {
+    if (!hasRested(file.log())) {
       gapOfLastLine = List.of();
       return false;
     }
@@ -249,10 +269,15 @@ final class FileFollower implements Closeable {
         committed = positions.committed();
         history = new FileHistory(committed);
       }
+      noteLook();
       if (current == null) {
         open();
       }
-      return current != null && read(current);
+      FollowedFile file = current;
+      if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {
+        wasAway = false;
+      }
+      return file != null && (read(file) || readLateLines(file.log()));
     } catch (StaleBookmarkException followedTwice) {
       close();
       return true;
@@ -281,10 +306,22 @@ final class FileFollower implements Closeable {
     }
   }
 
+  private void noteLook() {
+    long now = System.nanoTime();
+    wasAway |=
+        watchedAtNanos == null
+            || now - watchedAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_MOMENT;
+    watchedAtNanos = now;
+  }
+
+  private FileChooser chooser(Consumer<Loss> losses) {
+    return new FileChooser(
+        live, rotations, history, opener, store, sources, isOfPattern, wasAway, losses);
+  }
+
   private void open() throws IOException {
     Set<Loss> losses = EnumSet.noneOf(Loss.class);
-    FileChooser chooser =
-        new FileChooser(live, rotations, history, opener, store, sources, isOfPattern, losses::add);
+    FileChooser chooser = chooser(losses::add);
     newestStoredMillis = chooser.latest().getNewestMillis();
     current = chooser.afterTheLatest().next().orElse(null);
     if (current != null) {
@@ -350,17 +387,68 @@ final class FileFollower implements Closeable {
     return finished || goesOn || !batch.atEnd();
   }
 
+  /**
+   * Stores a batch of what has been added to a file that was left. The open file keeps its place,
+   * so neither waits for the other's writer to rest.
+   */
+  private boolean readLateLines(OpenLog open) throws IOException {
+    rotationsAreDue |=
+        !isOfPattern && System.nanoTime() - rotationsSeenNanos >= quietTime.toNanos();
+    if (!rotationsAreDue) {
+      return false;
+    }
+    rotationsSeenNanos = System.nanoTime();
+    FileChooser chooser = chooser(_ -> {});
+    Rotated grown = chooser.grownBeside(open).orElse(null);
+    if (grown == null) {
+      rotationsAreDue = false;
+      return false;
+    }
+    try (FollowedFile file = chooser.afterTheLatest().open(grown.path(), grown.start())) {
+      OpenLog log = file.log();
+      log.check();
+      boolean ending = hasRested(log);
+      FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
+      // Only a record moves the bookmark, from which the next step goes on.
+      while (batch.records().isEmpty() && !batch.atEnd()) {
+        batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
+      }
+      if (log.wasRewritten()) {
+        return true;
+      }
+      boolean finished = batch.atEnd() && (ending || log.restSoFar() == null);
+      if (!batch.records().isEmpty()) {
+        store(file, batch.records(), finished);
+      }
+      if (finished) {
+        history.finishLate(grown, rotations.list());
+        commitWith(file.takeGaps());
+      }
+      return !batch.atEnd();
+    }
+  }
+
+  private boolean hasRested(OpenLog log) throws IOException {
+    long idleMillis = Math.abs(System.currentTimeMillis() - log.writtenMillis());
+    return idleMillis >= quietTime.toMillis() * QUIET_TIMES_OF_A_LAST_LINE;
+  }
+
   private void store(FollowedFile file, List<FileRecord> records, boolean finished)
       throws IOException {
     memory.flush();
     String name = file.known().name();
-    int followedNow = List.copyOf(sources.followed()).hashCode();
+    int followedNow = Objects.hash(List.copyOf(sources.followed()), name);
     if (followedNow != othersHash) {
       otherSources = sources.apartFrom(file.log());
       othersHash = followedNow;
     }
-    history.enter(name, file.log());
-    history.passMalformed(file.log().start(), file.progress().getLast().getOffset());
+    boolean isLate = !file.equals(current);
+    if (isLate) {
+      history.enterLate(name, file.log());
+    } else {
+      history.enter(name, file.log());
+      history.passMalformed(file.log().start(), file.progress().getLast().getOffset());
+    }
     List<Bookmark> bookmarks = new ArrayList<>();
     if (!Objects.equals(history.position(), committed)) {
       bookmarks.add(positions.bookmark(history.position()));
@@ -376,7 +464,7 @@ final class FileFollower implements Closeable {
             OtherSources.nameOf(live),
             otherSources,
             kept,
-            mayRepeat,
+            mayRepeat || isLate,
             file.progress().getNewSinceUpgrade(),
             false);
     Admitted outcome =
@@ -394,8 +482,10 @@ final class FileFollower implements Closeable {
                 finished),
             bookmarks);
     committed = history.position();
-    newestStoredMillis = file.progress().getNewestMillis();
-    mayRepeat = outcome.getEndsInARepeat();
+    if (!isLate) {
+      newestStoredMillis = file.progress().getNewestMillis();
+      mayRepeat = outcome.getEndsInARepeat();
+    }
     status.stored(outcome);
   }
 
@@ -413,7 +503,12 @@ final class FileFollower implements Closeable {
     boolean isTakenOver = copies.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
     if (copies.isEmpty() && !isTakenOver) {
       copies = Rotations.startingWith(own, rotations.strays());
-      if (copies.stream().anyMatch(stray -> rotations.hasSuccessors(stray, opener))) {
+      for (Rotated stray : copies) {
+        if (log.isStillAt(stray.path())) {
+          history.finishStray(stray.path(), log.hasBeenReadWhole() ? stray.modifiedMillis() : 0);
+        }
+      }
+      if (chooser(_ -> {}).haveSuccessors(copies)) {
         commitLoss(Loss.STRAYED, file.progress());
       } else if (copies.isEmpty() && history.hasUnreadRotation(rotated, own)) {
         commitLoss(Loss.OVERTAKEN, file.progress());

@@ -2,7 +2,9 @@ package org.muster.ingest.sources;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.muster.ingest.sources.Rotations.Rotated;
 
@@ -62,8 +64,23 @@ final class FileHistory {
             .clearNamed()
             .addAllNamed(
                 others.subList(Math.max(0, others.size() + 1 - FILES_NAMED), others.size()))
-            .addNamed(NamedFile.newBuilder().setFile(start).setLog(log).setInode(file.inode()))
+            .addNamed(named(log, file))
             .build();
+  }
+
+  /** Notes the log of an earlier file, which is read beside the present one. */
+  void enterLate(String log, OpenLog file) {
+    if (position.getNamedList().stream().noneMatch(named -> named.getLog().equals(log))) {
+      int beforeLast = Math.max(0, position.getNamedCount() - 1);
+      position = position.toBuilder().addNamed(beforeLast, named(log, file)).build();
+    }
+  }
+
+  private static NamedFile.Builder named(String log, OpenLog file) {
+    return NamedFile.newBuilder()
+        .setFile(file.start().fingerprint())
+        .setLog(log)
+        .setInode(file.inode());
   }
 
   /**
@@ -87,7 +104,29 @@ final class FileHistory {
 
   /** Notes how the live file begins, while none of its lines has been stored. */
   void watch(Fingerprint start) {
-    position = position.toBuilder().setWithoutRows(start).build();
+    position = position.toBuilder().setWithoutRows(start).clearEmpty().build();
+  }
+
+  void watch(EmptyFile file) {
+    position = position.toBuilder().setEmpty(file).build();
+  }
+
+  void forgetEmpty() {
+    position = position.toBuilder().clearEmpty().build();
+  }
+
+  /** Notes where a finished file lies that is not among the rotations. */
+  void finishStray(Path file, long modifiedMillis) {
+    position =
+        position.toBuilder().setStray(file.toString()).setStrayMillis(modifiedMillis).build();
+  }
+
+  /** Returns that file's path, if it has been written to since. */
+  Optional<Path> changedStray() {
+    return Optional.of(position.getStray())
+        .filter(name -> !name.isEmpty())
+        .map(Path::of)
+        .filter(file -> file.toFile().lastModified() > position.getStrayMillis());
   }
 
   /**
@@ -97,11 +136,22 @@ final class FileHistory {
   void finish(Rotated file, List<Rotated> rotated) {
     Set<Fingerprint> present =
         rotated.stream().map(other -> other.start().fingerprint()).collect(toSet());
+    Set<FinishedFile> unchanged = rotated.stream().map(FileHistory::finished).collect(toSet());
     Position.Builder next = position.toBuilder().clearFinished();
     position.getFinishedList().stream()
         .filter(other -> present.contains(other.getFile()))
+        .filter(other -> unchanged.contains(other) || !file.start().matches(other.getFile()))
         .forEach(next::addFinished);
     position = next.addFinished(finished(file)).build();
+  }
+
+  /** Finishes a rotation or the stray once more. */
+  void finishLate(Rotated file, List<Rotated> rotated) {
+    if (file.path().toString().equals(position.getStray())) {
+      finishStray(file.path(), file.modifiedMillis());
+    } else {
+      finish(file, rotated);
+    }
   }
 
   /** Notes that the file's malformed lines have a gap, as far as it has been read. */
@@ -147,7 +197,12 @@ final class FileHistory {
   }
 
   private Position.Builder withoutFile() {
-    return position.toBuilder().clearFile().clearLog().clearOffset().clearWithoutRows();
+    return position.toBuilder()
+        .clearFile()
+        .clearLog()
+        .clearOffset()
+        .clearWithoutRows()
+        .clearEmpty();
   }
 
   private static FinishedFile finished(Rotated file) {

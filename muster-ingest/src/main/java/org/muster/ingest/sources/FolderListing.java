@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -84,8 +85,17 @@ final class FolderListing {
 
   /** Changes whenever one of the log's files does. It is never 0. */
   long stampOf(Path log) {
+    return stampOfAll(filesByLog.get(log));
+  }
+
+  /** The same, without the live file. */
+  long stampOfRotations(Path log) {
+    return stampOfAll(filesByLog.get(log).stream().filter(file -> !file.equals(log)).toList());
+  }
+
+  private long stampOfAll(List<Path> some) {
     long stamp = 0;
-    for (Path file : filesByLog.get(log)) {
+    for (Path file : some) {
       BasicFileAttributes now = requireNonNull(files.get(file));
       stamp +=
           FileRecord.hash(

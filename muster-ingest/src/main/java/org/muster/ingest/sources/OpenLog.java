@@ -122,7 +122,11 @@ final class OpenLog implements Closeable {
     return inodeOf(attributes);
   }
 
-  static long inodeOf(BasicFileAttributes attributes) {
+  static long inodeOf(Path file) throws IOException {
+    return inodeOf(Files.readAttributes(file, BasicFileAttributes.class));
+  }
+
+  private static long inodeOf(BasicFileAttributes attributes) {
     return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
   }
 

@@ -3,7 +3,6 @@ package org.muster.ingest.sources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -51,7 +50,7 @@ record OtherSources(
 
   /** Returns the logs as which other sources have read a file, before it got its present name. */
   List<NamedFile> formerLogsOf(Path file, FileStart start) throws IOException {
-    long inode = OpenLog.inodeOf(Files.readAttributes(file, BasicFileAttributes.class));
+    long inode = OpenLog.inodeOf(file);
     List<NamedFile> logs = new ArrayList<>();
     for (Map.Entry<Path, Position> other : positions().entrySet()) {
       logs.addAll(logsOf(start, inode, other.getKey(), other.getValue()));
@@ -69,6 +68,16 @@ record OtherSources(
         }
       } catch (IOException notOursToReport) {
         // If it was the file that is sought, that is reported as gone.
+      }
+    }
+    return false;
+  }
+
+  /** The same for a file that is known only by its inode. */
+  boolean haveTakenOver(long inode) throws IOException {
+    for (Path other : others()) {
+      if (Files.exists(other) && OpenLog.inodeOf(other) == inode) {
+        return true;
       }
     }
     return false;

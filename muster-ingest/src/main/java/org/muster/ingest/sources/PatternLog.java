@@ -23,6 +23,7 @@ final class PatternLog implements Closeable {
   private @Nullable FileFollower follower;
   private volatile List<Gap> unstoredGaps = List.of();
   private long stamp;
+  private long stampOfRotations;
   private long writtenMillis;
 
   /** The stamp that its files had before they were last read to their end; 0 if they were not. */
@@ -52,6 +53,11 @@ final class PatternLog implements Closeable {
     isGone = !listing.logs().contains(file);
     wentWhenRead = isGone && (wentWhenRead || (sawAll && isRead()));
     stamp = listing.stampOf(file);
+    long ofRotations = listing.stampOfRotations(file);
+    if (follower != null) {
+      follower.noteListing(ofRotations != stampOfRotations);
+    }
+    stampOfRotations = ofRotations;
     writtenMillis = listing.writtenMillis(file).orElse(writtenMillis);
   }
 
@@ -111,7 +117,7 @@ final class PatternLog implements Closeable {
       boolean more = reader.step();
       boolean isAtEnd = !more && reader.takeLastLine();
       linesWait = more || reader.hasLinesWaiting();
-      readStamp = isAtEnd && !linesWait ? stamp : 0;
+      readStamp = isAtEnd && !linesWait && !reader.mayHaveLateLines() ? stamp : 0;
       unstoredGaps = reader.unstoredGaps();
       endsMalformed = reader.endsMalformed();
       own.working();

@@ -86,6 +86,12 @@ final class Positions {
             .toList();
     Position start =
         ofFormat2.isEmpty() ? after(rotated) : upgrade(parse(ofFormat2.get()), rotated);
+    if (ofFormat2.isEmpty() && modifiedMillis() > awaitedSinceMillis) {
+      start =
+          start.toBuilder()
+              .setEmpty(EmptyFile.newBuilder().setSinceMillis(awaitedSinceMillis))
+              .build();
+    }
     if (rotated.isEmpty()) {
       return start;
     }

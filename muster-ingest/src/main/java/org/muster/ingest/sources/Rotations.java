@@ -48,6 +48,7 @@ final class Rotations {
 
   private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d+");
+  private static final Pattern PACKED = Pattern.compile("\\.(gz|bz2|xz|zst)$");
   private static final int DATED_FOLDERS_READ = 31;
   private static final int STARTS_CACHED = 4_096;
 
@@ -200,7 +201,8 @@ final class Rotations {
                 .filter(file -> file.toFile().lastModified() > after));
   }
 
-  private List<Rotated> unfollowed(Stream<Path> files) {
+  /** Describes those of the files that are no source's, and can be read. */
+  List<Rotated> unfollowed(Stream<Path> files) {
     Set<Path> otherLogs = otherLogs().collect(toSet());
     List<Rotated> found = new ArrayList<>();
     for (Path file : files.distinct().toList()) {
@@ -223,7 +225,7 @@ final class Rotations {
   static boolean isSameFile(Path one, Path other) {
     return Stream.of(one, other)
             .map(path -> path.toAbsolutePath().normalize().toString())
-            .map(path -> path.replaceFirst("\\.(gz|bz2|xz|zst)$", ""))
+            .map(path -> PACKED.matcher(path).replaceFirst(""))
             .distinct()
             .count()
         == 1;
@@ -301,9 +303,9 @@ final class Rotations {
   }
 
   /** Returns whether a stray has later files beside it that may be rotations of the same log. */
-  boolean hasSuccessors(Rotated stray, Opener opener) {
+  boolean hasSuccessors(Rotated stray, List<Rotated> unread, Opener opener) {
     String stem = stemOf(live);
-    return strays().stream()
+    return unread.stream()
         .filter(other -> other.path().resolveSibling(nameOf(stray.path())).equals(stray.path()))
         .filter(other -> !other.start().equals(stray.start()))
         .filter(other -> other.modifiedMillis() > stray.modifiedMillis())
@@ -313,6 +315,52 @@ final class Rotations {
             other ->
                 nameOf(other.path()).contains(stem)
                     || (!nameOf(stray.path()).contains(stem) && mayHaveRecords(other, opener)));
+  }
+
+  /**
+   * Returns whether a stray's folder may have been the log's own, and another folder after it. That
+   * has a file which began after the stray ended, or began and ended between it and the live one.
+   */
+  boolean hasLaterFolder(Rotated stray, List<Rotated> unread) throws IOException {
+    Path itsLive = stray.path().resolveSibling(nameOf(live));
+    if (itsLive.equals(live)) {
+      return false;
+    }
+    for (Rotated other : unread) {
+      if (other.modifiedMillis() > stray.modifiedMillis()
+          && !other.start().bytes().isEmpty()
+          && !other.start().equals(stray.start())
+          && !other.path().resolveSibling(nameOf(live)).equals(live)
+          && isSameFile(live, live.resolveSibling(nameOf(other.path())))
+          && !isCopyOfLive(other)) {
+        long born = bornMillis(other.path());
+        if (born >= stray.modifiedMillis()
+            || (born > bornMillis(stray.path()) && other.modifiedMillis() <= bornMillis(live))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static long bornMillis(Path file) throws IOException {
+    return Files.exists(file)
+        ? Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis()
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns whether a stray has a rotation's name, and no other log beside it to belong to. */
+  boolean isArchived(Rotated stray) {
+    return isRotation(stray.path()) && Files.notExists(stray.path().resolveSibling(nameOf(live)));
+  }
+
+  /** Returns whether a rotation's name could not be another log's, as fw-2 could beside fw. */
+  boolean isNumberedOrDated(Path file) {
+    return nameOf(file).matches(Pattern.quote(nameOf(live)) + "(\\.\\d+|[-._]20\\d{6}.*)");
+  }
+
+  boolean fitsPattern(Path file) {
+    return fitsPattern.test(file);
   }
 
   static boolean mayHaveRecords(Rotated file, Opener opener) {
@@ -340,6 +388,10 @@ final class Rotations {
     BasicFileAttributes now = Files.readAttributes(failure.file(), BasicFileAttributes.class);
     return isSettled(now.lastModifiedTime().toMillis())
         && broken.asMap().putIfAbsent(new Version(failure.file(), now), failure) == null;
+  }
+
+  static boolean mayBeUnderCompression(Rotated file) {
+    return PACKED.matcher(nameOf(file.path())).find() && !isSettled(file.modifiedMillis());
   }
 
   private static boolean isSettled(long modifiedMillis) {

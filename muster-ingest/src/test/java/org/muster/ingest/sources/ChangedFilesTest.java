@@ -985,6 +985,96 @@ class ChangedFilesTest {
     assertThat(status.trouble().isPresent()).isEqualTo(reported);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "fw.log.1, 5, false",
+    "fw.log.1, 50, true",
+    "fw.log.1, 0, false",
+    "old/fw.log.1, 5, true"
+  })
+  void aSecondWriterGoesOnInTheRotatedFile(String name, int lines, boolean down) throws Exception {
+    write(lines);
+    drain();
+    Path old = rotate(name);
+    for (int turn = 0; turn < 3; turn++) {
+      write(5);
+      assertEachLineOnce();
+      if (down) {
+        restart();
+      }
+      written += 5;
+      dated(Files.writeString(old, lines(written - 5, written), APPEND));
+      assertEachLineOnce();
+    }
+    compress(old);
+    rotate(name + "0");
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old/fw.log.1, 5", "old/fw.log.1, 0", "before, 5", "fw.log.1, 5", "fw.log.1, 0"})
+  void aFileThatWasEmptyIsRotatedWhileThePeerIsDown(String name, int lines) throws Exception {
+    write(0);
+    drain();
+    restart();
+    write(lines);
+    Path old = rotate(name);
+    write(5);
+    if (lines == 0 || name.equals("fw.log.1")) {
+      compress(old);
+    }
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "compressed", "copied", "awaited"})
+  void aFileThatWasEmptyAndCannotBeFoundAgainIsReported(String fate) throws Exception {
+    if (fate.equals("awaited")) {
+      assertThatThrownBy(follower::step).hasMessageContaining("there is no file");
+      fileMillis = System.currentTimeMillis();
+    } else {
+      write(0);
+      drain();
+    }
+    restart();
+    write(5);
+    Path old = Files.createDirectory(live.resolveSibling("old")).resolve("fw.log.1");
+    switch (fate) {
+      case "deleted" -> Files.move(Files.createFile(top.resolve("new")), live, REPLACE_EXISTING);
+      case "copied" -> dated(Files.copy(live, old));
+      default -> compress(Files.move(live, old));
+    }
+    Files.writeString(live, "");
+    write(5);
+    drain();
+    assertStored(IntStream.range(5, 10));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theFolderIsRenamedWhileThePeerIsDown(int times) throws Exception {
+    Path another = Files.createFile(Files.createDirectory(top.resolve("wall")).resolve("fw.log"));
+    fileMillis = System.currentTimeMillis();
+    Thread.sleep(20);
+    write(5);
+    drain();
+    restart();
+    for (int run = 0; run < times; run++) {
+      write(5);
+      Files.setLastModifiedTime(live, FileTime.from(Instant.now()));
+      Thread.sleep(20);
+      Files.move(top.resolve("current"), top.resolve("run" + run));
+      Files.createDirectory(top.resolve("current"));
+    }
+    write(5);
+    dated(Files.writeString(another, lines(900, 905)));
+    drain();
+    assertStored(IntStream.range(0, written).filter(line -> times == 1 || line / 5 != 2));
+    assertThat(status.trouble().isPresent()).isEqualTo(times == 2);
+  }
+
   @Test
   void aFileThatIsGoneIsReportedAfterARestartToo() throws Exception {
     write(100);

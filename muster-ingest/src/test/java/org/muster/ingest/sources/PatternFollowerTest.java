@@ -177,6 +177,23 @@ class PatternFollowerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"*.log, fw.log.1", "*, fw.log.1", "*.log, ../old/fw.log.1"})
+  void aSecondWriterGoesOnInTheRotatedFile(String glob, String rotated) throws Exception {
+    pattern = glob;
+    Files.createDirectory(folder.resolveSibling("old"));
+    write("fw.log");
+    run();
+    move("fw.log", rotated);
+    write("fw.log");
+    for (int turn = 0; turn < 2; turn++) {
+      run();
+      write(rotated);
+      assertComplete();
+      stop();
+    }
+  }
+
   @Test
   void archivesFromBeforeThePatternAreLeftAlone() throws Exception {
     for (String name : List.of("fw.log.1", "gone.log.1")) {

@@ -1,0 +1,14 @@
+# Lines that were added to a rotated file were not read
+
+**Fixed.** Lost data. An independent model tester of the connectors found it.
+
+**How it showed.** `fw.log` was renamed to `fw.log.1`, and one writer began the new file. Fifteen seconds later another, which had not reopened, added ten lines to the old one. They were missing, with no gap.
+
+**Cause.** A follower looked at the rotated files only when it chose its next file, which is at the next rotation. It never looked again at a file in another folder.
+
+**Fix.** At the end of the open file, the follower reads what earlier files have gained, each from its own bookmark. The open file keeps its place: leaving it for the old one would make it wait for a writer that never rests.
+The position also names the last file that was finished in another folder. A file that has been read no longer counts as a later file that was passed over.
+
+**Test.** `ChangedFilesTest.aSecondWriterGoesOnInTheRotatedFile`, `PatternFollowerTest.aSecondWriterGoesOnInTheRotatedFile`.
+
+**Cost.** A source of one file lists its rotations every two seconds. A pattern's logs do so only when its listing shows a change. Lines that are written to a deleted file, once the follower has left it, cannot be seen.
