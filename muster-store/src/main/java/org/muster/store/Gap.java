@@ -34,6 +34,11 @@ public record Gap(
     return new Gap(table, fromMillis - millis, toMillis, cause, records);
   }
 
+  /** The same, for senders whose clocks are ahead. */
+  public Gap reachingAhead(long millis) {
+    return new Gap(table, fromMillis, toMillis + millis, cause, records);
+  }
+
   /** A gap of this one's table and cause that spans both. */
   public Gap and(Gap other) {
     Long more = other.records;

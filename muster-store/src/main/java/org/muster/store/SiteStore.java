@@ -247,6 +247,19 @@ public final class SiteStore implements Closeable {
     return onWriter(StoreFormat::upgrade);
   }
 
+  /**
+   * If a format before 5 left the store at this sequence, the time of its last batch, or else of
+   * the store's making.
+   */
+  public OptionalLong lastWrittenBeforeUpgradeAt(long sequence) throws StoreException {
+    if (!onWriter(connection -> StoreFormat.wasUpgradedAt(connection, sequence))) {
+      return OptionalLong.empty();
+    }
+    List<BatchEntry> last = batches(sequence + 1, 1, null);
+    return OptionalLong.of(
+        last.isEmpty() ? createdAtMillis() : last.getFirst().committedAtMillis());
+  }
+
   /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */
   public Receipt appendCsv(Table table, ByteArrayInputStream csv, @Nullable String key)
       throws StoreException {

@@ -56,17 +56,20 @@ public final class UnstoredGaps {
   }
 
   /** The times that were last {@linkplain #note noted}, if any were. */
-  public synchronized Optional<Gap> lastNote() throws IOException {
+  public synchronized Optional<Outage> lastNote() throws IOException {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
     ByteBuffer note = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (note.remaining() != NOTE_BYTES || note.getInt(TIMES_BYTES) != checksum(note)) {
+    if (note.remaining() < NOTE_BYTES || note.getInt(TIMES_BYTES) != checksum(note)) {
       // It is damaged, or a full disk has taken only its name.
       long made = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
-      return Optional.of(Gap.notListening(made, made));
+      return Optional.of(Outage.since(made, 0));
     }
-    return Optional.of(Gap.notListening(note.getLong(), note.getLong()));
+    // Release 0.2.0 noted no lead.
+    int lead = note.remaining() == NOTE_BYTES + Integer.BYTES ? note.getInt(NOTE_BYTES) : 0;
+    return Optional.of(
+        new Outage(Gap.notListening(note.getLong(), note.getLong()), Math.max(0, lead)));
   }
 
   /**
@@ -74,10 +77,14 @@ public final class UnstoredGaps {
    * takes no new room on a full disk. A note that begins later needs no sync, since the loss of it
    * only widens the gap.
    */
-  public synchronized void note(Gap atRisk) throws IOException {
+  public synchronized void note(Outage outage) throws IOException {
+    Gap atRisk = outage.atRisk();
     ByteBuffer note =
-        ByteBuffer.allocate(NOTE_BYTES).putLong(atRisk.fromMillis()).putLong(atRisk.toMillis());
-    Files.write(file, note.putInt(checksum(note)).array(), CREATE, WRITE);
+        ByteBuffer.allocate(NOTE_BYTES + Integer.BYTES)
+            .putLong(atRisk.fromMillis())
+            .putLong(atRisk.toMillis());
+    note.putInt(checksum(note)).putInt(Math.toIntExact(outage.leadMillis()));
+    Files.write(file, note.array(), CREATE, WRITE);
     if (noted == null || atRisk.fromMillis() < noted.fromMillis()) {
       DurableFiles.sync(file);
     }

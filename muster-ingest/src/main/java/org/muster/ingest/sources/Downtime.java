@@ -12,6 +12,7 @@ import org.muster.store.BatchEntry;
 import org.muster.store.Gap;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
+import org.muster.store.Outage;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 
@@ -27,7 +28,7 @@ final class Downtime implements Closeable {
   private final SiteStore store;
   private final long sequenceAtStart;
   private final List<RowQueue> queues = new CopyOnWriteArrayList<>();
-  private Optional<Gap> leftByLastRun = Optional.empty();
+  private Optional<Outage> leftByLastRun = Optional.empty();
   private boolean hasStarted;
 
   /** It has its own thread, since a listener's may be stuck in a commit. */
@@ -47,7 +48,7 @@ final class Downtime implements Closeable {
       }
     }
     if (leftByLastRun.isPresent()) {
-      queue.remark(untilNow(leftByLastRun.get().fromMillis()));
+      queue.remark(untilNow(leftByLastRun.get()));
     }
     queues.add(queue);
     if (noting == null) {
@@ -69,9 +70,9 @@ final class Downtime implements Closeable {
   void settleIfNoneListens() throws IOException {
     hasStarted = true;
     leftByLastRun = Optional.empty();
-    Optional<Gap> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
+    Optional<Outage> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
     if (left.isPresent()) {
-      List<Gap> gaps = List.of(untilNow(left.get().fromMillis()));
+      List<Gap> gaps = List.of(untilNow(left.get()));
       try {
         store.append(
             LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(Origin.source(NAME)));
@@ -83,24 +84,24 @@ final class Downtime implements Closeable {
   }
 
   /** If release 0.1.0 made the last batch, its listeners may have lost anything since. */
-  private Optional<Gap> leftByReleaseWithoutNotes() throws StoreException {
-    if (store.upgrade().filter(upgrade -> upgrade.lastSequence() >= sequenceAtStart).isEmpty()) {
-      return Optional.empty();
-    }
-    return store.batches(sequenceAtStart + 1, 1, null).stream()
-        .map(last -> Gap.notListening(last.committedAtMillis(), last.committedAtMillis()))
-        .map(gap -> gap.reachingBack(Gap.LONGEST_LAG.toMillis()))
+  private Optional<Outage> leftByReleaseWithoutNotes() throws StoreException {
+    return store.lastWrittenBeforeUpgradeAt(sequenceAtStart).stream()
+        .filter(_ -> sequenceAtStart > 0)
+        .mapToObj(last -> Outage.since(last - Gap.LONGEST_LAG.toMillis(), 0))
         .findFirst();
   }
 
   /**
    * A start that lies ahead was noted by a clock that has since gone back, and so tells nothing.
    */
-  Gap untilNow(long fromMillis) throws StoreException {
+  Gap untilNow(Outage outage) throws StoreException {
+    long fromMillis = outage.atRisk().fromMillis();
     long now = System.currentTimeMillis();
-    return fromMillis <= now
-        ? Gap.notListening(fromMillis, now)
-        : Gap.notListening(lastCommitUpTo(now), now).reachingBack(Gap.LONGEST_LAG.toMillis());
+    Gap gap =
+        fromMillis <= now
+            ? Gap.notListening(fromMillis, now)
+            : Gap.notListening(lastCommitUpTo(now), now).reachingBack(Gap.LONGEST_LAG.toMillis());
+    return gap.reachingAhead(outage.leadMillis());
   }
 
   private long lastCommitUpTo(long millis) throws StoreException {
@@ -120,7 +121,7 @@ final class Downtime implements Closeable {
     long now = System.currentTimeMillis();
     store
         .unstoredGaps()
-        .note(queues.stream().map(queue -> queue.atRisk(now)).reduce(Gap::and).orElseThrow());
+        .note(queues.stream().map(queue -> queue.atRisk(now)).reduce(Outage::and).orElseThrow());
     return false;
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.store.SiteStore;
 
@@ -14,6 +15,7 @@ final class FollowedLogs {
   private final List<SourceStatus> shown;
   private final SenderMemories memories;
   private final Duration quietTime;
+  private OptionalLong sequenceAtStart;
 
   /** By the names of their bookmarks. */
   private final Map<String, Path> files = new ConcurrentHashMap<>();
@@ -28,6 +30,16 @@ final class FollowedLogs {
     this.shown = shown;
     this.memories = memories;
     this.quietTime = quietTime;
+    sequenceAtStart = OptionalLong.of(store.head().sequence());
+  }
+
+  /** Empty once the peer has started, since a source that comes later is certainly new. */
+  OptionalLong sequenceAtStart() {
+    return sequenceAtStart;
+  }
+
+  void started() {
+    sequenceAtStart = OptionalLong.empty();
   }
 
   SiteStore store() {

@@ -69,6 +69,7 @@ final class Followers implements Closeable {
     // None may start before the files of all are known.
     wanted.values().forEach(source -> running.computeIfAbsent(source, Running::new));
     running.values().forEach(Running::start);
+    logs.started();
   }
 
   /** Makes the source's status, if it has none yet. */

@@ -53,7 +53,7 @@ final class PatternFollower implements Closeable {
   PatternFollower(FollowedPath pattern, FollowedLogs site) {
     this.pattern = pattern;
     this.site = site;
-    list = new PatternList(pattern, site.store());
+    list = new PatternList(pattern, site.store(), site.sequenceAtStart());
     fits = pattern.matcher();
   }
 

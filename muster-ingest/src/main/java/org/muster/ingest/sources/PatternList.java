@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -19,7 +20,7 @@ import org.muster.store.Origin;
 import org.muster.store.SiteStore;
 
 /** Keeps the list of a pattern's logs in the store. */
-record PatternList(FollowedPath pattern, SiteStore store) {
+record PatternList(FollowedPath pattern, SiteStore store, OptionalLong sequenceAtStart) {
   Optional<PatternFiles> committed() throws IOException {
     Optional<String> saved = store.position(name());
     if (saved.isEmpty()) {
@@ -32,12 +33,20 @@ record PatternList(FollowedPath pattern, SiteStore store) {
     }
   }
 
-  /** A first list has the logs that have bookmarks, which is all that release 0.2.0 kept. */
+  /**
+   * A first list has the logs that have bookmarks, which is all that release 0.2.0 kept. A pattern
+   * without a file left no trace then, so at the upgrade each dates from that release's last write.
+   */
   PatternFiles first(long nowMillis) throws IOException {
     Path folder = pattern.folder();
     String prefix = Positions.sourceName(pattern.format(), folder) + "/";
     Predicate<Path> fits = pattern.matcher();
-    PatternFiles.Builder list = PatternFiles.newBuilder().setSinceMillis(nowMillis);
+    long since =
+        sequenceAtStart.isEmpty()
+            ? nowMillis
+            : store.lastWrittenBeforeUpgradeAt(sequenceAtStart.getAsLong()).orElse(nowMillis);
+    PatternFiles.Builder list =
+        PatternFiles.newBuilder().setSinceMillis(Math.min(since, nowMillis));
     store
         .earliestBookmarks(prefix)
         .forEach(

@@ -32,6 +32,7 @@ import org.muster.store.HeldAreaFullException;
 import org.muster.store.HeldRecord;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
+import org.muster.store.Outage;
 import org.muster.store.Remark;
 import org.muster.store.RequestKey;
 import org.muster.store.SiteStore;
@@ -154,7 +155,7 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   /** See {@link Unstored#atRisk}. */
-  Gap atRisk(long nowMillis) {
+  Outage atRisk(long nowMillis) {
     return unstored.atRisk(nowMillis);
   }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Outage;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,7 +186,7 @@ public final class Sources implements Closeable {
     }
     running.add(whole);
     int port = listener.address().getPort();
-    Optional<Long> closedAt = closedPorts.opened(port);
+    Optional<Outage> closedAt = closedPorts.opened(port);
     if (closedAt.isPresent()) {
       queue.remark(downtime.untilNow(closedAt.get()));
     }

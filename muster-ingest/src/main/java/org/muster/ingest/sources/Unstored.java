@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
+import org.muster.store.Outage;
 
 /**
  * The times of all that one listener has heard or missed, and the store has not taken yet. Its
@@ -39,6 +40,9 @@ final class Unstored {
   /** The most by which a record's time has preceded its arrival. */
   private long lagMillis;
 
+  /** And the most by which it has followed it. */
+  private long leadMillis;
+
   synchronized void lost(Gap gap) {
     lost.add(OF_ARRIVAL.contains(gap.cause()) ? byRecordTimes(gap) : gap);
   }
@@ -51,6 +55,10 @@ final class Unstored {
             System.currentTimeMillis() - record.fromMillis(),
             lagMillis,
             LONGEST_LEARNED_LAG.toMillis());
+    long lead = record.toMillis() - System.currentTimeMillis();
+    if (lead <= LONGEST_LEARNED_LAG.toMillis()) {
+      leadMillis = Math.max(leadMillis, lead);
+    }
   }
 
   synchronized void undecoded(List<Gap> all) {
@@ -95,14 +103,16 @@ final class Unstored {
   }
 
   /** What would be missing if the peer ended now, with the records that are about to come. */
-  synchronized Gap atRisk(long nowMillis) {
+  synchronized Outage atRisk(long nowMillis) {
     Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
-    return Stream.concat(missed(), waiting()).reduce(coming, Gap::and);
+    return new Outage(Stream.concat(missed(), waiting()).reduce(coming, Gap::and), leadMillis);
   }
 
   /** No record may have come yet to show how late they are. */
   private Gap byRecordTimes(Gap ofArrival) {
-    return ofArrival.reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()));
+    return ofArrival
+        .reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()))
+        .reachingAhead(leadMillis);
   }
 
   private Stream<Gap> missed() {

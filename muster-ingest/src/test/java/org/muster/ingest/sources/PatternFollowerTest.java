@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.sql.Statement;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -221,6 +222,25 @@ class PatternFollowerTest {
     compress("rotated.log", "rotated.log.1.gz");
     Files.delete(files.getLast());
     write("new.log.1");
+    assertComplete();
+  }
+
+  @ParameterizedTest(name = "the site has had a batch: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPatternThatHadNoFileUnderTheLastReleaseReadsWhatWasRotatedSince(boolean hadBatch)
+      throws Exception {
+    Path old = Files.writeString(folder.resolve("fw.log.2"), FirewallLog.lines("fw", 900, 905));
+    Files.setLastModifiedTime(old, FileTime.fromMillis(1_000));
+    if (hadBatch) {
+      store.append(SampleRows.flows(0, 1));
+    }
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement()) {
+      statement.execute("INSERT INTO upgrade SELECT max(sequence), 1 FROM ledger");
+    }
+    write("fw.log.1");
+    write("fw.log");
+    Thread.sleep(20);
     assertComplete();
   }
 

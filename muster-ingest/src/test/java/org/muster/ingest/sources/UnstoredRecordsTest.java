@@ -35,6 +35,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Gap;
 import org.muster.store.HotCopy;
+import org.muster.store.Outage;
 import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -138,7 +139,9 @@ class UnstoredRecordsTest {
   void aStopUnderAClockThatWasAheadIsAGapThatEndsNow(boolean knewLag) throws Exception {
     store.append(SampleRows.flows(0, 1));
     long tomorrow = 1_000L * (now + 86_400);
-    store.unstoredGaps().note(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow));
+    store
+        .unstoredGaps()
+        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0));
     stop();
     long whileDown = System.currentTimeMillis();
     open(logs, StoreLimits.DEFAULT);
@@ -172,6 +175,24 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFLOW);
     assertThat(causesAt(1_000L * (now - 500))).containsExactly("not_listening");
     assertThat(causesAt(1_000L * (now - 700))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the listener is removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void theGapOfAStopReachesAsFarAheadAsRecordsHaveBeenDated(boolean removed) throws Exception {
+    Sources.Listener listener =
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+    send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    if (removed) {
+      listener.close();
+    }
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * (now + 120))).containsOnly("not_listening");
+    assertThat(causesAt(System.currentTimeMillis() + 121_000)).isEmpty();
   }
 
   @Test

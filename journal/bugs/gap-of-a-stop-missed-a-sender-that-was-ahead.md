@@ -1,0 +1,13 @@
+# A restart's gap lay before the lost records of a sender whose clock was ahead
+
+**Fixed.** A wrong gap. An independent model tester of the connectors found it.
+
+**How it showed.** A syslog sender's clock was a minute ahead, and five records were lost in a restart. A count over their times gave 0, with no warning.
+
+**Cause.** A listener learned how late records come, and not how early.
+
+**Fix.** It learns both. The lead is noted for the next start, and for the return of a listener that is removed. Every gap that is dated by arrival ends later by that much.
+
+**Test.** `UnstoredRecordsTest.theGapOfAStopReachesAsFarAheadAsRecordsHaveBeenDated`.
+
+**Cost.** A sender in the wrong zone makes such gaps hours longer. Records that are over a day ahead teach nothing. The note has four more bytes.
