@@ -1,14 +1,16 @@
 package org.muster.ingest.sources;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
-import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.time.Duration;
-import org.muster.ingest.RecordSink;
+import org.muster.ingest.sources.Unstored.Sockets;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
 
@@ -33,24 +35,35 @@ final class DatagramReceiver implements Closeable {
     default void stopped() {}
   }
 
-  private final DatagramSocket socket;
-  private final DatagramPacket packet = new DatagramPacket(new byte[1 << 16], 1 << 16);
+  private final DatagramChannel socket;
+  private final Selector selector;
+  private final ByteBuffer packet = ByteBuffer.allocate(1 << 16);
   private volatile ListeningAddress listener;
-  private final RecordSink sink;
+  private final RowQueue sink;
   private final Handler handler;
   private final Poller poller;
+  private final Closer closer = Closer.create();
   private long tickedAtNanos = System.nanoTime();
   private long dropsCountedAtMillis = System.currentTimeMillis();
   private long drops;
 
-  DatagramReceiver(ListeningAddress listener, String name, RecordSink sink, Handler handler)
+  DatagramReceiver(ListeningAddress listener, String name, RowQueue sink, Handler handler)
       throws IOException {
     this.listener = listener;
     this.sink = sink;
     this.handler = handler;
-    socket = new DatagramSocket(listener.address());
-    socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
-    socket.setSoTimeout((int) TICK.toMillis());
+    try {
+      selector = closer.register(Selector.open());
+      socket = closer.register(DatagramChannel.open());
+      socket
+          .setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+          .bind(listener.address());
+      socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    } catch (IOException e) {
+      closer.close();
+      throw e;
+    }
+    sink.unstored().readUpTo(Sockets.DATAGRAMS, System.nanoTime());
     poller = new Poller(new SourceStatus(name), TICK, this::receive);
   }
 
@@ -65,22 +78,20 @@ final class DatagramReceiver implements Closeable {
       handler.tick();
       countDrops();
     }
-    try {
-      socket.receive(packet);
-    } catch (SocketTimeoutException quiet) {
-      return true;
-    }
-    if (listener.admits(packet.getAddress(), sink)) {
-      handler.received(
-          (InetSocketAddress) packet.getSocketAddress(),
-          ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
+    long askedNanos = System.nanoTime();
+    InetSocketAddress sender = (InetSocketAddress) socket.receive(packet.clear());
+    if (sender == null) {
+      sink.unstored().readUpTo(Sockets.DATAGRAMS, askedNanos);
+      selector.select(_ -> {}, TICK.toMillis());
+    } else if (listener.admits(sender.getAddress(), sink)) {
+      handler.received(sender, packet.flip().duplicate());
     }
     return true;
   }
 
   private void countDrops() throws IOException {
     long now = System.currentTimeMillis();
-    long counted = KernelDrops.of((InetSocketAddress) socket.getLocalSocketAddress());
+    long counted = KernelDrops.of((InetSocketAddress) socket.getLocalAddress());
     if (counted > drops) {
       sink.remark(
           new Gap(
@@ -93,7 +104,8 @@ final class DatagramReceiver implements Closeable {
   @Override
   public void close() throws IOException {
     poller.close();
-    try (socket) {
+    sink.unstored().closed(Sockets.DATAGRAMS);
+    try (closer) {
       handler.stopped();
       countDrops();
     }

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.sql.SQLException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,6 +139,18 @@ final class RowQueue implements RecordSink, Closeable {
       remark(new Gap(null, now, now, GapCause.MALFORMED, problem.missingRecords()));
     }
     status.malformed(place, problem);
+  }
+
+  /** For the listener's sockets to report to. */
+  Unstored unstored() {
+    return unstored;
+  }
+
+  /** The time for a record that carries none. */
+  long arrivalMillis(Clock clock) {
+    long now = clock.millis();
+    unstored.datedNow();
+    return now;
   }
 
   SourceStatus status() {

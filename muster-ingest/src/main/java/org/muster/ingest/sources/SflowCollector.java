@@ -27,7 +27,7 @@ final class SflowCollector implements DatagramReceiver.Handler {
   @Override
   public void received(InetSocketAddress sender, ByteBuffer datagram) {
     sink = queue.from(sender.getAddress());
-    decoder.decode(sender.getAddress().getHostAddress(), datagram, clock.millis());
+    decoder.decode(sender.getAddress().getHostAddress(), datagram, queue.arrivalMillis(clock));
   }
 
   @Override

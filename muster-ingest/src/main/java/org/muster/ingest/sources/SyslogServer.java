@@ -17,8 +17,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -32,6 +34,7 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.SenderMemory;
+import org.muster.ingest.sources.Unstored.Sockets;
 
 /**
  * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With
@@ -52,6 +55,7 @@ final class SyslogServer implements Closeable {
   private static final String TLS_HELLO = "\26\3";
 
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
   /**
    * The most bytes that are needed to recognise a counted frame: its digits, a space and the
@@ -70,6 +74,11 @@ final class SyslogServer implements Closeable {
   /** The open connections, with the {@link System#nanoTime} of each one's last message. */
   private final Map<Socket, Long> connections = new ConcurrentHashMap<>();
 
+  /** When each connection that has unread bytes last had none. */
+  private Map<Socket, Long> unreadSinceNanos = Map.of();
+
+  private long lookedAtNanos = System.nanoTime();
+
   SyslogServer(
       ListeningAddress listener,
       String name,
@@ -81,7 +90,17 @@ final class SyslogServer implements Closeable {
     this.listener = listener;
     this.options = options;
     parsersFor =
-        chosen -> new SyslogParsers(() -> format.newParser(name, chosen.asLive()).knowing(memory));
+        chosen ->
+            new SyslogParsers(
+                () ->
+                    format
+                        .newParser(
+                            name,
+                            chosen
+                                .asLive()
+                                .datedBy(
+                                    () -> OptionalLong.of(queue.arrivalMillis(chosen.clock()))))
+                        .knowing(memory));
     parsers = parsersFor.apply(options);
     this.queue = queue;
     try {
@@ -92,6 +111,8 @@ final class SyslogServer implements Closeable {
       ServerSocket server = closer.register(new ServerSocket());
       server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
+      closer.register(() -> queue.unstored().closed(Sockets.STREAMS));
+      closer.register(new Poller(new SourceStatus(name), LOOK_EVERY, this::lookForUnread));
     } catch (IOException e) {
       closer.close();
       throw e;
@@ -168,6 +189,24 @@ final class SyslogServer implements Closeable {
       connections.remove(idle.get());
       idle.get().close();
     }
+  }
+
+  /** Reports what the look before had found, since bytes leave a socket before they are parsed. */
+  private boolean lookForUnread() {
+    queue
+        .unstored()
+        .readUpTo(
+            Sockets.STREAMS, unreadSinceNanos.values().stream().reduce(lookedAtNanos, Math::min));
+    long now = System.nanoTime();
+    Map<Socket, Long> unread = new HashMap<>();
+    for (Socket socket : connections.keySet()) {
+      if (!hasBeenRead(socket)) {
+        unread.put(socket, unreadSinceNanos.getOrDefault(socket, lookedAtNanos));
+      }
+    }
+    unreadSinceNanos = unread;
+    lookedAtNanos = now;
+    return false;
   }
 
   private static boolean hasBeenRead(Socket socket) {

@@ -2,8 +2,12 @@ package org.muster.ingest.sources;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.store.Gap;
@@ -29,6 +33,19 @@ final class Unstored {
           GapCause.MISSING_TEMPLATE,
           GapCause.MALFORMED);
 
+  /** The ways by which records reach a listener. */
+  enum Sockets {
+    DATAGRAMS,
+    STREAMS
+  }
+
+  /** All that had arrived by each of these {@link System#nanoTime}s has been queued. */
+  private final Map<Sockets, Long> readUpToNanos = new EnumMap<>(Sockets.class);
+
+  /** The waits in sockets that have ended, and whose records are not stored yet. */
+  private final PendingGaps overdue = new PendingGaps();
+
+  private List<Gap> overdueInRound = List.of();
   private final PendingGaps lost = new PendingGaps();
   private final PendingGaps queued = new PendingGaps();
   private List<Gap> lostInRound = List.of();
@@ -61,6 +78,22 @@ final class Unstored {
     }
   }
 
+  /** Notes that all that had reached these sockets by this time has been queued. */
+  synchronized void readUpTo(Sockets sockets, long nanos) {
+    unread().ifPresent(overdue::add);
+    readUpToNanos.put(sockets, nanos);
+  }
+
+  synchronized void closed(Sockets sockets) {
+    waitInSockets(GapCause.NOT_LISTENING).map(this::byRecordTimes).ifPresent(lost::add);
+    readUpToNanos.remove(sockets);
+  }
+
+  /** Notes that a record is given the present time, which is wrong if it has waited. */
+  synchronized void datedNow() {
+    waitInSockets(GapCause.READ_LATE).ifPresent(lost::add);
+  }
+
   synchronized void undecoded(List<Gap> all) {
     undecoded = all.stream().map(this::byRecordTimes).toList();
   }
@@ -73,6 +106,7 @@ final class Unstored {
   synchronized List<Gap> beginRound(Predicate<Gap> isDue) {
     roundBeganNanos = System.nanoTime();
     queuedInRound = queued.take();
+    overdueInRound = overdue.take();
     List<Gap> all = lost.take();
     all.stream().filter(isDue.negate()).forEach(lost::add);
     lostInRound = all.stream().filter(isDue).toList();
@@ -81,6 +115,7 @@ final class Unstored {
 
   synchronized void roundLeavesSome() {
     queuedInRound.forEach(queued::add);
+    overdueInRound.forEach(overdue::add);
   }
 
   synchronized void roundFailed() {
@@ -89,6 +124,7 @@ final class Unstored {
 
   synchronized void roundStored() {
     roundFailed = false;
+    overdueInRound = List.of();
     queuedInRound = List.of();
     lostInRound = List.of();
   }
@@ -99,13 +135,14 @@ final class Unstored {
     long now = System.currentTimeMillis();
     Gap present = new Gap(null, now, now, GapCause.NOT_STORED, null);
     Stream<Gap> untilNow = waiting().map(gap -> gap.and(present));
-    return (isBehind ? Stream.concat(missed(), untilNow) : missed()).toList();
+    return Streams.concat(missed(), overdue(), isBehind ? untilNow : Stream.<Gap>empty()).toList();
   }
 
   /** What would be missing if the peer ended now, with the records that are about to come. */
   synchronized Outage atRisk(long nowMillis) {
     Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
-    return new Outage(Stream.concat(missed(), waiting()).reduce(coming, Gap::and), leadMillis);
+    return new Outage(
+        Streams.concat(missed(), overdue(), waiting()).reduce(coming, Gap::and), leadMillis);
   }
 
   /** No record may have come yet to show how late they are. */
@@ -113,6 +150,28 @@ final class Unstored {
     return ofArrival
         .reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()))
         .reachingAhead(leadMillis);
+  }
+
+  /** The times at which any unread records arrived, if that may be unusually long ago. */
+  private Optional<Gap> waitInSockets(GapCause cause) {
+    long waitNanos = 0;
+    for (long read : readUpToNanos.values()) {
+      waitNanos = Math.max(waitNanos, System.nanoTime() - read);
+    }
+    if (waitNanos <= USUAL_WAIT.toNanos()) {
+      return Optional.empty();
+    }
+    long now = System.currentTimeMillis();
+    return Optional.of(
+        new Gap(null, now - Duration.ofNanos(waitNanos).toMillis(), now, cause, null));
+  }
+
+  private Optional<Gap> unread() {
+    return waitInSockets(GapCause.NOT_STORED).map(this::byRecordTimes);
+  }
+
+  private Stream<Gap> overdue() {
+    return Streams.concat(overdueInRound.stream(), overdue.all().stream(), unread().stream());
   }
 
   private Stream<Gap> missed() {

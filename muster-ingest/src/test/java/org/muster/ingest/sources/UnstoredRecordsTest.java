@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,14 +10,18 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
@@ -32,6 +38,7 @@ import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Gap;
 import org.muster.store.HotCopy;
@@ -193,6 +200,50 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFLOW);
     assertThat(causesAt(1_000L * (now + 120))).containsOnly("not_listening");
     assertThat(causesAt(System.currentTimeMillis() + 121_000)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "over TCP: {0}, with a time: {1}")
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void linesThatWaitInASocketAreAGapWhichStaysIfTheyHaveNoTime(boolean tcp, boolean dated)
+      throws Exception {
+    CompletableFuture<Void> stalled = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    InstantSource stalling =
+        () -> {
+          stalled.complete(null);
+          resumed.join();
+          return Instant.now();
+        };
+    sources.serveSyslog(
+        new ListeningAddress(address, List.of()),
+        LogFormat.NETFILTER,
+        new LineOptions(stalling.withZone(ZoneOffset.UTC), null));
+    byte[] line =
+        ((dated ? "<4>Jan  1 00:00:00 " : "<4>")
+                + "gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=22 SYN\n")
+            .getBytes(UTF_8);
+    try (Socket stream = new Socket(address.getAddress(), address.getPort())) {
+      for (int lines = 0; lines < 2; lines++) {
+        if (tcp) {
+          stream.getOutputStream().write(line);
+        } else {
+          send(line);
+        }
+        await().until(stalled::isDone);
+      }
+      long sent = System.currentTimeMillis();
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> causesAt(sent).equals(List.of("not_stored")));
+      resumed.complete(null);
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> !causesAt(sent).contains("not_stored"));
+      assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(2);
+      assertThat(causesAt(sent)).isEqualTo(dated ? List.of() : List.of("read_late"));
+    } finally {
+      resumed.complete(null);
+    }
   }
 
   @Test
