@@ -4,18 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.ByteBuffer;
-import java.nio.ShortBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -25,7 +20,7 @@ import org.muster.core.schema.Timestamps;
 import org.muster.store.RemarkMessages.EncodedRows;
 
 /** The table of {@link HeldRecord}s. The caller must have begun a transaction to change it. */
-record HeldArea(DuckDBConnection connection) {
+record HeldArea(DuckDBConnection connection, String table) {
   static final String TABLE = "held";
 
   /** {@code dated} is the time of a record's newest row, by which retention drops it. */
@@ -42,6 +37,10 @@ record HeldArea(DuckDBConnection connection) {
 
   /** So much is in memory at a time while records are released. */
   private static final long BYTES_TAKEN_AT_ONCE = 4 << 20;
+
+  HeldArea(DuckDBConnection connection) {
+    this(connection, TABLE);
+  }
 
   /** A test of held records, as SQL with its parameters. */
   record Filter(String condition, List<Object> parameters) {
@@ -64,26 +63,8 @@ record HeldArea(DuckDBConnection connection) {
       String pattern =
           address.family() == 4
               ? "(^|[^0-9.])\\Q" + address + "\\E($|[^0-9])"
-              : "(?i)(^|[^0-9a-f:])(" + spellings(address) + ")($|[^0-9a-f:])";
+              : "(?i)(^|[^0-9a-f:])(" + HostErasure.spellingsOf(address) + ")($|[^0-9a-f:])";
       return new Filter("regexp_matches(addresses || ' ' || raw, ?)", List.of(pattern));
-    }
-
-    /** With or without leading zeros, and with any one run of zero groups left out. */
-    private static String spellings(IpAddress address) {
-      ShortBuffer values = ByteBuffer.wrap(address.toBytes()).asShortBuffer();
-      List<String> groups =
-          IntStream.range(0, 8).mapToObj(i -> "0*%x".formatted(values.get(i))).toList();
-      List<String> all =
-          Lists.newArrayList(Pattern.quote(address.toString()), String.join(":", groups));
-      for (int from = 0; from < 8; from++) {
-        for (int last = from; last < 8 && values.get(last) == 0; last++) {
-          all.add(
-              String.join(":", groups.subList(0, from))
-                  + "::"
-                  + String.join(":", groups.subList(last + 1, 8)));
-        }
-      }
-      return String.join("|", all);
     }
 
     Filter and(String test, Object parameter) {
@@ -102,9 +83,9 @@ record HeldArea(DuckDBConnection connection) {
 
   void add(long batch, Origin origin, Collection<HeldRecord> records, long nowMillis)
       throws SQLException, HeldAreaFullException {
-    long count = Database.number(connection, "SELECT count(*) FROM held").orElse(0);
-    long bytes = Database.number(connection, "SELECT sum(bytes) FROM held").orElse(0);
-    try (DuckDBAppender appender = connection.createAppender(TABLE)) {
+    long count = Database.number(connection, "SELECT count(*) FROM " + table).orElse(0);
+    long bytes = Database.number(connection, "SELECT sum(bytes) FROM " + table).orElse(0);
+    try (DuckDBAppender appender = connection.createAppender(table)) {
       for (HeldRecord held : records) {
         byte[] rows = Remarks.encodeRows(held.rows()).toByteArray();
         int size = held.raw().length() + rows.length;
@@ -137,7 +118,9 @@ record HeldArea(DuckDBConnection connection) {
   /** Returns how many records there were. */
   int drop(Filter filter) throws SQLException {
     return Sql.update(
-        connection, "DELETE FROM held WHERE " + filter.condition(), filter.parameters().toArray());
+        connection,
+        "DELETE FROM " + table + " WHERE " + filter.condition(),
+        filter.parameters().toArray());
   }
 
   /**
@@ -148,9 +131,9 @@ record HeldArea(DuckDBConnection connection) {
         """
         SELECT coalesce(max(place), -1) FROM (
           SELECT place, sum(bytes) OVER (ORDER BY place) - bytes AS bytes_before
-          FROM (SELECT rowid AS place, bytes FROM held WHERE %s ORDER BY 1 LIMIT 50000))
+          FROM (SELECT rowid AS place, bytes FROM %s WHERE %s ORDER BY 1 LIMIT 50000))
         WHERE bytes_before < %d"""
-            .formatted(filter.condition(), BYTES_TAKEN_AT_ONCE);
+            .formatted(table, filter.condition(), BYTES_TAKEN_AT_ONCE);
     long last =
         Sql.list(connection, reach, row -> row.getLong(1), filter.parameters().toArray())
             .getFirst();
@@ -158,7 +141,8 @@ record HeldArea(DuckDBConnection connection) {
       return 0;
     }
     Filter some = filter.and("rowid <= ?", last);
-    String sql = "SELECT source, import_id, rows, batch, line FROM held WHERE " + some.condition();
+    String sql =
+        "SELECT source, import_id, rows, batch, line FROM " + table + " WHERE " + some.condition();
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);
