@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.sql.SQLException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
+import org.muster.store.Outage;
 import org.muster.store.Remark;
 import org.muster.store.RequestKey;
 import org.muster.store.Settlement;
@@ -144,6 +146,18 @@ final class RowQueue implements RecordSink, Closeable {
     status.malformed(place, problem);
   }
 
+  /** For the listener's sockets to report to. */
+  Unstored unstored() {
+    return unstored;
+  }
+
+  /** The time for a record that carries none. */
+  long arrivalMillis(Clock clock) {
+    long now = clock.millis();
+    unstored.datedNow();
+    return now;
+  }
+
   SourceStatus status() {
     return status;
   }
@@ -159,7 +173,7 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   /** See {@link Unstored#atRisk}. */
-  Gap atRisk(long nowMillis) {
+  Outage atRisk(long nowMillis) {
     return unstored.atRisk(nowMillis);
   }
 

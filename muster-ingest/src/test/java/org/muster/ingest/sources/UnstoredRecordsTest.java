@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,14 +10,18 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
@@ -32,9 +38,11 @@ import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Gap;
 import org.muster.store.HotCopy;
+import org.muster.store.Outage;
 import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -138,7 +146,9 @@ class UnstoredRecordsTest {
   void aStopUnderAClockThatWasAheadIsAGapThatEndsNow(boolean knewLag) throws Exception {
     store.append(SampleRows.flows(0, 1));
     long tomorrow = 1_000L * (now + 86_400);
-    store.unstoredGaps().note(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow));
+    store
+        .unstoredGaps()
+        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0));
     stop();
     long whileDown = System.currentTimeMillis();
     open(logs, StoreLimits.DEFAULT);
@@ -172,6 +182,68 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFLOW);
     assertThat(causesAt(1_000L * (now - 500))).containsExactly("not_listening");
     assertThat(causesAt(1_000L * (now - 700))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the listener is removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void theGapOfAStopReachesAsFarAheadAsRecordsHaveBeenDated(boolean removed) throws Exception {
+    Sources.Listener listener =
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+    send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    if (removed) {
+      listener.close();
+    }
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * (now + 120))).containsOnly("not_listening");
+    assertThat(causesAt(System.currentTimeMillis() + 121_000)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "over TCP: {0}, with a time: {1}")
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void linesThatWaitInASocketAreAGapWhichStaysIfTheyHaveNoTime(boolean tcp, boolean dated)
+      throws Exception {
+    CompletableFuture<Void> stalled = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    InstantSource stalling =
+        () -> {
+          stalled.complete(null);
+          resumed.join();
+          return Instant.now();
+        };
+    sources.serveSyslog(
+        new ListeningAddress(address, List.of()),
+        LogFormat.NETFILTER,
+        new LineOptions(stalling.withZone(ZoneOffset.UTC), null));
+    byte[] line =
+        ((dated ? "<4>Jan  1 00:00:00 " : "<4>")
+                + "gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=22 SYN\n")
+            .getBytes(UTF_8);
+    try (Socket stream = new Socket(address.getAddress(), address.getPort())) {
+      for (int lines = 0; lines < 2; lines++) {
+        if (tcp) {
+          stream.getOutputStream().write(line);
+        } else {
+          send(line);
+        }
+        await().until(stalled::isDone);
+      }
+      long sent = System.currentTimeMillis();
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> causesAt(sent).equals(List.of("not_stored")));
+      resumed.complete(null);
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> !causesAt(sent).contains("not_stored"));
+      assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(2);
+      assertThat(causesAt(sent)).isEqualTo(dated ? List.of() : List.of("read_late"));
+    } finally {
+      resumed.complete(null);
+    }
   }
 
   @Test
