@@ -156,6 +156,21 @@ class BootstrapTest {
         .isFalse();
   }
 
+  @Test
+  void aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember() {
+    grow(1);
+    expelFoundersAndRestartThemEmpty();
+    Replica newcomer = pact.join(founders.getFirst());
+    pact.world.runFor(30_000);
+
+    var admission = newcomer.directory.get().recordsOf(newcomer.site()).orElseThrow();
+    members.getFirst().membership.publish(admission, _ -> {});
+
+    String captor = founders.getFirst().site();
+    assertThat(pact.world.runUntil(30_000, () -> newcomer.directory.get().hasDeparted(captor)))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNotFromOneThatStartsWithAnExportedRoster(boolean isExportedBeforeTheExpulsion) {
