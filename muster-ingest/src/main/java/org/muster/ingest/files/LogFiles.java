@@ -179,7 +179,7 @@ public final class LogFiles {
                   .decode(
                       datagrams.slice().limit(Math.min(datagrams.remaining(), SFLOW_HEADER_BYTES)))
                   .toString());
-      sflow.decode(place, datagrams, arrivalMillis);
+      sflow.decode(sender, place, datagrams, arrivalMillis);
     } else {
       netflow.decode(sender, port, place, datagrams, filesRead);
     }

@@ -22,6 +22,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.MessageStream.Count;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
 import org.muster.ingest.packets.CheckedReads;
+import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.Report;
 import org.muster.store.Gap;
@@ -39,6 +40,9 @@ public final class NetflowDecoder {
   private static final int V5_SAMPLING_MASK = 0x3fff;
 
   private static final int SET_HEADER_BYTES = 4;
+
+  /** In every version, a message's time and number lie within so many bytes. */
+  private static final int NUMBERED_BYTES = 20;
 
   /** Version 5's fixed record, written as the version 9 template that describes it. */
   private static final Template V5_RECORD =
@@ -80,6 +84,10 @@ public final class NetflowDecoder {
   private final Numbering numbering;
   private final DataSets dataSets;
   private final WaitingSets waiting;
+  private final RecentMessages recent = new RecentMessages(NUMBERED_BYTES);
+
+  /** Whether the present message has any. One with only templates is read as often as it comes. */
+  private boolean hasData;
 
   /** A file's records that lack an option, by their subjects. */
   private final ListMultimap<String, HeldRecord> awaiting = LinkedListMultimap.create();
@@ -134,7 +142,13 @@ public final class NetflowDecoder {
    * @param nowMillis by any clock that {@link #giveUpWaiting} also uses
    */
   public void decode(String sender, int port, String origin, ByteBuffer bytes, long nowMillis) {
+    String socket = sender + " " + port;
     do {
+      if (recent.skipCopy(socket, bytes, nowMillis)) {
+        sink.skipped();
+        continue;
+      }
+      hasData = false;
       int start = bytes.position();
       Supplier<String> place = () -> origin + ", message at byte " + start;
       try {
@@ -142,6 +156,10 @@ public final class NetflowDecoder {
       } catch (MalformedException e) {
         sink.malformed(place.get(), e);
         break;
+      } finally {
+        if (hasData) {
+          recent.add(socket, bytes, start, nowMillis);
+        }
       }
     } while (!CheckedReads.onlyZerosRemain(bytes));
     spans.values().forEach(span -> sink.span(span.build()));
@@ -175,6 +193,7 @@ public final class NetflowDecoder {
     first.endAll();
     releaseSettled();
     numbering.endFile();
+    recent.clear();
   }
 
   /** Ends the waits for first options that have lasted an hour by this clock. */
@@ -401,6 +420,7 @@ public final class NetflowDecoder {
   }
 
   private void read(Header header, List<DataSet> data, Supplier<String> place, long now) {
+    hasData = !data.isEmpty();
     Count count = countOf(data);
     if (header.exporter().isIpfix()) {
       // If a restart was none, the templates from before it give the count.

@@ -17,6 +17,7 @@ import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.TcpFlags;
 import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
+import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.packets.SequenceGaps;
 
 /**
@@ -42,11 +43,15 @@ public final class SflowDecoder {
 
   private static final int MOST_AGENTS = 10_000;
 
+  /** A datagram's agent, number and uptime lie within so many bytes. */
+  private static final int NUMBERED_BYTES = 36;
+
   /**
    * @param id the agent's address and the sub-agent's number
    */
   private record Agent(String sender, ByteString id) {}
 
+  private final RecentMessages recent = new RecentMessages(NUMBERED_BYTES);
   private final RecordSink sink;
   private final Consumer<SequenceLoss> gaps;
   private final Map<Agent, SequenceGaps> agents =
@@ -76,15 +81,34 @@ public final class SflowDecoder {
    * @param timeMillis when the datagram arrived. It is the rows' time, because sFlow carries none
    */
   public void decode(String place, ByteBuffer datagrams, long timeMillis) {
+    decode(place, place, datagrams, timeMillis);
+  }
+
+  /** Likewise, where the place of a problem is not simply the sender. */
+  public void decode(String sender, String place, ByteBuffer datagrams, long timeMillis) {
     try {
       while (!CheckedReads.onlyZerosRemain(datagrams)) {
-        for (long left = header(place, datagrams, timeMillis); left > 0; left--) {
-          int kind = word(datagrams);
-          sample(place, kind, opaque(datagrams), timeMillis);
+        if (recent.skipCopy(sender, datagrams, timeMillis)) {
+          sink.skipped();
+        } else {
+          datagram(sender, place, datagrams, timeMillis);
         }
       }
     } catch (MalformedException e) {
       sink.malformed(place + ", byte " + datagrams.position(), e);
+    }
+  }
+
+  private void datagram(String sender, String place, ByteBuffer bytes, long timeMillis) {
+    int start = bytes.position();
+    long samples = header(place, bytes, timeMillis);
+    try {
+      for (; samples > 0; samples--) {
+        int kind = word(bytes);
+        sample(place, kind, opaque(bytes), timeMillis);
+      }
+    } finally {
+      recent.add(sender, bytes, start, timeMillis);
     }
   }
 

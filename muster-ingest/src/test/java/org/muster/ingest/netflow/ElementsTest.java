@@ -35,6 +35,7 @@ import org.muster.store.HoldCause;
 class ElementsTest {
   private final Findings found = new Findings();
   private NetflowDecoder decoder = new NetflowDecoder(found);
+  private int sent;
 
   @ParameterizedTest
   @MethodSource("org.muster.ingest.netflow.ExportForms#all")
@@ -347,7 +348,7 @@ class ElementsTest {
 
   private void sendOutCounts(int... bytes) {
     for (int out : bytes) {
-      decode(ipfix(NOON, 0, 0, flowSets(Map.of(1, 900, 23, out))));
+      decode(ipfix(NOON, sent++, 0, flowSets(Map.of(1, 900, 23, out))));
     }
   }
 
