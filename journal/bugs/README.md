@@ -10,6 +10,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A pattern that had no file under 0.2.0 lost what was rotated during the upgrade](pattern-without-a-file-missed-the-upgrade.md)
+- [Lines that were added to a rotated file were not read](late-lines-of-a-rotated-file-were-lost.md)
+- [A folder that was renamed twice during a stop lost a file in silence](folder-renamed-twice-left-no-gap.md)
+- [A file that was still empty lost its first lines at a rotation](empty-file-was-rotated-away-unseen.md)
 - [Invalid SQL could be saved over a watched question](invalid-sql-replaced-a-watched-question.md)
 - [A moved site's old machine stopped the new one when it booted](old-machine-stopped-the-new-one.md)
 - [Two numberings on one port gave false losses](two-numberings-gave-false-losses.md)
@@ -126,6 +130,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Records that waited in a socket during a pause were no gap](records-in-a-socket-were-no-gap.md)
+- [Records without a time were dated at the end of a pause, with no gap](pause-misdated-records-in-silence.md)
+- [A restart's gap lay before the lost records of a sender whose clock was ahead](gap-of-a-stop-missed-a-sender-that-was-ahead.md)
+- [A datagram that was delivered twice counted twice](datagram-delivered-twice-counted-twice.md)
+- [A cursor outlasted its rollback, and `DISCARD ALL`](cursor-outlasted-its-session.md)
 - [A question with 4,096 keys was declined as malformed](wide-step-was-called-malformed.md)
 - [The command line mishandled a local answer's later pages](clients-mishandled-pages.md)
 - [A withdrawn blocklist returned when its file was copied](withdrawn-list-returned-as-a-copy.md)
@@ -341,6 +350,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Crashes and hangs
 
+- [Imports' batches that waited for the store ended the peer](waiting-imports-ended-the-peer.md)
 - [A reload just after a start ended the peer](early-reload-ended-the-peer.md)
 - [One grouping with many measures ended every site](wide-grouping-ended-every-site.md)
 - [Questions that waited kept their lists in no account](waiting-questions-kept-uncounted-lists.md)
@@ -467,6 +477,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [Questions with long lists waited past their deadlines](waiting-lists-outlasted-their-deadlines.md)
+- [A scoped question left out a site behind a cut that nobody had noticed](site-behind-an-unnoticed-cut-was-left-out.md)
 - [An `as_of` beyond the calendar got a 500](time-beyond-the-calendar-got-a-500.md)
 - [A site with under 1 GiB free refused to spill anything](small-spill-refused-on-a-small-disk.md)
 - [The command line wrote a small numeric with an exponent](small-numeric-had-an-exponent.md)
