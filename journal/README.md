@@ -157,6 +157,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [standing-removals.md](standing-removals.md): removals as standing rules
 - [widespread-totals.md](widespread-totals.md): a budget for totals of widespread addresses
 - [promises-after-the-fixes.md](promises-after-the-fixes.md): where the outside check and the fixes disagree
+- [unexplained-failures.md](unexplained-failures.md): runs that failed for no known cause
+- Verdicts on suspected faults of [flows](leads-on-flows.md), [text logs](leads-on-text-logs.md), [answers and guards](leads-on-answers-and-guards.md) and [the engine](leads-on-the-engine.md)
 - [patterns.md](patterns.md): a pattern as one source
 - [losses-are-gaps.md](losses-are-gaps.md): a gap for every loss
 - [shippers.md](shippers.md): taking batches from log shippers

@@ -14,5 +14,12 @@ One row that its model gets wrong fails every check of exactness, so it could no
 which its model forgot with the disk, and it did not yet know the 503. With those two corrected, the same record passed 88, and no answer was wrong.
 The last failure is the checker's own: it missed the forgery "erased lines read again", as the unchanged one had.
 
-**It is less strict.** An independent model reader of the first version found three ways. It excuses any gap of held or malformed records at a site with an operator.
-It gives each shipment of one record a key. And it knows an erased record without its ports. The last two corrections have had no reader.
+**That copy was less strict.** An independent model reader found three ways, and each has been closed:
+
+| it | now |
+| --- | --- |
+| Excused any gap of held or malformed records at a site with an operator | The entry must count held records, or the site must have been sent a bad record |
+| Gave each shipment of one record a key | The workload is the original's, since the product [takes that for a retry again](bugs/retry-of-one-record-was-held.md) |
+| Knew an erased record without its ports | It knows a shipped one by its whole text |
+
+With seed 5521, on the merge of 2ffd85940, 87 promises held and none failed.

@@ -6,7 +6,7 @@ If someone other than its author has tried to break a fix, the file ends with wh
 Whatever such an attempt broke is a bug too, and is described in the same file or in one of its own.
 
 A bug that is open, or only partly fixed, is among the [known issues](../../docs/known-issues.md). It has a test that is marked
-`@ExpectedFailure`, which fails the build as soon as the bug is gone. A *known limit* is a remainder that no peer can tell from an ordinary event.
+`@ExpectedFailure`, which fails the build as soon as the bug is gone. The [README](../../README.md#known-issues) lists the open ones.
 
 ## Lost data
 
@@ -57,11 +57,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [A file that was renamed without its stem was missed in silence](file-renamed-without-its-stem-was-missed.md)
 - [Changing a standing question's interval discarded its waiting alerts](changing-an-interval-discarded-alerts.md)
 - [One `accept-loss` hid a later loss of that run](acceptance-hid-a-twins-later-loss.md)
-- **Known limit:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
-- **Known limit:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
-- **Known limit:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
-- **Known limit:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
-- **Open:** [A reply of its request's size was taken for a repeat, and a smaller one was dropped](equal-reply-taken-for-a-repeat.md)
+- [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
+- [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
+- [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
+- [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
+- [A reply of its request's size was taken for a repeat, and a smaller one was dropped](equal-reply-taken-for-a-repeat.md)
 - [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
@@ -187,7 +187,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [Records that waited in a collector outlasted an erasure](waiting-records-outlasted-an-erasure.md)
 - [`muster verify` passed terms that an earlier answer had missed](verify-passed-terms-that-an-earlier-answer-missed.md)
 - [An upgrade from 0.1.0 hid what a collector lost](upgrade-hid-a-collectors-downtime.md)
-- **Open:** [One stray old row silences the warning about a window](stray-old-row-silences-the-warning-about-a-window.md)
+- [One stray old row silences the warning about a window](stray-old-row-silences-the-warning-about-a-window.md)
 - [A STIX bundle lost addresses without a note](stix-bundle-lost-addresses.md)
 - [A standing question hid the warnings of its empty answers](standing-question-hid-its-warnings.md)
 - [Skipped ticks hid a standing question's failure](skipped-ticks-hid-a-failure.md)
@@ -220,7 +220,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [A gap lay beside the flows that were lost](gap-lay-beside-the-lost-flows.md)
 - [A full pattern left out its newest file](full-pattern-left-out-its-newest-file.md)
 - [After a restore, a followed file brought back erased and withdrawn rows](followed-file-brought-back-removed-rows.md)
-- **Open:** [Flows before an exporter's first options are misdated, and lack their rate](flows-before-the-first-options-are-guessed-at.md)
+- [Flows before an exporter's first options are misdated, and lack their rate](flows-before-the-first-options-are-guessed-at.md)
 - [An erasure on a full disk never reached the marks](erasure-on-a-full-disk-missed-the-marks.md)
 - [Erased bytes of a running total came back after the upgrade](erased-total-came-back-after-the-upgrade.md)
 - [`require_sites` did not hold for an earlier answer that does not name the site](earlier-answer-escaped-required-sites.md)
@@ -229,16 +229,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [An earlier answer's pseudonyms matched nothing in a local question, with no warning](brought-pseudonyms-gave-an-all-clear.md)
 - [An accepted loss left no gap](accepted-loss-left-no-gap.md)
 - [A restored site that was cut off showed erased rows, and its acceptance hid that](acceptance-behind-a-cut-hid-lost-erasures.md)
-- **Known limit:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
-- **Known limit:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
-- **Known limit:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
-- **Known limit:** [A few damaged lines are, byte for byte, sound ones](well-formed-lines-with-two-meanings.md)
-- **Known limit:** [A running total that follows a flow of no duration is taken for a new flow](flow-of-no-duration-counted-again.md)
-- **Open:** [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
-- **Known limit:** [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
+- [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
+- [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
+- [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
+- [A few damaged lines are, byte for byte, sound ones](well-formed-lines-with-two-meanings.md)
+- [A running total that follows a flow of no duration is taken for a new flow](flow-of-no-duration-counted-again.md)
+- [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
+- [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
 - [A shipper's equal batches counted once, and its records twice if it read them again](shipped-records-counted-wrongly.md)
-- **Known limit:** [An exporter that has sent only options lends its sampling rate to a neighbour](idle-exporter-lends-its-rate.md)
-- **Known limit:** [A misspelt mapping of an optional column gave NULL in silence](misspelt-mapping-gave-null.md)
+- [An exporter that has sent only options lends its sampling rate to a neighbour](idle-exporter-lends-its-rate.md)
+- [A misspelt mapping of an optional column gave NULL in silence](misspelt-mapping-gave-null.md)
 - [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
@@ -448,9 +448,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [Local questions went unlogged on a full disk](local-questions-unlogged-on-a-full-disk.md)
 - [The audit log did not name the member that got a site's rows](audit-log-omitted-reducers.md)
 - [The asker relayed, and could read, all of another site's rows](asker-read-rows-as-a-relay.md)
-- **Known limit:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
-- **Known limit:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
-- **Known limit:** [Two answers that differ by one missing site give its totals for widespread addresses](absence-gives-a-sites-totals.md)
+- [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
+- [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
+- [Two answers that differ by one missing site give its totals for widespread addresses](absence-gives-a-sites-totals.md)
 - [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
 - [Accepting a loss at a site that was cut off let expelled sites capture it](accepted-loss-ended-the-wait-for-contacts.md)
@@ -510,14 +510,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [An earlier answer that was out of reach was blamed on the data](unreachable-earlier-answer-blamed-on-the-data.md)
 - [Scoped questions called a site unreachable after its cut had healed](scoped-question-lacked-a-site-after-a-cut.md)
 - [Scoped questions called a healthy site unreachable, behind NAT](scoped-question-lacked-a-relayed-site.md)
-- **Open:** [After one heavy question, a healthy site was left out of a light one](heavy-question-made-a-site-mute.md)
-- **Known limit:** [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
-- **Known limit:** [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
-- **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
+- [After one heavy question, a healthy site was left out of a light one](heavy-question-made-a-site-mute.md)
+- [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
+- [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
+- [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
 - [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
-- **Known limit:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
-- **Known limit:** [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
-- **Open:** [On links that keep breaking, a large contribution starts again and again](large-contribution-starts-again-on-a-breaking-link.md)
+- [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
+- [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
+- [On links that keep breaking, a large contribution starts again and again](large-contribution-starts-again-on-a-breaking-link.md)
 - [Newcomers and wiped sites waited for each other when the founders were gone](newcomers-and-wiped-sites-wait-for-each-other.md)
 - [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)

@@ -14,11 +14,10 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.muster.core.testing.ExpectedFailure;
 
-/** The journal, the manual and the tests agree on which bugs are open, and which have no fix. */
+/** The journal, the manual and the tests agree on which bugs are open. */
 class KnownIssuesTest {
   private static final Path BUGS = Path.of("journal/bugs");
-  private static final Pattern ANY_STATUS = status("Fixed|Partly fixed|Open|Known limit");
-  private static final Pattern UNFIXED = status("Partly fixed|Open|Known limit");
+  private static final Pattern ANY_STATUS = status("Fixed|Partly fixed|Open");
   private static final Pattern OPEN = status("Partly fixed|Open");
 
   @Test
@@ -30,8 +29,8 @@ class KnownIssuesTest {
   void theManualListsJustTheBugsThatAreNotFixed() throws IOException {
     String page = Files.readString(Path.of("docs/known-issues.md"));
 
-    assertThat(linked(page, "../" + BUGS + "/")).isEqualTo(bugs(UNFIXED));
-    assertThat(linked(Files.readString(Path.of("README.md")), BUGS + "/")).isEqualTo(bugs(UNFIXED));
+    assertThat(linked(page, "../" + BUGS + "/")).isEqualTo(bugs(OPEN));
+    assertThat(linked(Files.readString(Path.of("README.md")), BUGS + "/")).isEqualTo(bugs(OPEN));
   }
 
   @Test
