@@ -47,8 +47,10 @@ public final class TableCalls {
     /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
     CompletableFuture<Outcome> append(LogBatch batch);
 
-    /** Likewise for the records of an import. */
-    /** The records are read only when their turn comes, and wait on the disk until then. */
+    /**
+     * Likewise for the records of an import. The records are read only when their turn comes, and
+     * wait on the disk until then.
+     */
     CompletableFuture<Admitted> take(Supplier<ImportedRecords> records);
   }
 
