@@ -7,6 +7,7 @@
 **Cause.** Release 0.2.0 kept nothing of a pattern but the bookmarks of its files. Without one, the pattern dated from the upgrade, and the rotated file passed for an old archive.
 
 **Fix.** At the first start after the upgrade, each pattern dates at the latest from the old release's last batch, or from the making of a store that has had none.
+A first fix told the upgrade by the store's format, which 0.2.0 shares. It passed its unit test and failed with the real release. The state folder's format tells it.
 
 **Test.** `PatternFollowerTest.aPatternThatHadNoFileUnderTheLastReleaseReadsWhatWasRotatedSince`.
 

@@ -252,17 +252,10 @@ public final class SiteStore implements Closeable {
     return onWriter(StoreFormat::upgrade);
   }
 
-  /**
-   * If a format before 5 left the store at this sequence, the time of its last batch, or else of
-   * the store's making.
-   */
-  public OptionalLong lastWrittenBeforeUpgradeAt(long sequence) throws StoreException {
-    if (!onWriter(connection -> StoreFormat.wasUpgradedAt(connection, sequence))) {
-      return OptionalLong.empty();
-    }
+  /** The time of the last batch up to this one, or else of the store's making. */
+  public long writtenAtMillis(long sequence) throws StoreException {
     List<BatchEntry> last = batches(sequence + 1, 1, null);
-    return OptionalLong.of(
-        last.isEmpty() ? createdAtMillis() : last.getFirst().committedAtMillis());
+    return last.isEmpty() ? createdAtMillis() : last.getFirst().committedAtMillis();
   }
 
   /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */

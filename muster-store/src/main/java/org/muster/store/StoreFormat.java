@@ -66,7 +66,9 @@ final class StoreFormat {
     }
     if (format < 5) {
       addFormat5(database);
-      database.execute("INSERT INTO upgrade SELECT max(sequence), %d FROM ledger".formatted(now));
+      database.execute(
+          "INSERT INTO upgrade SELECT max(sequence), %d FROM ledger HAVING count(*) > 0"
+              .formatted(now));
     }
     if (format < 4) {
       // DuckDB cannot alter a table that the same transaction has updated.
@@ -81,19 +83,9 @@ final class StoreFormat {
   }
 
   static Optional<Upgrade> upgrade(Connection connection) throws SQLException {
-    return Sql.list(
-            connection,
-            "FROM upgrade WHERE last_sequence > 0",
-            row -> new Upgrade(row.getLong(1), row.getLong(2)))
+    return Sql.list(connection, "FROM upgrade", row -> new Upgrade(row.getLong(1), row.getLong(2)))
         .stream()
         .findFirst();
-  }
-
-  /** Returns whether an earlier format left the store at this sequence, which may be 0. */
-  static boolean wasUpgradedAt(Connection connection, long sequence) throws SQLException {
-    return Database.number(
-            connection, "SELECT 1 FROM upgrade WHERE coalesce(last_sequence, 0) = " + sequence)
-        .isPresent();
   }
 
   private static void addFormat5(Database database) throws SQLException {

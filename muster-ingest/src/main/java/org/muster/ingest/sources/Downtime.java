@@ -85,10 +85,11 @@ final class Downtime implements Closeable {
 
   /** If release 0.1.0 made the last batch, its listeners may have lost anything since. */
   private Optional<Outage> leftByReleaseWithoutNotes() throws StoreException {
-    return store.lastWrittenBeforeUpgradeAt(sequenceAtStart).stream()
-        .filter(_ -> sequenceAtStart > 0)
-        .mapToObj(last -> Outage.since(last - Gap.LONGEST_LAG.toMillis(), 0))
-        .findFirst();
+    if (store.upgrade().filter(upgrade -> upgrade.lastSequence() >= sequenceAtStart).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Outage.since(store.writtenAtMillis(sequenceAtStart) - Gap.LONGEST_LAG.toMillis(), 0));
   }
 
   /**

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.store.SiteStore;
 
@@ -15,7 +14,7 @@ final class FollowedLogs {
   private final List<SourceStatus> shown;
   private final SenderMemories memories;
   private final Duration quietTime;
-  private OptionalLong sequenceAtStart;
+  private long patternsSinceMillis = Long.MAX_VALUE;
 
   /** By the names of their bookmarks. */
   private final Map<String, Path> files = new ConcurrentHashMap<>();
@@ -30,16 +29,15 @@ final class FollowedLogs {
     this.shown = shown;
     this.memories = memories;
     this.quietTime = quietTime;
-    sequenceAtStart = OptionalLong.of(store.head().sequence());
   }
 
-  /** Empty once the peer has started, since a source that comes later is certainly new. */
-  OptionalLong sequenceAtStart() {
-    return sequenceAtStart;
+  /** A pattern that has left no trace may have been followed since this time. */
+  long patternsSinceMillis() {
+    return patternsSinceMillis;
   }
 
-  void started() {
-    sequenceAtStart = OptionalLong.empty();
+  void datePatternsFrom(long millis) {
+    patternsSinceMillis = millis;
   }
 
   SiteStore store() {

@@ -69,7 +69,11 @@ final class Followers implements Closeable {
     // None may start before the files of all are known.
     wanted.values().forEach(source -> running.computeIfAbsent(source, Running::new));
     running.values().forEach(Running::start);
-    logs.started();
+  }
+
+  /** See {@link FollowedLogs#patternsSinceMillis}. */
+  synchronized void datePatternsFrom(long millis) {
+    logs.datePatternsFrom(millis);
   }
 
   /** Makes the source's status, if it has none yet. */

@@ -44,7 +44,7 @@ final class PatternFollower implements Closeable {
   private @Nullable FollowedMapping mapping;
   private @Nullable FolderListing listing;
   private long listedAtMillis;
-  private long sinceMillis = System.currentTimeMillis();
+  private long sinceMillis;
   private boolean isLoaded;
   private boolean isCommitted;
   private int stepsInRound;
@@ -53,8 +53,9 @@ final class PatternFollower implements Closeable {
   PatternFollower(FollowedPath pattern, FollowedLogs site) {
     this.pattern = pattern;
     this.site = site;
-    list = new PatternList(pattern, site.store(), site.sequenceAtStart());
+    list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
+    sinceMillis = Math.min(System.currentTimeMillis(), site.patternsSinceMillis());
   }
 
   /** Has the map judged by all the logs together, since one may lack a field by chance. */

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -20,7 +19,7 @@ import org.muster.store.Origin;
 import org.muster.store.SiteStore;
 
 /** Keeps the list of a pattern's logs in the store. */
-record PatternList(FollowedPath pattern, SiteStore store, OptionalLong sequenceAtStart) {
+record PatternList(FollowedPath pattern, SiteStore store) {
   Optional<PatternFiles> committed() throws IOException {
     Optional<String> saved = store.position(name());
     if (saved.isEmpty()) {
@@ -33,20 +32,12 @@ record PatternList(FollowedPath pattern, SiteStore store, OptionalLong sequenceA
     }
   }
 
-  /**
-   * A first list has the logs that have bookmarks, which is all that release 0.2.0 kept. A pattern
-   * without a file left no trace then, so at the upgrade each dates from that release's last write.
-   */
+  /** A first list has the logs that have bookmarks, which is all that release 0.2.0 kept. */
   PatternFiles first(long nowMillis) throws IOException {
     Path folder = pattern.folder();
     String prefix = Positions.sourceName(pattern.format(), folder) + "/";
     Predicate<Path> fits = pattern.matcher();
-    long since =
-        sequenceAtStart.isEmpty()
-            ? nowMillis
-            : store.lastWrittenBeforeUpgradeAt(sequenceAtStart.getAsLong()).orElse(nowMillis);
-    PatternFiles.Builder list =
-        PatternFiles.newBuilder().setSinceMillis(Math.min(since, nowMillis));
+    PatternFiles.Builder list = PatternFiles.newBuilder().setSinceMillis(nowMillis);
     store
         .earliestBookmarks(prefix)
         .forEach(

@@ -74,6 +74,14 @@ public final class Sources implements Closeable {
     followers = closer.register(new Followers(store, statuses, memories));
   }
 
+  /**
+   * Call it first after an upgrade. Release 0.2.0 kept nothing of a pattern that had no file, so
+   * any pattern may have been followed when that release last wrote.
+   */
+  public void succeedFormerRelease() throws IOException {
+    followers.datePatternsFrom(store.writtenAtMillis(store.head().sequence()));
+  }
+
   /** Gives a file's status its place among the others, before it is followed. */
   public void announce(FollowedPath file) {
     var _ = followers.statusOf(file, !FollowedPath.isPattern(file.path()));
@@ -144,6 +152,7 @@ public final class Sources implements Closeable {
 
   /** Call it once all of the site's sources have been added. */
   public void started() throws IOException {
+    followers.datePatternsFrom(Long.MAX_VALUE);
     downtime.settleIfNoneListens();
     closedPorts.closeOthers();
   }

@@ -11,7 +11,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.sql.Statement;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,14 +233,20 @@ class PatternFollowerTest {
     if (hadBatch) {
       store.append(SampleRows.flows(0, 1));
     }
-    try (Snapshot snapshot = store.pin();
-        Statement statement = snapshot.connection().createStatement()) {
-      statement.execute("INSERT INTO upgrade SELECT max(sequence), 1 FROM ledger");
-    }
     write("fw.log.1");
     write("fw.log");
     Thread.sleep(20);
-    assertComplete();
+    try (Sources sources = new Sources(store, new FileDisk(top.resolve("exporters")))) {
+      sources.succeedFormerRelease();
+      sources.follow(List.of(new FollowedPath(folder.resolve(pattern), format, OPTIONS, "")));
+      sources.started();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThat(FirewallLog.stored(store))
+                      .isEqualTo(IntStream.range(0, written).boxed().toList()));
+    }
   }
 
   @Test

@@ -6,6 +6,8 @@ import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -73,8 +75,13 @@ final class PeerLogs implements Closeable {
             new Sources(store, new FileDisk(configuration.stateDir().resolve("exporters"))));
     configured = new ConfiguredSources(sources, configuration.stateDir());
     try {
+      Path upgraded = StateFormat.upgradeMark(configuration.stateDir());
+      if (Files.exists(upgraded)) {
+        sources.succeedFormerRelease();
+      }
       runSourcesOf(configuration);
       sources.started();
+      Files.deleteIfExists(upgraded);
     } catch (IOException failure) {
       closer.close();
       throw failure;

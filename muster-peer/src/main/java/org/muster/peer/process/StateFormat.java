@@ -20,8 +20,14 @@ final class StateFormat {
   static final int CURRENT = 5;
 
   private static final String FILE = "format";
+  private static final String UPGRADED = "upgraded";
 
   private StateFormat() {}
+
+  /** A file that is there from an upgrade until the site's sources have started. */
+  static Path upgradeMark(Path folder) {
+    return folder.resolve(UPGRADED);
+  }
 
   /** Throws if the folder is too new for this release. It writes nothing. */
   static void check(Path folder) throws IOException {
@@ -39,7 +45,11 @@ final class StateFormat {
    * that format.
    */
   static void record(Path folder) throws IOException {
-    if (read(folder) < CURRENT) {
+    int found = read(folder);
+    if (found < CURRENT) {
+      if (found > 0) {
+        new FileDisk(folder).write(UPGRADED, ByteString.EMPTY);
+      }
       new FileDisk(folder).write(FILE, ByteString.copyFrom(CURRENT + "\n", US_ASCII));
     }
   }
