@@ -160,7 +160,7 @@ final class AnswerWarnings {
           case PRIVATE ->
               "So a test for a private address or network does not find them. Test direction instead, or ask a local question.";
           case GROUPED ->
-              "A pseudonym is grouped, counted and sorted apart from the host's real address in another site's records, and from its real network.";
+              "A pseudonym is grouped, counted and sorted apart from the host's real address in another site's records, and from its real network. Functions, such as family(), see only the pseudonym.";
           case COMPARED, HARMLESS, UNRECOGNIZED ->
               "A pseudonym does not match the host's real address in a filter, a network, or another site's records.";
         };

@@ -2,6 +2,7 @@ package org.muster.sql.explain;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -14,21 +15,34 @@ import org.muster.core.query.Cautions.Masking;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
+import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.WindowFunction;
 
 /**
  * Finds whether masking can change more in an answer than how a host is spelt. Any use of a masked
- * value can, except to show it, or to tell it from others of the same site: one site gives a host
- * the same pseudonym in all of its records.
+ * value can, except to show it, or to tell an address from others of the same site: one site gives
+ * a host the same pseudonym in all of its records. Texts that spell a host in two ways become
+ * equal.
  */
 final class MaskingEffects {
   private static final ImmutableList<IpNetwork> PRIVATE_NETWORKS =
       Stream.of("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7")
           .map(IpNetwork::parse)
           .collect(ImmutableList.toImmutableList());
+
+  /** These pass a value on whole. */
+  private static final ImmutableSet<Operator> SHOWING =
+      ImmutableSet.of(
+          Operator.CAST,
+          Operator.HOST,
+          Operator.CONCAT,
+          Operator.CASE,
+          Operator.COALESCE,
+          Operator.FAIL_IF);
 
   private final Origins origins;
   private Masking worst = Masking.HARMLESS;
@@ -50,13 +64,20 @@ final class MaskingEffects {
                     comparison.constants().stream().anyMatch(MaskingEffects::isPrivate)
                         ? Masking.PRIVATE
                         : Masking.COMPARED));
-    if (groupsOrSorts(node)) {
+    if (groupsOrSorts(node) || node.terms().stream().anyMatch(this::computes)) {
       note(Masking.GROUPED);
     }
   }
 
   private void note(Masking effect) {
     worst = Comparators.max(worst, effect);
+  }
+
+  private boolean computes(Term term) {
+    return term instanceof Apply apply
+        && ((origins.isTraced(apply)
+                && (!SHOWING.contains(apply.operator()) || apply.type().isNumber()))
+            || apply.arguments().stream().anyMatch(this::computes));
   }
 
   private boolean groupsOrSorts(Node node) {
@@ -98,21 +119,32 @@ final class MaskingEffects {
       return false;
     }
     if (subjects.size() == 1) {
-      return !comparison.constants().stream().allMatch(each -> liesIn(Pseudonyms.RANGE, each));
+      boolean seeks =
+          comparison.isEquality()
+              || (comparison.operator() == Operator.IP_IN
+                  && !subjects.getFirst().type().equals(SqlType.CIDR));
+      return !comparison.constants().stream()
+          .allMatch(each -> seeks && liesIn(Pseudonyms.RANGE, each));
     }
     Set<List<Node>> scans = scansOf(subjects);
     return !comparison.isEquality()
-        || subjects.stream().map(origins::originOf).anyMatch(Optional::isEmpty)
+        || subjects.stream().map(this::addressColumnOf).anyMatch(Optional::isEmpty)
         || (scans.size() > 1 && node.terms().stream().noneMatch(term -> equatesSites(term, scans)));
   }
 
-  /** Whether one of the values is masked, and is not a stored one whose site is among the keys. */
+  /**
+   * Whether one of the values is masked, and is not a stored address whose site is among the keys.
+   */
   private boolean mixesSites(Collection<? extends Term> values, Collection<? extends Term> keys) {
     Set<List<Node>> bySite = scansOf(keys.stream().filter(this::isSite).toList());
     return values.stream()
         .filter(origins::isTraced)
-        .map(origins::originOf)
+        .map(this::addressColumnOf)
         .anyMatch(origin -> origin.isEmpty() || !bySite.contains(origin.get().scans()));
+  }
+
+  private Optional<Origins.Origin> addressColumnOf(Term term) {
+    return origins.originOf(term).filter(_ -> term.type().isAddress());
   }
 
   private boolean equatesSites(Term term, Set<List<Node>> scans) {

@@ -73,6 +73,18 @@ class DoubtfulTestsTest {
       HARMLESS | SELECT site, src_ip FROM flows UNION SELECT site, dst_ip FROM firewall
       HARMLESS | SELECT lag(ts) OVER (PARTITION BY site, src_ip ORDER BY ts) FROM flows
       HARMLESS | SELECT count(*) FROM flows JOIN firewall USING (site, src_ip)
+      HARMLESS | SELECT host(src_ip), concat(dst_ip::text, ':', dst_port), coalesce(rule, '') FROM firewall
+      HARMLESS | SELECT CASE WHEN reply THEN dst_ip ELSE src_ip END FROM flows
+      GROUPED  | SELECT family(src_ip) FROM flows
+      GROUPED  | SELECT subnet(src_ip, 24) FROM flows
+      GROUPED  | SELECT masklen(network) FROM blocklist
+      GROUPED  | SELECT split_part(h, '.', 2) FROM (SELECT host(src_ip) AS h FROM flows) f
+      GROUPED  | SELECT lag(length(rule)) OVER (ORDER BY ts) FROM firewall
+      GROUPED  | SELECT count(*) FROM firewall GROUP BY site, rule
+      GROUPED  | SELECT site, count(DISTINCT reason) FROM blocklist GROUP BY 1
+      COMPARED | SELECT 1 FROM firewall JOIN firewall f USING (site, rule)
+      COMPARED | SELECT count(*) FROM flows WHERE src_ip < 'e000::1'
+      COMPARED | SELECT count(*) FROM blocklist WHERE network >>= 'e358::1'
       GROUPED  | SELECT src_ip, count(DISTINCT site) FROM flows GROUP BY 1
       GROUPED  | SELECT site, subnet(src_ip, 24) FROM flows GROUP BY 1, 2
       GROUPED  | SELECT site, family(src_ip) FROM flows GROUP BY 1, 2
