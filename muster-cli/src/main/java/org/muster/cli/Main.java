@@ -6,10 +6,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +41,7 @@ import org.muster.cli.operating.RestoreCommand;
 import org.muster.cli.operating.StatusCommand;
 import org.muster.cli.operating.TokenCommand;
 import org.muster.client.display.Durations;
+import org.muster.client.display.Errors;
 import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.runtime.Release;
 import picocli.AutoComplete;
@@ -211,12 +209,8 @@ public final class Main {
     Exception cause = trouble instanceof UncheckedIOException wrap ? wrap.getCause() : trouble;
     String sentence =
         switch (cause) {
-          case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
-          case FileAlreadyExistsException present ->
-              present.getFile() + " exists already: move it away first.";
           case InvalidRecordException invalid -> "That will not do: " + invalid.getMessage() + ".";
-          case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
-          case IOException other -> other.getMessage();
+          case IOException other -> Errors.sentence(other);
           case null, default -> throw trouble;
         };
     command.getErr().println(sentence);

@@ -1,5 +1,6 @@
 package org.muster.cli.shell;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
@@ -88,6 +89,9 @@ final class Session {
 
   void obey(Command command, String argument) throws IOException {
     isScopeInDoubt |= command == Command.LOCAL || command == Command.ONLY;
+    if (command == Command.FETCH) {
+      last = null;
+    }
     command.check(argument);
     switch (command) {
       case TABLES -> out.print(catalogue.describe(argument));
@@ -153,6 +157,8 @@ final class Session {
       return;
     }
     String[] words = argument.split("\\s+", 2);
+    // If this fails, no question may take an earlier list for the new one.
+    forget(Ascii.toLowerCase(words[0]));
     if (words.length < 2 || !words[0].matches("[a-z_][a-z0-9_]*")) {
       throw new IllegalArgumentException(
           "Give a name in lower case and a file, as in \\attach iocs iocs.txt.");
@@ -166,8 +172,12 @@ final class Session {
     if (!terms.tables().containsKey(name)) {
       throw new IllegalArgumentException("No table " + name + " is attached. \\attach lists them.");
     }
-    terms = terms.withTables(Maps.filterKeys(terms.tables(), other -> !other.equals(name)));
+    forget(name);
     out.println(name + " is no longer attached.");
+  }
+
+  private void forget(String name) {
+    terms = terms.withTables(Maps.filterKeys(terms.tables(), other -> !other.equals(name)));
   }
 
   private Addressees sitesCalled(String argument) throws IOException {

@@ -16,6 +16,7 @@ import org.jline.terminal.TerminalBuilder;
 import org.muster.client.MusterClient;
 import org.muster.client.Profiles;
 import org.muster.client.Question;
+import org.muster.client.display.Errors;
 import org.muster.client.display.TextTable;
 
 /**
@@ -85,7 +86,7 @@ public final class Shell {
       } catch (UserInterruptException lineDropped) {
         // Ctrl-C drops the line, and the next prompt shows that.
       } catch (IOException | IllegalArgumentException trouble) {
-        terminal.writer().println(TextTable.harmless(String.valueOf(trouble.getMessage())));
+        terminal.writer().println(TextTable.harmless(Errors.sentence(trouble)));
       }
       var _ = Thread.interrupted();
       terminal.flush();

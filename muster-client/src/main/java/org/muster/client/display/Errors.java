@@ -1,11 +1,14 @@
 package org.muster.client.display;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.muster.client.PeerException;
 import org.muster.client.PeerException.Place;
 import org.muster.client.PeerException.Refusal;
 
-/** Says why a question got no answer. */
+/** Says why a question got no answer, or a command failed. */
 public final class Errors {
   private Errors() {}
 
@@ -15,6 +18,17 @@ public final class Errors {
         .refusal()
         .map(refusal -> "Refused. " + message + whoWasMissing(refusal))
         .orElseGet(() -> message + error.place().map(place -> pointAt(place, sql)).orElse(""));
+  }
+
+  /** The message of a file's exception is only its name. */
+  public static String sentence(Exception trouble) {
+    return switch (trouble) {
+      case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
+      case FileAlreadyExistsException present ->
+          present.getFile() + " exists already: move it away first.";
+      case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
+      default -> String.valueOf(trouble.getMessage());
+    };
   }
 
   private static String whoWasMissing(Refusal refusal) {

@@ -139,6 +139,25 @@ class ShellIT {
     assertThat(rows).isEqualTo(150_000);
   }
 
+  @Test
+  void aFailedFetchOrAttachLeavesNoEarlierAnswerOrListInItsPlace() throws Exception {
+    Path list = Files.writeString(home.resolve("iocs.txt"), "192.0.2.1\n");
+    Path saved = home.resolve("saved.csv");
+    String script =
+        """
+        SELECT 1 FROM sites;
+        \\\\fetch abab
+        \\\\save %s
+        \\\\attach iocs %s
+        \\\\attach iocs %<s.new
+        SELECT count(*) + 471100 FROM iocs;
+        """;
+    assertThat(piped(script.formatted(saved, list), "").out())
+        .doesNotContain(" 471101")
+        .contains("There is no file " + list + ".new");
+    assertThat(saved).doesNotExist();
+  }
+
   /** The input is a format for printf. */
   private Launcher.Result piped(String input, String redirection) throws Exception {
     String command =
