@@ -11,3 +11,4 @@
 **Test.** `CopiedDatagramsTest`.
 
 **Cost.** A hash of each message, and about 3 MB for each collector, which a restart forgets. An exporter that numbers nothing loses a message that equals another of the same second in every byte.
+A file with copies that 0.2.0 has imported is held as repeated if it is imported again.

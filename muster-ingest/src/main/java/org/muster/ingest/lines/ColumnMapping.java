@@ -122,6 +122,11 @@ public final class ColumnMapping {
         .toString();
   }
 
+  /** The fields by which a record may be dated. */
+  Stream<String> startFields() {
+    return Stream.of("ts", "end").flatMap(column -> fieldNames.get(column).stream());
+  }
+
   /** Returns this mapping, with the other one's fields for the columns that it leaves out. */
   public ColumnMapping over(ColumnMapping defaults) {
     Map<String, String> both = new HashMap<>(defaults.sources);

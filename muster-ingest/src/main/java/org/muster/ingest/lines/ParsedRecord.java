@@ -12,6 +12,7 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.progress.RecordDraft;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Remark;
@@ -29,6 +30,11 @@ final class ParsedRecord {
   private ParsedRecord(Supplier<String> text, RecordSink sink) {
     this.text = text;
     this.sink = sink;
+  }
+
+  /** For reading a value of a record that gives no row. */
+  static ParsedRecord unused() {
+    return new ParsedRecord(() -> "", new RecordDraft());
   }
 
   /** Runs the parsing of one record, and gives the sink its rows and its problem, if any. */

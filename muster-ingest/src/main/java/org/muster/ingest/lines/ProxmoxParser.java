@@ -56,7 +56,7 @@ public final class ProxmoxParser extends LineParser {
     return NetfilterParser.endsEarly(line);
   }
 
-  private static long millis(String time) {
+  static long millis(String time) {
     try {
       return OffsetDateTime.parse(time, TIME).toInstant().toEpochMilli();
     } catch (DateTimeException e) {

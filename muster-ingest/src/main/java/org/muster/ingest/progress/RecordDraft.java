@@ -80,6 +80,11 @@ public class RecordDraft implements RecordSink {
     writtenMillis = millis;
   }
 
+  /** Has the gaps from now on reach back to the time that a malformed record states. */
+  public final void reachBackTo(long millis) {
+    lagMillis = Math.max(lagMillis, writtenMillis - millis);
+  }
+
   /**
    * Removes the gaps that no record has taken along.
    *

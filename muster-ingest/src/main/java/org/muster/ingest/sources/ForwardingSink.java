@@ -14,8 +14,14 @@ import org.muster.store.Remark;
  * Passes on what a listener's decoder finds.
  *
  * @param atRecord runs for each record that is to be stored or held
+ * @param atLoss runs for each malformed one that leaves a gap
  */
-record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) implements RecordSink {
+record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord, Runnable atLoss)
+    implements RecordSink {
+  ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) {
+    this(target, atRecord, () -> {});
+  }
+
   @Override
   public void row(Row row) {
     atRecord.run();
@@ -48,6 +54,9 @@ record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) implements
 
   @Override
   public void malformed(String place, MalformedException problem) {
+    if (problem.missingRecords() > 0) {
+      atLoss.run();
+    }
     target.get().malformed(place, problem);
   }
 }

@@ -27,6 +27,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
@@ -68,6 +69,7 @@ public final class Shipment {
   private final UnmappedRecords unmapped;
   private final @Nullable Members members;
   private final Clock arrival;
+  private final StatedTimes statedTimes;
 
   /** The members in which a shipper may stamp a JSON record, and which give no column. */
   private final List<String> unreadStamps;
@@ -98,6 +100,7 @@ public final class Shipment {
     this.members = members;
     status = shipper.status();
     arrival = options.clock();
+    statedTimes = new StatedTimes(options);
     LogFormat format = shipper.format();
     Set<String> read =
         format == LogFormat.SURICATA ? Set.of("timestamp") : options.columns().fields();
@@ -239,6 +242,7 @@ public final class Shipment {
     wrapper = null;
     lineLacksTime = false;
     String line = record;
+    long malformedBefore = malformed;
     try {
       if (members != null && !record.isBlank() && record.length() <= LineReader.MAX_LINE_BYTES) {
         wrapper = new Wrapper(record);
@@ -247,6 +251,10 @@ public final class Shipment {
       parser.accept(line, () -> unit + number, sink);
     } catch (MalformedException problem) {
       sink.malformed(unit + number, problem);
+    }
+    if (malformed > malformedBefore) {
+      OptionalLong stated = statedTimes.of(line);
+      (stated.isPresent() ? stated : timeOfUndatedLine()).ifPresent(sink::reachBackTo);
     }
     FileRecord parsed = sink.end(false);
     if (parsed == null) {

@@ -32,6 +32,9 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.SenderMemory;
+import org.muster.ingest.lines.StatedTimes;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 
 /**
  * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With
@@ -63,7 +66,7 @@ final class SyslogServer implements Closeable {
   private final @Nullable DatagramReceiver datagrams;
   private volatile ListeningAddress listener;
   private volatile SyslogParsers parsers;
-  private LineOptions options;
+  private volatile LineOptions options;
   private final RowQueue queue;
   private final Closer closer = Closer.create();
 
@@ -124,7 +127,22 @@ final class SyslogServer implements Closeable {
         .toString()
         .replace("\0", "")
         .lines()
-        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue.from(sender.getAddress())));
+        .forEach(
+            line ->
+                parsers.acceptDatagramLine(
+                    sender, line, dating(line, queue.from(sender.getAddress()))));
+  }
+
+  /** If the message is malformed, the gap that counts it at its arrival reaches its own time. */
+  private RecordSink dating(String message, RecordSink sink) {
+    return new ForwardingSink(
+        () -> sink,
+        () -> {},
+        () -> {
+          long now = System.currentTimeMillis();
+          long stated = new StatedTimes(options).of(message).orElse(now);
+          queue.remark(new Gap(null, Math.min(stated, now), now, GapCause.MALFORMED, 0L));
+        });
   }
 
   private void acceptAll(ServerSocket server) {
@@ -199,7 +217,7 @@ final class SyslogServer implements Closeable {
         }
         parser = parser.readsHeaders() ? parser : parsers.forConnection();
         if (fits(message, sender)) {
-          parser.accept(message, () -> sender, sink);
+          parser.accept(message, () -> sender, dating(message, sink));
         }
       }
     } catch (MalformedException e) {

@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Statement;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,53 @@ class ShipmentTest {
           .singleElement()
           .matches(gap -> gap.getRecords() == 3);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      NETFILTER |     | %tFT%<tTZ fw kernel: [x] IN= OUT= SRC=::1 DST=::2 PROTO=1
+      NETFILTER |     | <4>%tb %<te %<tT fw kernel: [x] IN= OUT= SRC=::1 DST=::2 PROTO=1
+      NETFILTER | log | {"date":4000000000,"log":"%tF %<tT fw kernel: DROP IN= OUT= SRC=x"}
+      NETFILTER | log | {"date":%ts.5,"log":"kernel: DROP IN= OUT= SRC=x"}
+      NETFILTER | log | {"message":"%tFT%<tTZ fw kernel: DROP IN= OUT= SRC=x"}
+      PROXMOX   |     | 100 6 tap100i0-IN %td/%<tb/%<tY:%<tT +0000 DROP: IN= OUT= SRC=x
+      FORTIGATE |     | date=%tF time=%<tT logid="0000000013" type="traffic" action="deny" srcip=x
+      FORTIGATE |     | date=2099-01-01 time=00:00:00 eventtime=%ts logid="0000000013" type="traffic" srcip=x
+      SURICATA  |     | {"timestamp":"2099-01-01T00:00:00Z","event_type":"flow","flow":{"start":"%tFT%<tT+0000"}}
+      JSONL     |     | {"bytes":1600000000,"ts":%tQ,"src_ip":"x"}
+      """)
+  void theGapOfABacklogsBadRecordReachesItsTime(
+      LogFormat format, @Nullable String field, String record) throws Exception {
+    ship(String.format(Locale.US, record, yesterday.atZone(UTC)), format, field, at(now));
+    assertThat(hasGapAt(yesterday)).isTrue();
+    assertThat(hasGapAt(yesterday.minus(90, MINUTES))).isFalse();
+  }
+
+  private boolean hasGapAt(Instant time) throws Exception {
+    Period instant = new Period(1_000 * time.toEpochMilli(), 1_000 * time.toEpochMilli() + 1);
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.covered(() -> Map.of(Table.FIREWALL, instant)).getGapsCount() > 0;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"offset\":%1$d"})
+  void aLineThatWasKnownOnlyWithItsStampBeforeTheUpgradeIsHeld(String offset) throws Exception {
+    String object = "{\"log\":\"" + yesterday + " fw " + PACKET + "\",\"date\":%d" + offset + "}\n";
+    ship(object.formatted(1, 100), LogFormat.NETFILTER, "log", at(now));
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement()) {
+      statement.execute("UPDATE shipped_hashes SET hashes = '12345678'");
+      statement.execute("INSERT INTO upgrade SELECT max(sequence), epoch_ms(now()) FROM ledger");
+    }
+
+    String again = object.formatted(1, 200) + object.formatted(2, 200);
+    Receipt receipt = ship(again, LogFormat.NETFILTER, "log", at(now));
+    assertThat(receipt.rows()).isOne();
+    assertThat(receipt.heldRecords()).isOne();
   }
 
   @Test

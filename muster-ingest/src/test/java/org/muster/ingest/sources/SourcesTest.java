@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ import org.muster.runtime.files.FileDisk;
 import org.muster.store.BatchEntry;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
+import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -203,6 +205,20 @@ class SourcesTest {
     stream((PACKET + "\0").repeat(3));
     await(() -> tally().stored() == 3);
     assertThat(tally().malformed()).isEmpty();
+  }
+
+  @Test
+  void theGapOfABadLineFromARelaysBacklogReachesItsTime() throws Exception {
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.NETFILTER, OPTIONS);
+    long then = System.currentTimeMillis() - 3 * 3_600_000;
+    stream("<4>" + Instant.ofEpochMilli(then) + " fw kernel: DROP IN= OUT= SRC=x\n");
+    await(() -> tally().malformedInAll() == 1);
+    sources.close();
+    try (Snapshot snapshot = store.pin()) {
+      Period window = new Period(1_000 * then, 1_000 * then + 1);
+      assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, window)).getGapsList())
+          .anyMatch(gap -> gap.getCause().equals("malformed") && gap.getRecords() == 1);
+    }
   }
 
   @Test
