@@ -250,6 +250,13 @@ public final class FailureDetector {
     if (contact.isRelayed() && isRedialDue(contact) && !relays.isOutboundOnly(site)) {
       redial(contact);
     }
+    if (contact.state.isAwaited()
+        && contact.wasEverHeard()
+        && !contact.hasLink()
+        && !contact.isRelayed()) {
+      // A probe already waits for the dial, and a new link has all calls renewed.
+      return;
+    }
     sendProbe(contact.route, contact.hasLink() ? loop.now() : UNTIMED, calls);
     if (contact.state == State.TRUSTED) {
       await(contact, State.PROBED);
@@ -287,6 +294,12 @@ public final class FailureDetector {
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
+      if (contact.state == State.SILENT) {
+        // Links that have been idle may be cut too, so one relay would often be too few.
+        neighbours
+            .some(RELAYS_TRIED_AT_ONCE, this::isLinkedDirectly)
+            .forEach(relay -> tryRoute(new Route(site, relay)));
+      }
       Cancellable limit =
           loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);
