@@ -130,6 +130,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
+- [Masking changed numbers and counts without its warning](masking-changed-computed-values-unwarned.md)
+- [Lines that were shipped to 0.2.0 were stored twice if they were read again after the upgrade](lines-shipped-before-the-upgrade-doubled.md)
+- [A backlog's unreadable records left their gap at the wrong time](backlogs-gap-was-dated-by-arrival.md)
 - [Records that waited in a socket during a pause were no gap](records-in-a-socket-were-no-gap.md)
 - [Records without a time were dated at the end of a pause, with no gap](pause-misdated-records-in-silence.md)
 - [A restart's gap lay before the lost records of a sender whose clock was ahead](gap-of-a-stop-missed-a-sender-that-was-ahead.md)
