@@ -45,7 +45,7 @@ In IPFIX, proof now takes more than encapsulation can add: over 322 bytes for ea
 
 **Cause.** A collector kept 1,000 for each template, in memory.
 
-**Fix.** They now wait in the store, in `PresumedRepeats`, in the batch of their requests. No snapshot counts them, so a FortiGate still has nothing held.
+**Fix.** They now wait in the store, in `SetAside`, in the batch of their requests. No snapshot counts them, so a FortiGate still has nothing held.
 Withdrawals, erasures and retention reach them. A template keeps up to 20,000, and fewer as a collector nears 200,000 in all.
 In IPFIX, further packets are now proof only if fragments of 512 bytes cannot explain them.
 

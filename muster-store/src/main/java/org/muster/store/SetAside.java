@@ -4,24 +4,47 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.core.schema.IpAddress;
 
-/** A side table of records in the form of the {@link HeldArea}. */
-interface SetAside extends SideTable {
+/**
+ * Held records that no snapshot counts: those of {@link HoldCause#EQUAL_COUNTS}, and the entries of
+ * replaced blocklists, which come back with their list.
+ */
+final class SetAside implements SideTable {
+  /** Sets aside the held entries of the list in force, and returns how many there were. */
+  static int entriesOf(Connection connection, long list) throws SQLException {
+    Database.execute(
+        connection,
+        "INSERT INTO former_list_doubts SELECT * REPLACE (%d AS batch) FROM held WHERE of_blocklist"
+            .formatted(list));
+    return Sql.update(connection, "DELETE FROM held WHERE of_blocklist");
+  }
+
+  /** Holds a list's entries again, and returns how many there were. */
+  static int restore(Connection connection, long list) throws SQLException {
+    Sql.update(connection, "INSERT INTO held FROM former_list_doubts WHERE batch = ?", list);
+    return Sql.update(connection, "DELETE FROM former_list_doubts WHERE batch = ?", list);
+  }
+
   @Override
-  default String columns() {
+  public String name() {
+    return "former_list_doubts";
+  }
+
+  @Override
+  public String columns() {
     return HeldArea.COLUMNS;
   }
 
   @Override
-  default void eraseAddress(Connection connection, IpAddress address) throws SQLException {
+  public void eraseAddress(Connection connection, IpAddress address) throws SQLException {
     HeldArea.Filter naming = HeldArea.Filter.naming(address);
     Sql.update(
         connection,
-        "DELETE FROM " + name() + " WHERE " + naming.condition(),
+        "DELETE FROM former_list_doubts WHERE " + naming.condition(),
         naming.parameters().toArray());
   }
 
   @Override
-  default void dropBefore(Connection connection, long millis) throws SQLException {
-    Database.execute(connection, "DELETE FROM " + name() + " WHERE dated < " + millis);
+  public void dropBefore(Connection connection, long millis) throws SQLException {
+    Database.execute(connection, "DELETE FROM former_list_doubts WHERE dated < " + millis);
   }
 }

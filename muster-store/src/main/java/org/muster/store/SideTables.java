@@ -17,15 +17,14 @@ final class SideTables {
           SharedBatches.TABLE,
           ImportedReports.TABLE,
           CutLines.TABLE,
-          new PresumedRepeats(),
-          new FormerListDoubts());
+          new SetAside());
 
   /**
    * Only these may have records' text or addresses. A {@link Purge} copies them while batches wait,
    * so they must be small.
    */
   static final ImmutableList<String> WITH_RECORDS =
-      ImmutableList.of("cut_lines", "former_list_doubts", PresumedRepeats.TABLE);
+      ImmutableList.of("cut_lines", "former_list_doubts");
 
   private SideTables() {}
 }

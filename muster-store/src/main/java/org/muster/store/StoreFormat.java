@@ -102,7 +102,7 @@ final class StoreFormat {
       database.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
     }
-    for (String table : List.of(HeldArea.TABLE, new FormerListDoubts().name())) {
+    for (String table : List.of(HeldArea.TABLE, new SetAside().name())) {
       database.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS line BIGINT");
     }
     for (String column : TotalsTable.LATER_COLUMNS) {

@@ -67,7 +67,7 @@ public final class Transaction {
     SortedRemarks remarks = new SortedRemarks(batch, sequence);
     boolean heldAny = head.heldRecords() > 0;
     if (batch.table() == Table.BLOCKLIST && heldAny) {
-      countHeld(-FormerListDoubts.setAside(connection(), head.blocklistSequence()));
+      countHeld(-SetAside.entriesOf(connection(), head.blocklistSequence()));
     }
     if (!remarks.stillHeld().isEmpty()) {
       heldArea().add(sequence, batch.origin(), remarks.stillHeld(), nowMillis);
@@ -368,7 +368,7 @@ public final class Transaction {
   }
 
   private HeldArea presumedRepeats() {
-    return new HeldArea(connection(), PresumedRepeats.TABLE);
+    return new HeldArea(connection(), new SetAside().name());
   }
 
   private HeldArea heldArea() {

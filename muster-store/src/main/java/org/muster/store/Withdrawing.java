@@ -274,7 +274,7 @@ final class Withdrawing {
       }
       blocklistSequence = restored;
     } while (ledger.isWithdrawn(blocklistSequence));
-    heldRecords -= FormerListDoubts.restore(connection, blocklistSequence);
+    heldRecords -= SetAside.restore(connection, blocklistSequence);
   }
 
   private Kind erase(IpAddress address) throws SQLException {
