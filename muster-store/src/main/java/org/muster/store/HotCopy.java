@@ -2,13 +2,17 @@ package org.muster.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
@@ -36,7 +40,7 @@ public final class HotCopy {
     Path database = folder.resolve(StoreFolder.DATABASE);
     try (FileChannel channel =
             FileChannel.open(folder.resolve(StoreFolder.CHECKPOINT_LOCK), WRITE);
-        var _ = channel.lock()) {
+        var _ = lock(channel)) {
       byte[] headers = OpenFiles.headersOf(database);
       ConfirmedBatches owed = ConfirmedBatches.read(folder);
       // The copy can be copied in turn, before any store has opened it.
@@ -62,6 +66,17 @@ public final class HotCopy {
       if (!Arrays.equals(headers, OpenFiles.headersOf(database))) {
         throw new IOException(
             "The peer stopped, started or ran short of disk space while its logs were being copied. Try again.");
+      }
+    }
+  }
+
+  /** The system waits only for other processes' locks. */
+  private static FileLock lock(FileChannel channel) throws IOException {
+    while (true) {
+      try {
+        return channel.lock();
+      } catch (OverlappingFileLockException ownCheckpoint) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
       }
     }
   }

@@ -43,7 +43,7 @@ final class StoreFormat {
         && withoutDirectory.isEmpty()
         && Database.number(
                 database.writer(),
-                "SELECT 1 FROM duckdb_columns() WHERE table_name = 'held' AND column_name = 'line'")
+                "SELECT 1 FROM duckdb_columns() WHERE table_name || '.' || column_name IN ('held.line', 'running_totals.heard_at') HAVING count(*) = 2")
             .isPresent()
         && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;

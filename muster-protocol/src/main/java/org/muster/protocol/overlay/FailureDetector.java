@@ -294,17 +294,21 @@ public final class FailureDetector {
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
-      if (contact.state == State.SILENT) {
-        // Links that have been idle may be cut too, so one relay would often be too few.
-        neighbours
-            .some(RELAYS_TRIED_AT_ONCE, this::isLinkedDirectly)
-            .forEach(relay -> tryRoute(new Route(site, relay)));
-      }
+      loop.schedule(timeouts.millis(contact, loop.now()) / 2, () -> trySeveralRelays(contact));
       Cancellable limit =
           loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);
     }
     return contact.onlookers.add(over);
+  }
+
+  /** Links that have been idle may be cut too, so one relay would often be too few. */
+  private void trySeveralRelays(Contact contact) {
+    if (contact.state == State.SILENT) {
+      neighbours
+          .some(RELAYS_TRIED_AT_ONCE, this::isLinkedDirectly)
+          .forEach(relay -> tryRoute(new Route(contact.site, relay)));
+    }
   }
 
   /**

@@ -31,11 +31,13 @@ public final class FileDisk implements Disk {
   private static final FileTime STAMPS_ARE_OLDER =
       FileTime.from(Instant.parse("2010-01-01T00:00:00Z"));
 
-  /** Hears of each write, on its thread. */
+  /** Hears of each read and write, on its thread. */
   interface Observer {
     default void beforeWrite(Path file, ByteString content) throws IOException {}
 
     void afterWrite(Path file, ByteString content);
+
+    default void beforeRead(Path file) throws IOException {}
   }
 
   private final Path folder;
@@ -78,6 +80,9 @@ public final class FileDisk implements Disk {
 
   @Override
   public Optional<ByteString> read(String name) throws IOException {
+    for (Observer observer : observers) {
+      observer.beforeRead(file(name));
+    }
     return read(file(name));
   }
 

@@ -68,7 +68,15 @@ final class FolderMemory implements FileDisk.Observer {
     expect(file, digest(content));
   }
 
-  private void expect(Path file, String digests) {
+  /** A file may not be written again for a long time after a reboot. */
+  @Override
+  public synchronized void beforeRead(Path file) throws IOException {
+    if (!Files.isSymbolicLink(memory.resolve(file.getFileName()))) {
+      expect(file, digest(file));
+    }
+  }
+
+  private synchronized void expect(Path file, String digests) {
     Path link = memory.resolve(file.getFileName());
     try {
       Files.deleteIfExists(link);

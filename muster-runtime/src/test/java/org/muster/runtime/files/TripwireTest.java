@@ -104,6 +104,17 @@ class TripwireTest {
   }
 
   @Test
+  void aRollbackIsNoticedThoughNothingWasWrittenSinceTheReboot() throws Exception {
+    tripwire.ownDisk().write("note", ByteString.copyFromUtf8("2"));
+    shell("rm -r " + memory + "/*");
+    assertThat(new Tripwire(marks, memory, Runnable::run).ownDisk().read("note")).isPresent();
+
+    Files.writeString(marks.resolve("note"), "1");
+
+    assertThat(stampAtNextStart()).isNotEqualTo(stamp);
+  }
+
+  @Test
   void aMachineThatLosesItsMemoryOrHasNoneGoesOn() throws Exception {
     tripwire.ownDisk().write("note", ByteString.copyFromUtf8("1"));
     shell("rm -r " + memory + "/*");
