@@ -36,9 +36,9 @@ public final class ErasedRows {
   private static final long QUARTER_HOUR_MILLIS = 900_000;
 
   /** From the westernmost zone to the easternmost. */
-  static final long ALL_ZONES_MILLIS = 26 * 3_600_000L;
+  private static final long ALL_ZONES_MILLIS = 26 * 3_600_000L;
 
-  record Event(long millis, long source, long destination, long ports) {
+  private record Event(long millis, long source, long destination, long ports) {
     static Stream<Event> of(Row row) {
       return switch (row) {
         case Flow flow ->

@@ -1,7 +1,6 @@
 package org.muster.store;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
@@ -9,18 +8,12 @@ import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
-import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.schema.Row;
-import org.muster.store.ErasedRows.Event;
 
 /**
  * The hashes of one shipper's records. A row has those of one batch and one stamp, which is a
@@ -37,12 +30,10 @@ public final class ShippedHashes {
   /** Some hashes, which are kept as long as the newest of their records. */
   public record Group(long stamp, long newestSeconds, List<Long> hashes) {}
 
-  private final Transaction transaction;
   private final DuckDBConnection connection;
   private final long sender;
 
   public ShippedHashes(Transaction transaction, long sender) {
-    this.transaction = transaction;
     connection = transaction.connection();
     this.sender = sender;
   }
@@ -94,37 +85,6 @@ public final class ShippedHashes {
         }
       }
     }
-  }
-
-  /**
-   * Formats before 5 hashed a record only with its shipper's stamp. Returns a test for those of
-   * these rows whose time, addresses and ports they have stored from this sender.
-   */
-  public Predicate<Row> storedBeforeUpgrade(Table table, List<Row> rows) throws SQLException {
-    Optional<Upgrade> upgrade = StoreFormat.upgrade(connection);
-    long latest =
-        upgrade.map(done -> done.atMillis() + ErasedRows.ALL_ZONES_MILLIS).orElse(Long.MIN_VALUE);
-    List<Event> early =
-        rows.stream().flatMap(Event::of).filter(event -> event.millis() < latest).toList();
-    if (early.isEmpty()) {
-      return _ -> false;
-    }
-    Set<Long> times = early.stream().map(Event::millis).collect(toSet());
-    Period period = new Period(1_000 * Collections.min(times), 1_000 * Collections.max(times) + 1);
-    String sql =
-        """
-        SELECT %s FROM %s WHERE batch <= %d
-          AND batch IN (SELECT batch FROM shipped_hashes WHERE batch <= %<d AND sender = %d)
-          AND epoch_ms(ts) IN %s"""
-            .formatted(
-                ErasedRows.COLUMNS,
-                TableReader.ofWriter(connection, transaction.before())
-                    .rows(table, new Restriction(period, null)),
-                upgrade.orElseThrow().lastSequence(),
-                sender,
-                Sql.numbers(times));
-    Set<Event> stored = Set.copyOf(Sql.list(connection, sql, Event::read));
-    return row -> Event.of(row).anyMatch(stored::contains);
   }
 
   private static final class Definition implements SideTable {

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +38,7 @@ public final class ShippedRecords {
   /** A hash by which a record is known, and the number under which it is indexed. */
   private record Mark(long stamp, long hash) {}
 
-  private record Shipped(FileRecord record, List<Mark> marks) {
-    /** Its rows, if its shipped text changes when it is read again. */
-    Stream<Row> restampedRows() {
-      return marks.size() > 1 ? record.possibleRows().stream() : Stream.empty();
-    }
-  }
+  private record Shipped(FileRecord record, List<Mark> marks) {}
 
   private final long sender;
   private final long arrivalMillis;
@@ -181,14 +175,9 @@ public final class ShippedRecords {
     for (Map.Entry<Table, List<Shipped>> ofTable : byTable.entrySet()) {
       List<Row> rows = new ArrayList<>();
       List<Remark> remarks = new ArrayList<>();
-      ShippedHashes hashes = new ShippedHashes(transaction, sender);
-      Predicate<Row> isFormer =
-          hashes.storedBeforeUpgrade(
-              ofTable.getKey(),
-              ofTable.getValue().stream().flatMap(Shipped::restampedRows).toList());
       for (Shipped each : ofTable.getValue()) {
         FileRecord record = each.record();
-        boolean isRepeat = each.restampedRows().anyMatch(isFormer);
+        boolean isRepeat = false;
         for (Mark mark : each.marks()) {
           isRepeat |= earlier.mergeInt(mark.hash(), -1, Integer::sum) >= 0;
         }
@@ -200,7 +189,8 @@ public final class ShippedRecords {
           remarks.addAll(record.remarks());
         }
       }
-      hashes.add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
+      new ShippedHashes(transaction, sender)
+          .add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
       transaction.append(
           ErasedRows.leftOutOf(
               LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin), transaction));
