@@ -6,7 +6,7 @@
 
 **Cause.** They get the time at which they are read, and nothing noticed that they had waited.
 
-**Fix.** A record that is given the present time while [a socket is overdue](records-in-a-socket-were-no-gap.md) leaves a `read_late` gap over the whole wait. Java's sockets do not give the kernel's time of arrival, and a stream has none for each line.
+**Fix.** A record that is given the present time while [a socket is overdue](records-in-a-socket-were-no-gap.md) leaves a `not_listening` gap over the whole wait. It has no cause of its own, since 0.2.0 takes at most twelve gaps from a site. Java's sockets do not give the kernel's time of arrival, and a stream has none for each line.
 
 **Test.** `UnstoredRecordsTest.linesThatWaitInASocketAreAGapWhichStaysIfTheyHaveNoTime`.
 

@@ -34,7 +34,5 @@ public enum GapCause {
   /** Records came that could not be read. */
   MALFORMED,
   /** Records are held, since they are in doubt. This ends once they are stored or dropped. */
-  HELD,
-  /** Records without a time waited in a socket, and are dated when they were read. */
-  READ_LATE
+  HELD
 }

@@ -97,11 +97,11 @@ public final class ShippedHashes {
   }
 
   /**
-   * Formats before 5 hashed a record only with its shipper's stamp. Returns a test for those of
-   * these rows whose time, addresses and ports they have stored from this sender.
+   * Release 0.2.0 hashed a record only with its shipper's stamp. Returns a test for those of these
+   * rows whose time, addresses and ports it has stored from this sender.
    */
   public Predicate<Row> storedBeforeUpgrade(Table table, List<Row> rows) throws SQLException {
-    Optional<Upgrade> upgrade = StoreFormat.upgrade(connection);
+    Optional<Upgrade> upgrade = StoreFormat.upgradeFromLastRelease(connection);
     long latest =
         upgrade.map(done -> done.atMillis() + ErasedRows.ALL_ZONES_MILLIS).orElse(Long.MIN_VALUE);
     List<Event> early =

@@ -43,7 +43,7 @@ final class StoreFormat {
         && withoutDirectory.isEmpty()
         && Database.number(
                 database.writer(),
-                "SELECT 1 FROM duckdb_columns() WHERE table_name || '.' || column_name IN ('held.line', 'running_totals.heard_at') HAVING count(*) = 2")
+                "SELECT 1 FROM duckdb_columns() WHERE table_name || '.' || column_name IN ('held.line', 'running_totals.heard_at', 'owner.former_batch') HAVING count(*) = 3")
             .isPresent()
         && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;
@@ -75,6 +75,11 @@ final class StoreFormat {
       database.execute(Ledger.bringMarkBack(now));
     }
     addSideTables(database);
+    if (!tables.contains(new Bars().name())) {
+      database.execute(
+          "UPDATE owner SET former_batch = (SELECT max(sequence) FROM ledger), former_until = "
+              + now);
+    }
     for (Table log : withoutDirectory) {
       database.execute(AddressDirectory.definition(log));
     }
@@ -83,8 +88,16 @@ final class StoreFormat {
   }
 
   static Optional<Upgrade> upgrade(Connection connection) throws SQLException {
-    return Sql.list(connection, "FROM upgrade", row -> new Upgrade(row.getLong(1), row.getLong(2)))
-        .stream()
+    return first(connection, "FROM upgrade");
+  }
+
+  /** Release 0.2.0 wrote format 5 too, with fewer side tables. */
+  static Optional<Upgrade> upgradeFromLastRelease(Connection connection) throws SQLException {
+    return first(connection, "SELECT former_batch, former_until FROM owner WHERE former_batch > 0");
+  }
+
+  private static Optional<Upgrade> first(Connection connection, String sql) throws SQLException {
+    return Sql.list(connection, sql, row -> new Upgrade(row.getLong(1), row.getLong(2))).stream()
         .findFirst();
   }
 
@@ -104,6 +117,9 @@ final class StoreFormat {
     }
     for (String table : List.of(HeldArea.TABLE, new SetAside().name())) {
       database.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS line BIGINT");
+    }
+    for (String column : List.of("former_batch", "former_until")) {
+      database.execute("ALTER TABLE owner ADD COLUMN IF NOT EXISTS " + column + " BIGINT");
     }
     for (String column : TotalsTable.LATER_COLUMNS) {
       database.execute(

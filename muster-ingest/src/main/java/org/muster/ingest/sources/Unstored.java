@@ -91,7 +91,7 @@ final class Unstored {
 
   /** Notes that a record is given the present time, which is wrong if it has waited. */
   synchronized void datedNow() {
-    waitInSockets(GapCause.READ_LATE).ifPresent(lost::add);
+    waitInSockets(GapCause.NOT_LISTENING).ifPresent(lost::add);
   }
 
   synchronized void undecoded(List<Gap> all) {

@@ -108,7 +108,8 @@ class ShipmentTest {
     try (Snapshot snapshot = store.pin();
         Statement statement = snapshot.connection().createStatement()) {
       statement.execute("UPDATE shipped_hashes SET hashes = '12345678'");
-      statement.execute("INSERT INTO upgrade SELECT max(sequence), epoch_ms(now()) FROM ledger");
+      statement.execute(
+          "UPDATE owner SET former_batch = (SELECT max(sequence) FROM ledger), former_until = epoch_ms(now())");
     }
 
     String again = object.formatted(1, 200) + object.formatted(2, 200);

@@ -240,7 +240,7 @@ class UnstoredRecordsTest {
           .pollInterval(Duration.ofMillis(5))
           .until(() -> !causesAt(sent).contains("not_stored"));
       assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(2);
-      assertThat(causesAt(sent)).isEqualTo(dated ? List.of() : List.of("read_late"));
+      assertThat(causesAt(sent)).isEqualTo(dated ? List.of() : List.of("not_listening"));
     } finally {
       resumed.complete(null);
     }
