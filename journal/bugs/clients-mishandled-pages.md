@@ -11,3 +11,5 @@
 **Test.** `ShellIT.everyPageOfALocalAnswerIsSaved` and `ListsIT.aPageWithoutAddressesHasTheColumnsOfContextToo`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent model tester of the fixes. 150,000 rows were saved.

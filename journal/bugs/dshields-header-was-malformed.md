@@ -11,3 +11,5 @@
 **Test.** A line of `LineParsersTest.parses`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent model tester of the fixes. It held.

@@ -29,3 +29,5 @@ On the six worst seeds, the last step cut the waits of over 12 s from 35 to 13 o
 **Tests.** `BreakingLinksTest`.
 
 **Cost.** A site keeps a few hundred bytes for 20 s after each push. A link that is down for most of a question's time can still make its site `late`.
+
+**Attempt to break it**, by an independent model tester of the fixes. All 65 answers were exact in a pact with sites of 0.2.0, under pauses and resets.

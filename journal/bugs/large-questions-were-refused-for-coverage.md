@@ -17,3 +17,5 @@ The grouping is now answered at 3g, in 13 s, and gets the 422 at 1364m, after 4 
 
 **Cost.** Estimates of plans with over about 15 exchanges or 300 columns are rougher. In a large pact a role tries peer after peer, so its 422 can take until the deadline.
 A site of 0.2.0 does not say why it failed, so its questions still get the 503.
+
+**Attempt to break it**, by an independent model tester of the fixes. Ten filtered joins with a list of 100,000 rows were exact. The 422 was not tried.

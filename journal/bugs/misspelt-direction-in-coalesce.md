@@ -12,3 +12,5 @@ A first fix knew only calls of `subnet` with under 32 bits. It missed `VALUES`, 
 **Test.** `DoubtfulTestsTest.anAddressIsNeverANetworkWhereverThatComesFrom`, and a case of `WarningsIT.anEmptyAnswerHasJustTheWarningThatExplainsIt`.
 
 **Cost.** A `cidr` column that holds only single addresses gets the warning too.
+
+**Attempt to break it**, by an independent model tester of the fixes. Of 14 forms, only `subnet(src_ip, 24) = '1.1.1.0'` had no warning.

@@ -11,3 +11,5 @@
 **Test.** `IncidentIT.aThousandWholeFirewallRowsAreReleasedUnlessTheirRulesNameAddresses`.
 
 **Cost.** A few bytes in each batch that has a text.
+
+**Attempt to break it**, by an independent model tester of the fixes. 1,000 rows were released, and 2,000 declined.

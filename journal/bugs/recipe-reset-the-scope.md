@@ -11,3 +11,5 @@
 **Test.** `SavedWorkIT.aRecipeGoesToThoseWhomTheAnalystHasChosen`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent model tester of the fixes. It held in Chromium, through reload, back and forward.

@@ -41,3 +41,5 @@ whose backup lacked a batch.
 --inplace` and restarted in stages were all recovering, and five power cuts, shifted clocks and full disks raised no false alarm. But a pact's only member that
 was put back with `cp -a` or `rsync -a` was counted with 10 of its 1,010 rows, and a stall of the disk with the marks stopped every write of the protocol to the
 state's disk, because those waited for the tripwire.
+
+**Attempt to break it**, by an independent model tester of the fixes. A plain rollback of an ext4 image was noticed, but not if nothing had been written since the boot. A file is now also remembered when it is read: `TripwireTest.aRollbackIsNoticedThoughNothingWasWrittenSinceTheReboot`. A container with a fresh `/dev/shm` is like a rebooted machine.

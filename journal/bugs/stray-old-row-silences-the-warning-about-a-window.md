@@ -13,3 +13,5 @@ not tell a stray row from a whole log. Peers of 0.2.0 could not check a new sign
 **Test.** `SiteStoreTest.aStrayOldRowDoesNotMakeALogSpanAWindow` and `WarningsIT.aQuestionAboutAnEmptyLogWarnsOfItsWindow`.
 
 **Cost.** A log that was merely quiet for an hour warns too. A site takes a statement for each new hour, and for a silent one after each batch. A site of 0.2.0 is judged as before.
+
+**Attempt to break it**, by an independent model tester of the fixes. The warning came, also in a pact with sites of 0.2.0.
