@@ -1,6 +1,6 @@
 # Removals that 0.2.0 made did not keep their rows out after the upgrade
 
-**Fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
+**Partly fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
 
 **How it showed.** With 0.2.0, import a file and erase an address. Upgrade, undo the import, and import again: all 30 erased rows were back.
 After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost an erased address's later lines.
@@ -17,3 +17,5 @@ If the store is lost before the upgrade's first start, the journal's last change
 **Withdrawals.** Making their bars from the store failed, since 0.2.0 deleted their hashes. But its ledger has each follower's bookmarks, so the first start saves the stretch of
 line numbers that each batch had. It holds for a file with the same first line, up to the stretch's newest time, if the source or the stretch's last line is the same too. See `aWithdrawalOfTheLastReleaseOutlastsARestore`.
 If the store is lost before that start, nothing is left that names those lines.
+
+**Attempt to break it**, by an independent model tester of the fixes. A backup that has those lines in another batch still brings them back, since nothing is left of their rows to compare. That takes two restores. `andReachesItsLinesInAnotherBackupsBatch` is expected to fail.

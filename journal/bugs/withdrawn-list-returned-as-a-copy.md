@@ -11,3 +11,5 @@
 **Test.** `BlocklistsTest.aWithdrawnFileStaysOutThoughItIsCopied`.
 
 **Cost.** While a site has withdrawals, each list that it loads is hashed. Touching a file no longer brings its withdrawn list back: import it.
+
+**Attempt to break it**, by an independent model tester of the fixes. The list returned under another name, which is its entries' reason. Now only the networks are hashed.

@@ -168,6 +168,19 @@ record HeldArea(DuckDBConnection connection, String table) {
         filter.parameters().toArray());
   }
 
+  /** Files the hashes of repeats under their originals' batch, if that is their subject. */
+  void leaveLinesToOriginals(Filter filter) throws SQLException {
+    Filter repeats = filter.and("subject <> '' AND cause = ?", HoldCause.REPEATED_RECORDS.name());
+    Sql.update(
+        connection,
+        """
+        UPDATE record_hashes SET batch = original
+        FROM (SELECT batch AS holder, line, TRY_CAST(subject AS BIGINT) AS original FROM held WHERE %s)
+        WHERE batch = holder AND number = line"""
+            .formatted(repeats.condition()),
+        repeats.parameters().toArray());
+  }
+
   List<String> sources(HoldCause cause, String subject) throws SQLException {
     return Sql.list(
         connection,

@@ -222,6 +222,7 @@ public final class Transaction {
     if (!stores) {
       // No other reading has stored these, so an import under the right map must find them new.
       heldArea().forgetLines(filter.and("cause = ?", HoldCause.UNMATCHED_MAPPING.name()));
+      heldArea().leaveLinesToOriginals(filter);
     }
     takeHeld(filter, stores);
     if (head.sequence() == earlier.sequence() && !head.equals(earlier)) {

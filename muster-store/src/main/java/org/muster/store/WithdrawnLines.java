@@ -96,7 +96,7 @@ public final class WithdrawnLines {
     }
 
     String lists =
-        "SELECT sequence FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL AND sequence IN "
+        "SELECT max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL GROUP BY source HAVING max(sequence) IN "
             + listed;
     for (long list : Sql.list(connection, lists, line -> line.getLong(1))) {
       String staying =
@@ -133,12 +133,13 @@ public final class WithdrawnLines {
     return Bars.hash(line.hash(), line.seconds(), (short) line.content());
   }
 
+  /** It has only the networks, since a reason may be just the name of a file. */
   private static long ofList(Iterable<? extends Row> entries) {
     return Streams.stream(entries)
         .mapToLong(
             entry ->
                 Hashing.farmHashFingerprint64()
-                    .hashString(RowText.format(entry).toString(), UTF_8)
+                    .hashString(RowText.format(entry).getFirst(), UTF_8)
                     .asLong())
         .sum();
   }

@@ -83,9 +83,13 @@ public record FileRecord(
     return all;
   }
 
-  FileRecord heldAs(HoldCause cause) {
+  FileRecord heldAs(HoldCause cause, String subject) {
     return new FileRecord(
-        number, text, cut, List.of(), List.of(new HeldRecord(cause, "", text, possibleRows())));
+        number,
+        text,
+        cut,
+        List.of(),
+        List.of(new HeldRecord(cause, subject, text, possibleRows())));
   }
 
   /** The table in whose batch it goes. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.ingest.progress.Alignment.Pair;
@@ -53,7 +54,7 @@ final class Judgement {
   private final Map<Long, RecordHash> outgrownBatches = new HashMap<>();
   private final Set<Long> batchesWithOtherHashes = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
-  private final Set<Long> storedWithoutAName = new HashSet<>();
+  private final Map<Long, Long> storedWithoutAName = new HashMap<>();
   private boolean copyGoesOn;
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
@@ -70,7 +71,7 @@ final class Judgement {
   }
 
   private void findThoseStoredWithoutAName(RecordHashes site) throws SQLException {
-    long renaming = offer.scope() ^ offer.scopeOf("");
+    long renaming = offer.renaming();
 
     for (RecordHash theirs :
         site.originals(
@@ -78,7 +79,7 @@ final class Judgement {
             offer.log(),
             Matches.periods(records),
             List.of())) {
-      storedWithoutAName.add(theirs.hash() ^ renaming);
+      storedWithoutAName.put(theirs.hash() ^ renaming, theirs.batch());
       batchesWithOtherHashes.add(theirs.batch());
     }
   }
@@ -116,9 +117,9 @@ final class Judgement {
     return records;
   }
 
-  /** Whether a named device's record may be one that the site has under no device's name. */
-  boolean isStoredWithoutAName(RecordHash record) {
-    return storedWithoutAName.contains(record.hash());
+  /** The batch that has a named device's line under no device's name. */
+  Optional<Long> batchWithoutAName(RecordHash record) {
+    return Optional.ofNullable(storedWithoutAName.get(record.hash()));
   }
 
   /** Returns whether the offer is skipped as a copy of a log that has further records. */

@@ -98,7 +98,12 @@ public record Offer(
     return scopeOf(device);
   }
 
-  long scopeOf(String name) {
+  /** Turns a hash into that of the same line without a device, and back, by XOR. */
+  long renaming() {
+    return scope() ^ scopeOf("");
+  }
+
+  private long scopeOf(String name) {
     return FileRecord.hash(kind + " " + name);
   }
 

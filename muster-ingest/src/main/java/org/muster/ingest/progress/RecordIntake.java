@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -175,7 +177,18 @@ public final class RecordIntake {
     }
     Set<Long> former =
         FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
-    return WithdrawnLines.among(transaction, judgement.records())
+    long renaming = offer.renaming();
+    UnaryOperator<RecordHash> unnamed = line -> line.withHash(line.hash() ^ renaming);
+    Predicate<RecordHash> isBarred =
+        WithdrawnLines.among(
+            transaction,
+            renaming == 0
+                ? judgement.records()
+                : judgement.records().stream()
+                    .flatMap(line -> Stream.of(line, unnamed.apply(line)))
+                    .toList());
+    return isBarred
+        .or(line -> isBarred.test(unnamed.apply(line)))
         .or(line -> former.contains(line.number()));
   }
 
@@ -202,6 +215,7 @@ public final class RecordIntake {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
+      String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
       boolean isErased = rows.stream().anyMatch(erased::includes);
       outcome.setErasedRows(outcome.getErasedRows() + (isErased ? rows.size() : 0));
       if (isErased || isWithdrawn.test(hash)) {
@@ -213,14 +227,13 @@ public final class RecordIntake {
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (rows.stream().anyMatch(erased::mayInclude)) {
-        part.add(record.heldAs(HoldCause.POSSIBLY_ERASED));
-      } else if ((hash.fate() == Fate.HELD || judgement.isStoredWithoutAName(hash))
-          && !rows.isEmpty()) {
-        part.add(record.heldAs(HoldCause.REPEATED_RECORDS));
+        part.add(record.heldAs(HoldCause.POSSIBLY_ERASED, ""));
+      } else if ((hash.fate() == Fate.HELD || !unnamed.isEmpty()) && !rows.isEmpty()) {
+        part.add(record.heldAs(HoldCause.REPEATED_RECORDS, unnamed));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
-        part.add(record.heldAs(HoldCause.BEFORE_UPGRADE));
+        part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
       } else {
         part.add(record);
       }

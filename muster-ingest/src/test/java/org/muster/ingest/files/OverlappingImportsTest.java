@@ -10,6 +10,7 @@ import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +46,7 @@ import org.muster.ingest.progress.RecordDraft;
 import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
+import org.muster.store.Withdrawal;
 
 /** Files that share records store each once, and what may be another device's is held. */
 class OverlappingImportsTest {
@@ -226,6 +228,11 @@ class OverlappingImportsTest {
     load(lines(0, 230));
     assertThat(rows()).isEqualTo(230);
     assertThat(store.head().heldRecords()).isEqualTo(200);
+
+    store.settleHeld(new HeldSelection(null, null), false);
+    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.of(1L), true));
+    load(lines(0, 230));
+    assertThat(rows() + store.head().heldRecords()).isEqualTo(230);
   }
 
   @Test

@@ -162,10 +162,20 @@ class BlocklistsTest {
   }
 
   @Test
+  void withdrawingAListThatHasBeenReplacedDoesNotBarIt() throws Exception {
+    BlocklistLoader loader = new BlocklistLoader(List.of(), store, new SourceStatus("b"));
+    loader.use(List.of(feed.copy()), List.of(feed));
+    load(TWO, loader);
+    load("::1\n", loader);
+    store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+    load(TWO, loader);
+    assertThat(entries()).isEqualTo(2);
+  }
+
+  @Test
   void aWithdrawnFileStaysOutThoughItIsCopied(@TempDir Path lists) throws Exception {
     for (String name : List.of("original", "copy")) {
-      Path file =
-          Files.writeString(Files.createDirectory(lists.resolve(name)).resolve("list"), TWO);
+      Path file = Files.writeString(lists.resolve(name), TWO);
       BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("b"));
       loader.step();
       loader.step();

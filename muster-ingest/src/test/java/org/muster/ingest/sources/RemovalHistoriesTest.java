@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -138,14 +139,32 @@ class RemovalHistoriesTest {
     restoreAfterAFormer(Step.WITHDRAW);
   }
 
+  @Test
+  @ExpectedFailure("removals-of-0-2-0-left-no-bars")
+  void andReachesItsLinesInAnotherBackupsBatch() throws Exception {
+    take(Step.LOSE_DISK);
+    Path withOneBatch = copy(folder);
+    take(Step.RESTORE);
+    takeAsTheLastRelease(Step.WITHDRAW);
+    take(Step.CRASH);
+
+    goBackTo(withOneBatch, Set.of());
+
+    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
   private void restoreAfterAFormer(Step removal) throws Exception {
+    takeAsTheLastRelease(removal);
+    removedLinesStayOutAndOthersStayIn(
+        List.of(Step.CRASH, Step.RESTORE, Step.RENAME, Step.LOSE_DISK));
+  }
+
+  private void takeAsTheLastRelease(Step removal) throws Exception {
     take(removal);
     Path journal = top.resolve("marks/withdrawals");
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
     saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearRows();
     Files.write(journal, saved.build().toByteArray());
-    removedLinesStayOutAndOthersStayIn(
-        List.of(Step.CRASH, Step.RESTORE, Step.RENAME, Step.LOSE_DISK));
   }
 
   @ParameterizedTest
