@@ -11,4 +11,9 @@ so only a step back to the other row takes a restart back. From then on both row
 
 **Test.** `RebootsTest.closeNumberingsOfIpfixNeedNoFreshTemplate`. `aRebootedIpfixExporterThatPassesItsOldNumbersGetsNoOldTemplate` guards the other side.
 
-**Cost.** If the higher row comes first, data waits until each row has had one more turn. A loss just then leaves it waiting for the next template.
+**Cost.** After the first step back, data waits until each row has had one more turn. A loss just then leaves it waiting for the next template.
+
+**Attempt to break it**, by an independent model tester of the fixes. A rebooted exporter was first heard at a number that its old run had lost, and 57 flows were read by the old template.
+Such a step back is now a restart, and a restart forgets the earlier losses. It is taken back only if the numbers step to exactly where the old row ended, and then back to exactly where they left off.
+Reboots and losses that match both numbers send the same headers as two rows.
+In `RebootsTest`, `aRebootedIpfixExporterThatIsFirstHeardAtALostNumberGetsNoOldTemplate` and `quickAndLossyRebootsOfIpfixGetNoOldTemplate`. Of the latter's 2,000 histories, the first rule alone left 45 wrong, the first two 7, and all three none.

@@ -12,3 +12,6 @@ A message that lies in a hole, but was sent after the numbers had passed it, sho
 **Test.** `SequenceNumbersTest.twoNumberingsOfOnePortLackOnlyWhatEachHasLost`.
 
 **Cost.** None. The first step up still leaves one gap if the lower row is then silent for two seconds, since a true loss looks the same.
+
+**Attempt to break it**, by an independent model tester of the fixes. After a restart, a loss that ended at the old run's next number left no gap, since the old run's stream was taken up again.
+That now takes a step back to exactly where a row left off, too. So the cost above also holds if the higher row comes first. `SequenceNumbersTest.aLossThatEndsAtTheNextNumberOfAnEarlierRunIsAGap`.

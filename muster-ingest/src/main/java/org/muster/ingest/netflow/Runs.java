@@ -40,7 +40,8 @@ final class Runs {
    * @param isFaint a lost or overtaken message may have left it, so only the very next number goes
    *     on from it
    * @param numbers how many the last message took; negative if that is not known
-   * @param resumes the era of an earlier run whose very next number this row took, or else its own
+   * @param resumes the era of an earlier run whose very next number this row took or was left for,
+   *     or else its own
    * @param takesTurns its run has shown that it has several rows
    */
   private record Place(
@@ -51,6 +52,10 @@ final class Runs {
 
     Place with(long era, boolean faint) {
       return new Place(era, last, faint, numbers, Math.min(resumes, era), takesTurns);
+    }
+
+    Place resuming(long era) {
+      return new Place(since, last, isFaint, numbers, era, takesTurns);
     }
 
     boolean leadsTo(Header next) {
@@ -143,9 +148,14 @@ final class Runs {
                     .thenComparingLong(place -> skipped(place.last(), header)))
             .orElse(null);
     boolean restarts =
-        from == null && (hasBooted(run.last(), header) || countsAnew(run.last(), header));
-    long since = from != null ? sinceAfter(run, from, header) : restarts ? ++era : run.since();
+        from == null
+            ? hasBooted(run.last(), header) || countsAnew(run.last(), header)
+            : mayBeginAtALoss(run, from, header);
+    long since = restarts ? ++era : from != null ? sinceAfter(run, from, header) : run.since();
     List<Place> others = run.places().collect(toCollection(ArrayList::new));
+    if (restarts && header.exporter().isIpfix()) {
+      others.removeIf(Place::isFaint);
+    }
     boolean mayBeOvertaken =
         !restarts
             && (from == null || from.isFaint())
@@ -154,17 +164,32 @@ final class Runs {
       Place left = from != null ? from : run.present();
       others.remove(left);
       if (!left.leadsTo(header)) {
-        others.addFirst(left.with(since, true));
+        others.addFirst(left.with(since, true).resuming(since));
       }
     }
-    long resumes = from != null && from.leadsTo(header) ? Math.min(from.resumes(), since) : since;
+    long resumes =
+        from != null && !restarts && from.leadsTo(header) ? Math.min(from.resumes(), since) : since;
+    others.replaceAll(
+        place ->
+            place.equals(run.present())
+                ? place.resuming(Math.min(place.resumes(), resumes))
+                : place);
     boolean takesTurns =
         from != null
             && (stepsBack(run, from, header)
                 || (from.takesTurns() && from.since() == since)
                 || run.present().takesTurns());
     Place present = new Place(since, header, mayBeOvertaken, 1, resumes, takesTurns);
-    return new Run(present, keptOf(others, present), from == null ? null : from.last());
+    Header previous = from != null && (takesTurns || from.since() == since) ? from.last() : null;
+    return new Run(present, keptOf(others, present), previous);
+  }
+
+  /** A new run of IPFIX may first be heard at a number that the old one has lost. */
+  private boolean mayBeginAtALoss(Run run, Place from, Header header) {
+    return header.exporter().isIpfix()
+        && from.isFaint()
+        && stepsBack(run, from, header)
+        && Math.max(from.resumes(), run.present().resumes()) == run.since();
   }
 
   /**

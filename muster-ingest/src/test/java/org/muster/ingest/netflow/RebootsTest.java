@@ -149,6 +149,54 @@ class RebootsTest {
   }
 
   @Test
+  void aRebootedIpfixExporterThatIsFirstHeardAtALostNumberGetsNoOldTemplate() {
+    for (int number : new int[] {0, 2, 3, 4, 5}) {
+      decode(1, ipfix(NOON + number, number, 0, template(2, OLD), data(256, OLD)));
+    }
+    found.rows.clear();
+    for (int number = 1; number < 10; number++) {
+      decode(1, ipfix(NOON + 60 + number, number, 0, data(256, NEW)));
+    }
+    assertThat(found.rows).isEmpty();
+    decode(1, ipfix(NOON + 70, 10, 0, template(2, NEW)));
+    assertThat(found.rows).hasSize(9);
+  }
+
+  @Test
+  void quickAndLossyRebootsOfIpfixGetNoOldTemplate() {
+    for (int seed = 0; seed < 2000; seed++) {
+      decoder = new NetflowDecoder(found, _ -> {});
+      Random random = new Random(seed);
+      int second = 0;
+      int last = 0;
+      for (int run = 0; run < 4; run++) {
+        int length = 8 + random.nextInt(20);
+        boolean first = run > 0;
+        for (int number = 0; number < length; number++) {
+          second++;
+          if ((run > 0 || number > 0)
+              && random.nextInt(100) < 20
+              && !(first && number == last - 1)) {
+            continue;
+          }
+          first = false;
+          last = number;
+          found.rows.clear();
+          decode(
+              1,
+              ipfix(
+                  NOON + second,
+                  number,
+                  0,
+                  run == 0 ? template(2, OLD) : new byte[0],
+                  data(256, NEW)));
+          assertThat(found.rows).as("seed %d", seed).hasSize(run == 0 ? 1 : 0);
+        }
+      }
+    }
+  }
+
+  @Test
   void aRestartProvesToBeNoneAfterTheCollectorsOwn() {
     decode(1, message(9, 0, 9_000, 31_826, template(0, NEW)));
     decode(1, message(9, 1, 9_001, 31_663, new byte[0]));

@@ -86,6 +86,15 @@ class SequenceNumbersTest {
   }
 
   @Test
+  void aLossThatEndsAtTheNextNumberOfAnEarlierRunIsAGap() {
+    int second = NOON;
+    for (int number : new int[] {16, 18, 0, 2, 20, 22}) {
+      decode(1, flows(second++, number, 2));
+    }
+    assertThat(gaps()).map(Gap::records).containsExactly(16L);
+  }
+
+  @Test
   void aGapReachesBackAsFarAsTheFlowsBeforeItBegan() {
     decode(1, ipfix(NOON, 0, 0, flowSets(Map.of(150, NOON - 300))));
     decode(1, flows(NOON + 10, 6, 1));
