@@ -55,3 +55,6 @@ In IPFIX, further packets are now proof only if fragments of 512 bytes cannot ex
 
 **What remains.** Equal replies beyond that bound are lost, with a gap, so `ElementsTest.anEqualReplyIsStoredHoweverManyComeBeforeTheProof` is expected to fail. Any differing counts in version 9 still pass for proof.
 A setting could replace the inference, and has not been built. Until it was set, nProbe and Meraki would lose every reply, and a FortiGate would put a gap in every answer.
+
+**Attempt to break it**, by an independent model tester of the fixes. Under load, a batch could end between a request and its reply, so a withdrawal missed replies, or took those of kept requests.
+`RowQueue` now takes whole datagrams, and with equal replies it takes all waiting rows, up to 200,000. `NetflowCollectorTest.equalRepliesShareTheirRequestsBatchInABusyQueue`.

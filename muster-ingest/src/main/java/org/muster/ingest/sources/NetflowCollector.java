@@ -89,7 +89,7 @@ final class NetflowCollector {
     return new DatagramReceiver.Handler() {
       @Override
       public void received(InetSocketAddress sender, ByteBuffer datagram) {
-        decode(source.from(sender.getAddress()), sender, datagram);
+        source.together(() -> decode(source.from(sender.getAddress()), sender, datagram));
       }
 
       @Override

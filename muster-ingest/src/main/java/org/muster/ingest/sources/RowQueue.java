@@ -80,6 +80,7 @@ final class RowQueue implements RecordSink, Closeable {
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(CAPACITY);
   private final BlockingQueue<RunningTotal> totals = new LinkedBlockingQueue<>(CAPACITY_FOR_TOTALS);
   private final BlockingQueue<Remark> remarks = new LinkedBlockingQueue<>(LARGEST_BATCH);
+  private final Object arrival = new Object();
   private final Unstored unstored = new Unstored();
   private final Runnable stopShowingGaps;
 
@@ -125,6 +126,13 @@ final class RowQueue implements RecordSink, Closeable {
   public void lost(SequenceLoss loss) {
     status.exporters().noteLoss(loss);
     remark(loss.gap());
+  }
+
+  /** Lets no round take a part of what this queues. */
+  void together(Runnable queueing) {
+    synchronized (arrival) {
+      queueing.run();
+    }
   }
 
   /** Returns the sink for one sender's records. */
@@ -246,15 +254,18 @@ final class RowQueue implements RecordSink, Closeable {
     List<Gap> lost = unstored.beginRound(this::isDue);
     lost.forEach(status::lost);
     List<Remark> made = new ArrayList<>(lost);
-    remarks.drainTo(made);
+    List<Row> taken = new ArrayList<>();
     // These go with their requests, so that withdrawing that batch takes them too.
-    List<Remark> equalReplies = made.stream().filter(RowQueue::isOfEqualCounts).toList();
+    List<Remark> equalReplies;
+    synchronized (arrival) {
+      remarks.drainTo(made);
+      equalReplies = made.stream().filter(RowQueue::isOfEqualCounts).toList();
+      rows.drainTo(taken, equalReplies.isEmpty() ? LARGEST_BATCH : CAPACITY);
+    }
     made.removeIf(RowQueue::isOfEqualCounts);
     if (!made.isEmpty()) {
       enqueueBatch(LogBatch.of(Table.FLOWS, List.of()).withRemarks(made));
     }
-    List<Row> taken = new ArrayList<>();
-    rows.drainTo(taken, LARGEST_BATCH);
     Map<Table, List<Row>> tables = new HashMap<>(taken.stream().collect(groupingBy(Row::table)));
     if (!equalReplies.isEmpty()) {
       List<Row> requests = requireNonNullElse(tables.remove(Table.FLOWS), List.of());

@@ -187,6 +187,27 @@ class NetflowCollectorTest {
   }
 
   @Test
+  void equalRepliesShareTheirRequestsBatchInABusyQueue() throws Exception {
+    RowQueue stalled = queue;
+    synchronized (stalled) {
+      SampleRows.flows(1_000L * (START - 86_400), 49_000).rows().forEach(stalled::row);
+      ping(0, 2_000);
+    }
+    ping(2_000, 19_000);
+    queue.close();
+    store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+    receive(PORT, ipfix(START, 19_000, 0, flowSets(Map.of(1, 70, 23, 5_000))));
+    assertThat(stored("sum(if(src_ip_low < dst_ip_low, 1, -1)) FILTER (epoch(ts) = " + START + ")"))
+        .containsExactly("0");
+  }
+
+  private void ping(int from, int to) {
+    for (int number = from; number < to; number++) {
+      receive(PORT, ipfix(START, number, 0, flowSets(Map.of(1, 84, 23, 84))));
+    }
+  }
+
+  @Test
   void rowsThatAFullQueueDropsLeaveAGap() throws Exception {
     // The committer needs this lock, so the store takes nothing meanwhile.
     RowQueue stalled = queue;
