@@ -25,3 +25,7 @@ An import takes a port's first options from further on in its file, unless it ha
 - A collector's flows with dates that name no sampler. Nothing tells them from an unsampled exporter's, and their `sampling` is NULL, which means unknown.
 
 **Attempt to break it**, by an independent model tester of the fixes. An exporter that fell silent left its flows held. The collector's clock now ends the hour too: `aSilentExportersWaitEndsByTheCollectorsClock`.
+
+**Attempt to break it**, by an independent model tester of the fixes. An import dated a flow by a later boot, if a hole hid the restart or the newer file came first.
+Across missing messages, a boot time after a flow's export is now refused, and the flow is held. Nor is the rate of such a later run taken from further on in a file.
+In `FirstOptionsTest`, `aFilesFlowGetsNoOptionsFromAfterARestartThatAHoleHides` and `anOlderFileIsNotDatedByTheBootInANewerOne`.

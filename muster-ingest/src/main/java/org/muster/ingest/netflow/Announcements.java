@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.ingest.netflow.MessageStream.Stretch;
 import org.muster.ingest.netflow.SavedTemplates.Option.Kind;
 import org.muster.ingest.netflow.SavedTemplates.Option.Scope;
+import org.muster.ingest.totals.RunningTotal;
 
 /**
  * What each sender has announced in options records: sampling rates, the meaning of a two-way
@@ -23,7 +24,11 @@ final class Announcements {
    * @param millis 0 if the exporter has restarted since
    * @param stretch the messages among which it was announced, if that was in this run
    */
-  record Boot(long millis, @Nullable Stretch stretch) {}
+  record Boot(long millis, @Nullable Stretch stretch) {
+    boolean isAfter(long exportMillis) {
+      return millis > exportMillis + 2 * RunningTotal.JITTER_MILLIS;
+    }
+  }
 
   private record Key(Sender sender, Kind kind, Scope scope, long id) {}
 
@@ -77,7 +82,10 @@ final class Announcements {
         firstRates.asMap().putIfAbsent(keyOf(sender, Kind.RATE, options), rate);
       }
       if (sender.exporter().isIpfix()) {
-        firstBoots.asMap().computeIfAbsent(sender, this::boot);
+        Boot boot = firstBoots.asMap().computeIfAbsent(sender, this::boot);
+        if (boot != null && boot.isAfter(message.stream().sinceMillis())) {
+          firstRates.asMap().keySet().removeIf(key -> key.sender().equals(sender));
+        }
       }
     }
   }

@@ -210,9 +210,11 @@ final class ExporterOptions {
     if (boot.millis() == 0) {
       return false;
     }
-    return stretch == null
-        ? boot.millis() <= header.exportMillis() + 2 * RunningTotal.JITTER_MILLIS
-        : stretch.equals(boot.stretch()) || FlowTimes.fits(flow, header, boot.millis());
+    if (stretch != null && stretch.equals(boot.stretch())) {
+      return true;
+    }
+    return !boot.isAfter(header.exportMillis())
+        && (stretch == null || FlowTimes.fits(flow, header, boot.millis()));
   }
 
   private @Nullable Integer find(Header header, Sender announcer, Kind kind, DataRecord flow) {

@@ -77,6 +77,10 @@ final class MessageStream {
     return beginning.id();
   }
 
+  long sinceMillis() {
+    return beginning.sinceMillis();
+  }
+
   Stretch stretch() {
     return stretch;
   }

@@ -112,6 +112,34 @@ class FirstOptionsTest {
   }
 
   @Test
+  void aFilesFlowGetsNoOptionsFromAfterARestartThatAHoleHides() {
+    readAhead(
+        () -> {
+          send(0, 0, BY_UPTIME);
+          send(0, 0, flowSets(Map.of(1, 70)));
+          sequence = 50;
+          send(600, 0, optionSets(Map.of(34, 10)));
+          send(600, 0, optionSets(Map.of(160, 1_000L * (NOON + 500))));
+        });
+    assertThat(flows().map(flow -> flow.bytes() + " " + flow.sampling()))
+        .containsExactly("70 null");
+    assertThat(found.held).hasSize(1);
+  }
+
+  @Test
+  void anOlderFileIsNotDatedByTheBootInANewerOne() {
+    decoder = new NetflowDecoder(found);
+    send(600, 0, optionSets(Map.of(160, 1_000L * (NOON + 500))));
+    decoder.endFile();
+    sequence = 500;
+    send(0, 0, BY_UPTIME);
+    decoder.endFile();
+    decoder.finish();
+    assertThat(found.rows).isEmpty();
+    assertThat(found.held).hasSize(1);
+  }
+
+  @Test
   void inAFileAnExporterLendsNoRateBeforeItsOwnFirstFlow() {
     readAhead(
         () -> {
