@@ -12,3 +12,5 @@
 
 **Cost.** A hash of each message, and about 3 MB for each collector, which a restart forgets. An exporter that numbers nothing loses a message that equals another of the same second in every byte.
 A file with copies that 0.2.0 has imported is held as repeated if it is imported again.
+
+**Attempt to break it**, by an independent model tester of the fixes. [Such a capture that 0.2.0 imported is held when it is imported again](old-capture-with-a-copied-datagram-is-held.md).

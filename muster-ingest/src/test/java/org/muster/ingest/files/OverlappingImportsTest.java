@@ -342,6 +342,19 @@ class OverlappingImportsTest {
   }
 
   @Test
+  @ExpectedFailure("old-capture-with-a-copied-datagram-is-held")
+  void aCopiedDatagramKeepsTheNumbersThatTheLastReleaseGaveIt() {
+    RecordDraft draft = new RecordDraft();
+    NetflowDecoder decoder = new NetflowDecoder(draft);
+    byte[] message = ipfix(1_799_000_000, 0, 0, flowSets(Map.of(1, 60)));
+    for (int delivery = 0; delivery < 2; delivery++) {
+      decoder.decode("", 0, "router", ByteBuffer.wrap(message), 0);
+      var _ = draft.end(false);
+    }
+    assertThat(draft.nextNumber()).isEqualTo(2);
+  }
+
+  @Test
   void anEqualReplyIsStoredOnceIfALaterRecordShowsThatItsTemplateHasReplies() throws Exception {
     format = LogFormat.NETFLOW;
     byte[] ping = ipfix(1_799_000_000, 0, 0, flowSets(Map.of(1, 84, 23, 84)));
