@@ -11,3 +11,5 @@
 **Test.** `StandingQuestionTest.overloadedTicksAreMadeUp`.
 
 **Cost.** Up to 30 ticks follow the end of an overload.
+
+**Attempt to break it**, by an independent model tester of the fixes, on the change that also [asked ticks again for late records](standing-question-missed-late-records.md). None of its finds concerns this part, which was kept when the rest was undone.

@@ -1,18 +1,27 @@
 package org.muster.engine;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.memory.MemoryAccount;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Cautions;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.Timestamps;
 import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.JsonPages;
@@ -20,6 +29,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.Overtaken;
 import org.muster.engine.run.SiteData;
+import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 
@@ -78,7 +88,7 @@ final class Contributions {
       if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      CoveredSite covered = ManifestLine.of(snapshot, query);
+      CoveredSite covered = describe(snapshot, query);
       if (!query.getFullManifest()) {
         // That asker cannot show gaps, so its answer would look complete.
         if (covered.getGapsCount() > 0) {
@@ -98,7 +108,7 @@ final class Contributions {
       // The rows in memory are masked, so a site that masks reads its store.
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
-          ManifestLine.of(snapshot, query),
+          describe(snapshot, query),
           computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
@@ -114,6 +124,20 @@ final class Contributions {
       // Old batches less later withdrawals are no state from which the shared copy can go on.
       return rows(view(snapshot, pseudonyms, noMemory(), false), computation);
     }
+  }
+
+  private static CoveredSite describe(Snapshot snapshot, Query query) throws SQLException {
+    Supplier<Map<Table, Period>> read = Suppliers.memoize(() -> ScanPeriods.of(query.getPlan()));
+    CoveredSite covered = snapshot.covered(read);
+    Cautions cautions = query.getCautions();
+    if (!cautions.hasFromMillis()) {
+      return covered;
+    }
+    Period window =
+        new Period(
+            MILLISECONDS.toMicros(cautions.getFromMillis()),
+            MILLISECONDS.toMicros(Math.min(cautions.getUntilMillis(), Timestamps.MAX_MILLIS)));
+    return covered.toBuilder().setSilence(snapshot.silenceIn(window, read)).build();
   }
 
   private static Contribution.Rows rows(SiteData site, Computation computation)

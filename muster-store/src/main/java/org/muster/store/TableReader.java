@@ -16,7 +16,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -200,29 +199,6 @@ public final class TableReader {
     return all.isEmpty()
         ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
         : OptionalLong.of(all.getFirst().firstMicros() / 1000);
-  }
-
-  /** Spans the times, within a period, of a log's records that were committed since a moment. */
-  public Optional<Period> timesStoredSince(Table table, Period within, long millis)
-      throws SQLException {
-    OptionalLong first =
-        Database.number(
-            connection, "SELECT min(sequence) FROM ledger WHERE committed_at >= " + millis);
-    Period period = within.intersect(head.retained());
-    if (first.isEmpty() || period.isEmpty()) {
-      return Optional.empty();
-    }
-    List<Segment> written =
-        candidates(table, period, null).stream()
-            .filter(each -> each.lastBatch() >= first.getAsLong())
-            .toList();
-    List<String> parts = scans(written, period, null, "ts, batch", "true");
-    parts.add(uncompacted(table, period, "ts, batch"));
-    String sql =
-        "SELECT epoch_us(min(ts)), epoch_us(max(ts)) FROM (%s) WHERE batch >= %d HAVING count(*) > 0"
-            .formatted(balancedUnion(parts), first.getAsLong());
-    return Sql.list(connection, sql, row -> new Period(row.getLong(1), row.getLong(2) + 1)).stream()
-        .findAny();
   }
 
   /** About how many records a log has, including any that are hidden. None is read. */

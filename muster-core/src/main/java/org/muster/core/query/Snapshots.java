@@ -42,8 +42,6 @@ public final class Snapshots {
         && isTimestamp(snapshot.getNewestRecordMillis())
         && isTimestamp(snapshot.getRetainedFromMillis())
         && isTimestamp(snapshot.getOldestRecordMillis())
-        && isTimestamp(snapshot.getLateRecords().getFromMillis())
-        && isTimestamp(snapshot.getLateRecords().getToMillis())
         && snapshot.getHeldRecords() >= 0
         && snapshot.getGapsCount() <= MOST_GAPS
         && snapshot.getGapsList().stream().allMatch(Snapshots::isWellFormed)

@@ -146,8 +146,7 @@ class HistoryCheckerTest {
                             false,
                             null,
                             0,
-                            List.of(),
-                            null))
+                            List.of()))
                 .toList(),
             missing.stream()
                 .map(site -> new Answer.Missing(SeededPact.siteName(site), "late"))

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -111,6 +112,7 @@ class StandingQuestionsIT {
   }
 
   @Test
+  @ExpectedFailure("standing-question-missed-late-records")
   void itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow() throws Exception {
     DescribedApi api = new DescribedApi(pact.site(0));
     api.call(
@@ -127,7 +129,10 @@ class StandingQuestionsIT {
     plantScan(1, "203.0.113.1", scanned);
     awaitTickAfter(api, scanned.plusSeconds(8));
     plantScan(2, "203.0.113.2", scanned);
-    await().atMost(Duration.ofMinutes(1)).until(() -> received.size() > 1);
+    Instant overdue = Instant.now().plusSeconds(20);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> received.size() > 1 || Instant.now().isAfter(overdue));
     awaitTickAfter(api, Instant.now().plusSeconds(3));
     api.call("DELETE /v1/saved-questions/scans", "");
 

@@ -77,10 +77,10 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("message", message);
   }
 
-  /** The ticks of that time were not asked, or not once their records were there. */
-  ObjectNode skipped(long fromMillis, long untilMillis) {
+  /** No tick from that time until the present was asked, or will be. */
+  ObjectNode skipped(long fromMillis) {
     String from = Timestamps.format(fromMillis);
-    String until = Timestamps.format(untilMillis);
+    String until = Timestamps.format(nowMillis);
     return begin("unanswered", "was not asked from %s to %s.".formatted(from, until))
         .put("code", "skipped")
         .put("message", "News from that time may have been missed. Ask about it yourself.")

@@ -154,7 +154,13 @@ record ReportedRows(
     }
     IntPredicate isRounded =
         at -> !keys.contains(at) && answer.columns().get(at).type().startsWith("double precision");
-    Map<Long, List<List<JsonNode>>> unknown = byKey(answer, keys);
+    Map<Long, List<List<JsonNode>>> unknown =
+        answer.rows().stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> hash(keys.stream().map(row::get).toList(), _ -> false),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     Set<String> missing =
         answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
     long sites = Hashing.sha256().hashString(new TreeSet<>(missing).toString(), UTF_8).asLong();
@@ -165,8 +171,9 @@ record ReportedRows(
           return new Values(digest, totalsOf(rows), now, sighting, sighting);
         };
     boolean isSameQuestion =
-        isOfSameQuestionAs(
-            new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), List.of()));
+        sql.equals(answer.sql())
+            && columns.equals(answer.columns())
+            && keyColumns.equals(settings.keyColumns());
 
     Basis latest = new Basis(now, missing, new HashMap<>());
     List<Basis> next = new ArrayList<>(List.of(latest));
@@ -214,23 +221,7 @@ record ReportedRows(
         new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
   }
 
-  boolean isOfSameQuestionAs(ReportedRows other) {
-    return sql.equals(other.sql)
-        && columns.equals(other.columns)
-        && keyColumns.equals(other.keyColumns);
-  }
-
-  /** An answer's rows, by the hashes of these columns. */
-  static Map<Long, List<List<JsonNode>>> byKey(Answer answer, List<Integer> keys) {
-    return answer.rows().stream()
-        .collect(
-            Collectors.groupingBy(
-                row -> hash(keys.stream().map(row::get).toList(), _ -> false),
-                LinkedHashMap::new,
-                Collectors.toList()));
-  }
-
-  static List<Integer> keysOf(Answer answer, Set<Integer> grouped, List<String> named) {
+  private static List<Integer> keysOf(Answer answer, Set<Integer> grouped, List<String> named) {
     List<Answer.Column> columns = answer.columns();
     List<String> names = columns.stream().map(Answer.Column::name).toList();
     if (!names.containsAll(named)) {

@@ -76,7 +76,6 @@ final class StandingQuestion {
   private final State state;
   private final Saving saving;
   private final Backlog backlog;
-  private final Revisits revisits;
   private Settings settings;
   private double allowedLoad = 1;
   private boolean isDeleted;
@@ -92,8 +91,7 @@ final class StandingQuestion {
     this.settings = stored.settings();
     this.state = stored.state();
     this.saving = new Saving(services);
-    this.backlog = new Backlog(state, from -> reportSkipped(new Revisits.Span(from, now())));
-    this.revisits = new Revisits(state, this::reportSkipped);
+    this.backlog = new Backlog(state, this::reportSkipped);
   }
 
   /** Takes up a question that was on the disk when the peer started. */
@@ -149,7 +147,6 @@ final class StandingQuestion {
     if (!state.hasExpired && now() >= state.expiresAtMillis) {
       state.hasExpired = true;
       backlog.abandon();
-      revisits.abandon();
       state.outbox.add(events().expired());
       save();
     }
@@ -190,7 +187,7 @@ final class StandingQuestion {
     if (isBrieflyOverloaded()) {
       interval = Math.min(interval, OVERLOAD_RETRY_MILLIS);
     }
-    return (revisits.isDue() || hasElapsed(interval, state.tickedAtMillis)) && demand().isPresent();
+    return hasElapsed(interval, state.tickedAtMillis) && demand().isPresent();
   }
 
   synchronized boolean isDeliveryDue() {
@@ -225,7 +222,7 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = completed(services.saved().askedBy(asker, name, tick.asOf), tick);
+      Question question = services.saved().askedBy(asker, name, tick.asOf);
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
     } catch (NoRoomException full) {
       endTick(
@@ -237,28 +234,16 @@ final class StandingQuestion {
   }
 
   private synchronized Tick beginTick() {
-    long interval = intervalMillis(allowedLoad);
-    OptionalLong past = revisits.next(interval);
-    if (past.isPresent()) {
-      return new Tick(past.getAsLong(), Purpose.REVISIT);
-    }
-    OptionalLong missed = backlog.next(now(), interval, settings.everyMillis());
+    OptionalLong missed = backlog.next(now(), intervalMillis(allowedLoad), settings.everyMillis());
     state.tickedAtMillis = now();
-    return missed.isPresent()
-        ? new Tick(missed.getAsLong(), Purpose.MISSED)
-        : new Tick(savedAsOf(), Purpose.PRESENT);
+    return new Tick(
+        settings, state.reported, missed.orElseGet(this::savedAsOf), missed.isPresent());
   }
 
-  private synchronized Question completed(Question saved, Tick tick) {
-    return tick.purpose == Purpose.PRESENT
-        ? saved.under(revisits.addTo(saved.terms(), now()))
-        : saved;
-  }
-
-  private void reportSkipped(Revisits.Span ticks) {
+  private void reportSkipped(long fromMillis) {
     hasReportedOnlySkips |= !state.hasReportedOutage;
     state.hasReportedOutage = true;
-    state.outbox.add(events().skipped(ticks.fromMillis(), ticks.toMillis()));
+    state.outbox.add(events().skipped(fromMillis));
   }
 
   /** The present. If the disk has just begun to refuse that, the time that it was given before. */
@@ -274,43 +259,22 @@ final class StandingQuestion {
         : state.nextAsOfMillis;
   }
 
-  private enum Purpose {
-    PRESENT,
-    MISSED,
-    REVISIT
-  }
-
   /** One asking. It compares the answer with the reported rows before the answer is stored. */
   private final class Tick {
-    final Settings terms = settings;
-    final ReportedRows reported = state.reported;
-    final Appearances appearances = state.appearances;
-    final long intervalMillis = intervalMillis(allowedLoad);
+    final Settings terms;
+    final ReportedRows reported;
     final long asOf;
-    final Purpose purpose;
+    final boolean isRepeat;
     final long beganAtMillis = now();
     volatile @Nullable Answer draft;
     volatile ReportedRows.@Nullable News news;
     volatile String objection = "";
-    volatile Set<Long> keys = Set.of();
 
-    Tick(long asOf, Purpose purpose) {
+    Tick(Settings terms, ReportedRows reported, long asOf, boolean isRepeat) {
+      this.terms = terms;
+      this.reported = reported;
       this.asOf = asOf;
-      this.purpose = purpose;
-    }
-
-    private ReportedRows.News newsIn(Answer answer, Set<Integer> grouped) {
-      ReportedRows.News sinceLatest = reported.compare(answer, grouped, terms, now());
-      var rows =
-          ReportedRows.byKey(answer, ReportedRows.keysOf(answer, grouped, terms.keyColumns()));
-      keys = Set.copyOf(rows.keySet());
-      if (purpose != Purpose.REVISIT) {
-        return sinceLatest;
-      }
-      rows.keySet().removeAll(appearances.keysAround(asOf, intervalMillis));
-      reported.bases().forEach(basis -> rows.keySet().removeAll(basis.rows().keySet()));
-      return new ReportedRows.News(
-          rows.values().stream().flatMap(List::stream).toList(), List.of(), reported);
+      this.isRepeat = isRepeat;
     }
 
     boolean isWorthStoring(Question question, ByteString json) {
@@ -326,10 +290,13 @@ final class StandingQuestion {
                 ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
-        ReportedRows.News found = newsIn(answer, grouped);
+        ReportedRows.News found =
+            !isRepeat && mustGoBackFirst(answer)
+                ? new ReportedRows.News(List.of(), List.of(), reported)
+                : reported.compare(answer, grouped, terms, now());
         draft = answer;
         news = found;
-        if (!found.isEmpty() && purpose != Purpose.REVISIT) {
+        if (!found.isEmpty()) {
           noteUnreported(asOf);
         }
         return !found.isEmpty();
@@ -340,24 +307,30 @@ final class StandingQuestion {
     }
   }
 
+  private synchronized boolean mustGoBackFirst(Answer present) {
+    return backlog.hasLateRecords(present);
+  }
+
   private synchronized void noteUnreported(long asOf) {
     state.unreportedAsOfMillis = asOf;
     save();
   }
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
-    boolean isHopeless =
-        result.verdict() instanceof Verdict.Failed
-            || result.verdict() instanceof Verdict.TurnedAway;
-    if (tick.purpose == Purpose.REVISIT) {
-      if (isHopeless) {
-        revisits.abandon();
-      } else if (tick.draft == null && tick.objection.isEmpty()) {
-        // It is tried again, and the present ticks report any outage.
-        return;
-      }
+    state.nextAsOfMillis = tick.beganAtMillis + settings.everyMillis();
+    // A tick that was turned away cost nothing, which says nothing about the next one.
+    if (result.verdict() instanceof Verdict.Overloaded) {
+      state.overloadsInARow++;
+      state.unreportedAsOfMillis = tick.asOf;
     } else {
-      planAfter(tick, result, isHopeless);
+      state.overloadsInARow = 0;
+      state.costMillis = Pacing.costMillis(result);
+    }
+    // A repeat that can never succeed must not hold up the present ticks.
+    if (result.verdict() instanceof Verdict.Failed
+        || result.verdict() instanceof Verdict.TurnedAway) {
+      backlog.abandon();
+      state.nextAsOfMillis = Math.max(state.nextAsOfMillis, now());
     }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
@@ -377,49 +350,28 @@ final class StandingQuestion {
     }
   }
 
-  private void planAfter(Tick tick, Pact.Result result, boolean isHopeless) {
-    state.nextAsOfMillis = tick.beganAtMillis + settings.everyMillis();
-    // A tick that was turned away cost nothing, which says nothing about the next one.
-    if (result.verdict() instanceof Verdict.Overloaded) {
-      state.overloadsInARow++;
-      state.unreportedAsOfMillis = tick.asOf;
-    } else {
-      state.overloadsInARow = 0;
-      state.costMillis = Pacing.costMillis(result);
-    }
-    // A repeat that can never succeed must not hold up the present ticks.
-    if (isHopeless) {
-      backlog.abandon();
-      state.nextAsOfMillis = Math.max(state.nextAsOfMillis, now());
-    }
-  }
-
   /** The ID is null if the answer was not stored. */
   private void answered(Tick tick, @Nullable String id) {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
     // An answer that is unsuitable would be so again.
-    switch (tick.purpose) {
-      case PRESENT -> state.unreportedAsOfMillis = 0;
-      case MISSED -> {
-        backlog.advance(now(), intervalMillis(allowedLoad));
-        tickSoon();
-      }
-      case REVISIT -> revisits.advance(tick.intervalMillis);
+    if (tick.isRepeat) {
+      backlog.advance(now(), intervalMillis(allowedLoad));
+      tickSoon();
+    } else {
+      state.unreportedAsOfMillis = 0;
     }
     if (draft == null || news == null) {
       fail(tick, events().unanswered("invalid_query", tick.objection));
       return;
     }
-    if (!news.next().isOfSameQuestionAs(state.reported)) {
-      revisits.abandon();
-      state.appearances = Appearances.NONE;
+    if (tick.isRepeat) {
+      backlog.noteMadeUp(tick.asOf, draft);
+    } else {
+      backlog.notePresent(tick.asOf, draft);
     }
-    state.appearances = state.appearances.and(tick.keys, tick.asOf, tick.intervalMillis);
-    if (tick.purpose == Purpose.PRESENT) {
-      double affordable = settings.everyMillis() * allowedLoad / Math.max(1, state.costMillis);
-      state.costMillis +=
-          Math.round(state.costMillis * revisits.notePresent(tick.asOf, draft, affordable - 1));
+    if (state.unreportedAsOfMillis != 0) {
+      tickSoon();
     }
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());

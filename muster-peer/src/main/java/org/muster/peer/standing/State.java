@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,17 +64,11 @@ final class State {
    */
   long nextAsOfMillis;
 
-  /** The {@code as_of} of the first and the latest answered tick that was for the present, or 0. */
-  long firstAsOfMillis;
+  /**
+   * For each site that has yet to store records, the {@code as_of} of the first tick to lack them.
+   */
+  Map<String, Long> behindSinceMillis = new HashMap<>();
 
-  long presentAsOfMillis;
-
-  /** What is left of the {@link Revisits} under way, and those that wait for its end. */
-  Revisits.@Nullable Span sweep;
-
-  Revisits.@Nullable Span nextSweep;
-
-  Appearances appearances = Appearances.NONE;
   ReportedRows reported = ReportedRows.NONE;
   @Nullable String lastAnswer;
 

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
@@ -64,16 +65,14 @@ class StandingQuestionTest {
 
   private static final class ScriptedPact implements Pact {
     final List<Long> asOfs = new ArrayList<>();
+    final List<Terms> terms = new ArrayList<>();
 
     /** As in a real pact, a question that is asked again for the same time finds the same rows. */
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
     String rows = "";
     String warnings = "";
-
-    /** What the sites tell the next tick that asks. */
-    final Map<String, Revisits.Span> late = new HashMap<>();
-
+    final Map<String, Boolean> isBehind = new HashMap<>();
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -93,32 +92,29 @@ class StandingQuestionTest {
     @Override
     public Result ask(Question asked, Predicate<ByteString> test) throws InterruptedException {
       asOfs.add(asked.asOfMillis());
+      terms.add(asked.terms());
       whileAsked.run();
       if (failure != null) {
         return new Result(failure, 0, 9);
-      } else if (!test.test(answer("draft", asked))) {
+      } else if (!test.test(answer("draft"))) {
         return new Result(new Verdict.Unstored(), budgetShare, 9);
       } else if (crashesWhileStoring) {
         crashesWhileStoring = false;
         throw new InterruptedException();
       }
       stored++;
-      return new Result(new Verdict.Answered(answer("answer-" + stored, asked)), budgetShare, 9);
+      return new Result(new Verdict.Answered(answer("answer-" + stored)), budgetShare, 9);
     }
 
-    private ByteString answer(String id, Question asked) {
+    private ByteString answer(String id) {
       ArrayNode covered = JSON.createArrayNode();
-      if (asked.terms().hasEarlierTicks()) {
-        late.forEach(
-            (site, ticks) ->
-                covered
-                    .addObject()
-                    .put("site", site)
-                    .putObject("late_records")
-                    .put("from", Timestamps.format(ticks.fromMillis()))
-                    .put("to", Timestamps.format(ticks.toMillis())));
-        late.clear();
-      }
+      isBehind.forEach(
+          (site, behind) -> {
+            ArrayNode gaps = covered.addObject().put("site", site).putArray("gaps");
+            if (behind) {
+              gaps.addObject().put("cause", "not_stored");
+            }
+          });
       return ByteString.copyFromUtf8(
           SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows))
               .replace("\"covered\": []", "\"covered\": " + covered)
@@ -459,8 +455,10 @@ class StandingQuestionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void ticksAreAskedAgainOnceASiteHasStoredTheirRecords(boolean wereMadeUp) throws Exception {
+    pact.isBehind.put("always", true);
     pass(1);
     long scannedAt = now + 2 * MINUTE;
+    pact.isBehind.put("here", true);
     if (wereMadeUp) {
       now += 5 * MINUTE;
       restart();
@@ -471,7 +469,7 @@ class StandingQuestionTest {
     assertThat(pact.asOfs).hasSize(6).endsWith(now);
 
     restart();
-    pact.late.put("here", new Revisits.Span(scannedAt - MINUTE, scannedAt + MINUTE));
+    pact.isBehind.put("here", false);
     pact.rowsAsOf.put(scannedAt, SCAN);
     pass(1);
     catchUp();
@@ -484,52 +482,24 @@ class StandingQuestionTest {
   }
 
   @Test
-  void ticksThatAreAskedAgainRepeatNoNewsAndDoNotHoldUpThePresent() throws Exception {
-    long old = now + MINUTE;
-    pact.rowsAsOf.put(old, SCAN);
-    pass(80);
-    pact.rowsAsOf.put(old, SCAN + ", ['192.0.2.2', 1, 1]");
-    pact.rows = "['192.0.2.3', 1, 1]";
-    for (int minute = 0; minute < 10; minute++) {
-      pact.late.put("there", new Revisits.Span(old, old + 9 * MINUTE));
-      pact.asOfs.clear();
-      pass(1);
-      catchUp();
-      restart();
-      assertThat(pact.asOfs).hasSize(5).startsWith(now);
-    }
-
-    assertThat(posted)
-        .extracting(event -> event.at("/appeared/0/0").asText())
-        .containsExactly("192.0.2.1", "192.0.2.3", "192.0.2.2");
-  }
-
-  @Test
-  void recordsThatAlwaysComeLateSlowACostlyQuestionByAQuarterAtMost() throws Exception {
-    pact.budgetShare = 1.0 / 30;
-    long first = now + MINUTE;
-    for (int minute = 0; minute < 90; minute++) {
-      pact.late.put("there", new Revisits.Span(first, now));
-      pass(1);
-      catchUp();
-      assertThat(status().path("paced_every_ms").asLong()).isBetween(4 * MINUTE, 5 * MINUTE);
-    }
-
-    assertThat(pact.asOfs).hasSizeLessThanOrEqualTo(1 + 90 / 4 + 4);
-  }
-
-  @Test
-  void lateRecordsOfTooManyTicksAreReportedAsSkipped() throws Exception {
-    question.renew(new Settings("scans", "alice", MINUTE, 999 * MINUTE, null, List.of(), false));
-    long first = now + MINUTE;
-    pass(300);
-    pact.late.put("there", new Revisits.Span(0, first + 250 * MINUTE));
+  void aValueThatASiteStoredLateIsReportedAsChanged() throws Exception {
+    pact.rows = SCAN;
+    pact.isBehind.put("here", true);
+    pass(2);
+    pact.rowsAsOf.put(now, "['192.0.2.1', 25, 1]");
+    pact.isBehind.put("here", false);
     pass(1);
     catchUp();
 
-    assertThat(status().at("/events/1/from").asText()).isEqualTo(Timestamps.format(first));
-    assertThat(status().at("/events/1/until").asText())
-        .isEqualTo(Timestamps.format(first + 10 * MINUTE));
+    assertThat(posted).anyMatch(event -> event.at("/changed/0/1").asInt() == 25);
+  }
+
+  /** A site of the last release takes no part in a query with a term that it does not know. */
+  @Test
+  void ticksAddNothingToTheSavedTerms() throws Exception {
+    pass(3);
+
+    assertThat(pact.terms).containsOnly(services.saved().askedBy("alice", "scans", now).terms());
   }
 
   @ParameterizedTest
@@ -543,6 +513,20 @@ class StandingQuestionTest {
     pass(1);
     catchUp();
 
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aGapThatOnlyAnOldTickSeesHasItAskedOnceMoreAndRepeatsNoNews() throws Exception {
+    long old = now + MINUTE;
+    pact.whileAsked = () -> pact.isBehind.put("there", pact.asOfs.getLast() == old);
+    pass(1);
+    pact.rowsAsOf.put(old, "");
+    pact.rows = SCAN;
+    pass(1);
+    catchUp();
+
+    assertThat(pact.asOfs).containsExactly(old, now, old, now);
     assertThat(values("type")).containsExactly("rows");
   }
 

@@ -153,12 +153,6 @@ public final class AnswerJson {
         json.writeNumberField("held_records", site.getHeldRecords());
       }
       writeGaps(site.getGapsList(), json);
-      if (site.hasLateRecords()) {
-        json.writeObjectFieldStart("late_records");
-        json.writeStringField("from", Timestamps.format(site.getLateRecords().getFromMillis()));
-        json.writeStringField("to", Timestamps.format(site.getLateRecords().getToMillis()));
-        json.writeEndObject();
-      }
       json.writeEndObject();
     }
     json.writeEndArray();
