@@ -11,3 +11,6 @@
 **Test.** `SavedWorkIT.invalidSqlIsNotSavedOverAWatchedQuestion`.
 
 **Cost.** A draft needs another name.
+
+**Attempt to break it**, by an independent model tester of the fixes. `as_networks` could still be saved at a peer without MMDB files, because the check planned with an empty directory of networks.
+It now uses the peer's own, so such a save may take seconds. `StandingQuestionsIT.aQuestionThatNeedsAbsentNetworkFilesIsNotSavedOverIt` shows it.

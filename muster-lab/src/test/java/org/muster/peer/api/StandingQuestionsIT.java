@@ -141,6 +141,22 @@ class StandingQuestionsIT {
         .containsExactly("[[\"203.0.113.1\"]]", "[[\"203.0.113.2\"]]");
   }
 
+  @Test
+  void aQuestionThatNeedsAbsentNetworkFilesIsNotSavedOverIt() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    String body =
+        "{\"question\": {\"sql\": \"SELECT DISTINCT src_ip FROM flows JOINED WHERE dst_port = 1\"}}";
+    String join = "JOIN as_networks(13335) n ON src_ip <<= n.network";
+    api.call("PUT /v1/saved-questions/scans", body.replace("JOINED", ""));
+    api.call("PUT" + STANDING, "{\"every_ms\": 1000}");
+    awaitTickAfter(api, Instant.now());
+    var reply = api.call("PUT /v1/saved-questions/scans", body.replace("JOINED", join));
+    api.call("DELETE /v1/saved-questions/scans", "");
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.json().toString()).contains("no MMDB files");
+  }
+
   private static void awaitTickAfter(DescribedApi api, Instant time) {
     awaitStatus(
         api,

@@ -177,7 +177,7 @@ final class ClientServices {
                 pact,
                 saved,
                 permissions));
-    SavedQuestionCalls.addTo(routes, saved, standing, resources.recordsThread);
+    SavedQuestionCalls.addTo(routes, saved, standing, parts.networks(), resources.recordsThread);
     StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
     return standing;
   }

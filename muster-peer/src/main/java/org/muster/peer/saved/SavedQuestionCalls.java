@@ -47,15 +47,22 @@ public final class SavedQuestionCalls {
 
   private final SavedQuestions saved;
   private final Dependants dependants;
+  private final NetworkDirectory networks;
 
-  private SavedQuestionCalls(SavedQuestions saved, Dependants dependants) {
+  private SavedQuestionCalls(
+      SavedQuestions saved, Dependants dependants, NetworkDirectory networks) {
     this.saved = saved;
     this.dependants = dependants;
+    this.networks = networks;
   }
 
   public static void addTo(
-      Routes routes, SavedQuestions saved, Dependants dependants, Executor threads) {
-    SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants);
+      Routes routes,
+      SavedQuestions saved,
+      Dependants dependants,
+      NetworkDirectory networks,
+      Executor threads) {
+    SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants, networks);
     BlockingCalls table = new BlockingCalls(routes, threads);
     table.addText("GET /v1/saved-questions", _ -> saved.list());
     table.addText("GET /v1/saved-questions/{name}", call -> saved.text(call.name()));
@@ -96,12 +103,12 @@ public final class SavedQuestionCalls {
     return JSON.valueToTree(saved.save(call.caller(), entry).withoutTables());
   }
 
-  private static void checkSql(Question question) throws HttpException {
+  private void checkSql(Question question) throws HttpException {
     Interruption deadline = new Interruption();
     CompletableFuture.delayedExecutor(Questions.DEFAULT_DEADLINE_MILLIS, TimeUnit.MILLISECONDS)
         .execute(deadline::request);
     try {
-      Attachments lists = new Attachments(question.lists(), NetworkDirectory.EMPTY);
+      Attachments lists = new Attachments(question.lists(), networks);
       var _ = deadline.call(() -> new Planner().plainPlan(question.sql(), lists, Instant.now()));
     } catch (InvalidQueryException | CancellationException unplanned) {
       throw HttpException.badRequest(
