@@ -50,6 +50,7 @@ final class Downtime implements Closeable {
     if (leftByLastRun.isPresent()) {
       queue.remark(untilNow(leftByLastRun.get()));
     }
+    leftByLastRun.ifPresent(queue::resumeAfter);
     queues.add(queue);
     if (noting == null) {
       noting = new Poller(new SourceStatus(NAME), NOTE_EVERY, this::note);

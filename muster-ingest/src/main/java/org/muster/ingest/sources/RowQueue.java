@@ -172,6 +172,11 @@ final class RowQueue implements RecordSink, Closeable {
     unstored.undecoded(all);
   }
 
+  /** See {@link Unstored#resumeAfter}. */
+  void resumeAfter(Outage outage) {
+    unstored.resumeAfter(outage);
+  }
+
   /** See {@link Unstored#atRisk}. */
   Outage atRisk(long nowMillis) {
     return unstored.atRisk(nowMillis);

@@ -199,6 +199,7 @@ public final class Sources implements Closeable {
     if (closedAt.isPresent()) {
       queue.remark(downtime.untilNow(closedAt.get()));
     }
+    closedAt.ifPresent(queue::resumeAfter);
     downtime.endsFor(queue);
     return new Listener() {
       @Override

@@ -25,6 +25,9 @@ final class Unstored {
   /** A record that comes later than this says more of its sender's clock than of its flows. */
   private static final Duration LONGEST_LEARNED_LAG = Duration.ofDays(1);
 
+  /** So a sender's clock that has been put right does not lengthen gaps for ever. */
+  private static final Duration FORMER_RUN_COUNTS_FOR = Duration.ofDays(7);
+
   /** The gaps that are dated by when their records were sent. */
   private static final ImmutableSet<GapCause> OF_ARRIVAL =
       Sets.immutableEnumSet(
@@ -59,6 +62,14 @@ final class Unstored {
 
   /** And the most by which it has followed it. */
   private long leadMillis;
+
+  private long formerLeadMillis;
+  private final long beganNanos = System.nanoTime();
+
+  /** Takes over what was known of the senders before an outage. */
+  synchronized void resumeAfter(Outage outage) {
+    formerLeadMillis = Math.max(formerLeadMillis, outage.leadMillis());
+  }
 
   synchronized void lost(Gap gap) {
     lost.add(OF_ARRIVAL.contains(gap.cause()) ? byRecordTimes(gap) : gap);
@@ -142,14 +153,19 @@ final class Unstored {
   synchronized Outage atRisk(long nowMillis) {
     Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
     return new Outage(
-        Streams.concat(missed(), overdue(), waiting()).reduce(coming, Gap::and), leadMillis);
+        Streams.concat(missed(), overdue(), waiting()).reduce(coming, Gap::and), knownLeadMillis());
   }
 
   /** No record may have come yet to show how late they are. */
   private Gap byRecordTimes(Gap ofArrival) {
     return ofArrival
         .reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()))
-        .reachingAhead(leadMillis);
+        .reachingAhead(knownLeadMillis());
+  }
+
+  private long knownLeadMillis() {
+    boolean remembers = System.nanoTime() - beganNanos < FORMER_RUN_COUNTS_FOR.toNanos();
+    return Math.max(leadMillis, remembers ? formerLeadMillis : 0);
   }
 
   /** The times at which any unread records arrived, if that may be unusually long ago. */

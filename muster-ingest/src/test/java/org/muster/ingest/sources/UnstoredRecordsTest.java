@@ -202,6 +202,29 @@ class UnstoredRecordsTest {
     assertThat(causesAt(System.currentTimeMillis() + 121_000)).isEmpty();
   }
 
+  @ParameterizedTest(name = "the listener is removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRunThatHearsNothingRemembersThatASenderIsAhead(boolean removed) throws Exception {
+    Sources.Listener listener =
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+    send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    long leadMillis = 1_000L * (now + 120) - System.currentTimeMillis();
+    if (removed) {
+      listener.close();
+    }
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    await().until(() -> causesAt(System.currentTimeMillis() + leadMillis).isEmpty());
+    stop();
+    long lostMillis = System.currentTimeMillis() + leadMillis;
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(lostMillis)).containsOnly("not_listening");
+  }
+
   @ParameterizedTest(name = "over TCP: {0}, with a time: {1}")
   @CsvSource({"false, false", "true, false", "false, true"})
   void linesThatWaitInASocketAreAGapWhichStaysIfTheyHaveNoTime(boolean tcp, boolean dated)
