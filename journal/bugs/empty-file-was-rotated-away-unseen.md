@@ -1,6 +1,6 @@
 # A file that was still empty lost its first lines at a rotation
 
-**Fixed.** Lost data. An independent model tester of the connectors found it.
+**Partly fixed.** Lost data. An independent model tester of the connectors found it.
 
 **How it showed.** A peer that followed an empty file was stopped. Five lines were written, and logrotate moved the file to its `olddir`. They were missing, with no gap.
 
@@ -11,4 +11,14 @@ So is a file that has gone without a trace while the peer was not looking.
 
 **Test.** `ChangedFilesTest.aFileThatWasEmptyIsRotatedWhileThePeerIsDown`, `ChangedFilesTest.aFileThatWasEmptyAndCannotBeFoundAgainIsReported`.
 
-**Cost.** One commit for each empty file. One that is deleted while the peer is down leaves a gap though it may have stayed empty, and so does one whose device gets another number.
+**Cost.** Two commits for each empty file. One that is deleted while the peer is down leaves a gap though it may have stayed empty, and so does one whose device gets another number.
+
+**Attempt to break it.** An independent model tester of the fixes found three faults, which are fixed. The tests are in `ChangedFilesTest`.
+
+- The gap of a log that had never had a record began in 1969, which was a regression. It now begins with the empty file: `theGapOfAnEmptyFileBeginsWithThatFile`.
+- The empty file that an ordinary rotation leaves was not noted, since the follower still held the earlier one. The note is now kept whichever file is open: `theEmptyFileThatARotationLeftIsMovedWhileThePeerIsDown`.
+- Any unread rotation passed for the file. An uncompressed one must now have its inode: `aLaterRotationIsNotTakenForTheFileThatWasEmpty`.
+
+**Still open.** Two forms lose lines with no gap, if the file was empty when the peer stopped. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
+or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). The inode tells neither: the first leaves the same files as one rotation with compression, and the second the same as plain writing.
+A gap for them would also follow those ordinary stops.

@@ -11,3 +11,6 @@
 **Test.** `ChangedFilesTest.theFolderIsRenamedWhileThePeerIsDown`.
 
 **Cost.** Another host's log of the same name, which no source follows and which began during the same stop, gives a needless gap.
+
+**Attempt to break it.** An independent model tester of the fixes rotated the log inside the second folder, so that the file of its name was empty, and there was no gap.
+Rotations now count too, unless they are another source's: `ChangedFilesTest.theLogIsRotatedInsideAFolderThatIsPassedOver`. So an unfollowed host's rotation can also give the needless gap.

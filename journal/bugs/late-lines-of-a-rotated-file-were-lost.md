@@ -1,6 +1,6 @@
 # Lines that were added to a rotated file were not read
 
-**Fixed.** Lost data. An independent model tester of the connectors found it.
+**Partly fixed.** Lost data. An independent model tester of the connectors found it.
 
 **How it showed.** `fw.log` was renamed to `fw.log.1`, and one writer began the new file. Fifteen seconds later another, which had not reopened, added ten lines to the old one. They were missing, with no gap.
 
@@ -12,3 +12,10 @@ The position also names the last file that was finished in another folder. A fil
 **Test.** `ChangedFilesTest.aSecondWriterGoesOnInTheRotatedFile`, `PatternFollowerTest.aSecondWriterGoesOnInTheRotatedFile`.
 
 **Cost.** A source of one file lists its rotations every two seconds. A pattern's logs do so only when its listing shows a change. Lines that are written to a deleted file, once the follower has left it, cannot be seen.
+
+**Attempt to break it.** An independent model tester of the fixes lost late lines in five more ways, and four are fixed. A file in another folder was known only by its path, and so was lost when it was renumbered or compressed.
+That folder is now listed with the rotations, and its files are known by their first bytes, or by the inode if one arrived empty. A new archive is read as soon as it is whole.
+Names such as `fw.1.log` count for a file that was rotated while empty. The tests are more cases of the first one above, and `ChangedFilesTest.aFileInAnotherFolderGainsLinesAndMovesOn`.
+
+**Still open.** Late lines are lost with no gap if the file has moved to a folder that is neither below nor beside the log's: `ChangedFilesTest.aSecondWriterGoesOnInAFileThatWasMovedFarAway`.
+No listing finds it. The follower would have to keep it open after leaving it, which has not been tried, and would also keep a deleted file's room on the disk.

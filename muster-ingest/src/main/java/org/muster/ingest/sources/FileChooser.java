@@ -94,10 +94,13 @@ record FileChooser(
       }
     }
     List<Rotated> rotated = rotations.list();
-    if (history.position().hasEmpty() && watched.getLength() == 0) {
-      Optional<Rotated> stray = findOnceEmpty(history.position().getEmpty(), rotated);
+    if (history.position().hasEmpty()) {
+      Optional<Rotated> stray = watchEmpty();
       if (stray.isPresent()) {
         return Optional.of(open(stray.get().path(), stray.get().start()));
+      }
+      if (!history.position().hasEmpty()) {
+        liveStart.ifPresent(start -> history.watch(start.fingerprint()));
       }
     }
     for (Rotated file : rotated) {
@@ -109,7 +112,6 @@ record FileChooser(
       }
     }
     if (isOfPattern && liveStart.isEmpty()) {
-      history.forgetEmpty();
       return Optional.empty();
     }
     FileStart start = liveStart.orElseThrow(this::noFile);
@@ -118,6 +120,33 @@ record FileChooser(
       return Optional.empty();
     }
     return Optional.of(open(live, start));
+  }
+
+  /**
+   * Keeps track of an empty live file while an earlier one is open. Returns whether it has strayed
+   * with lines, which wait for their turn.
+   */
+  boolean watchFromBehind() throws IOException {
+    return history.position().getEmpty().getInode() != liveAsEmpty().getInode()
+        && watchEmpty().isPresent();
+  }
+
+  /**
+   * Returns the file that was empty, if it has strayed with lines. Else the live one is watched.
+   */
+  private Optional<Rotated> watchEmpty() throws IOException {
+    EmptyFile now = liveAsEmpty();
+    boolean isEmpty = now.getInode() != 0 && live.toFile().length() == 0;
+    Optional<Rotated> stray =
+        history.position().hasEmpty()
+            ? findOnceEmpty(history.position().getEmpty(), now)
+            : Optional.empty();
+    if (stray.isEmpty() && isEmpty) {
+      history.watch(now);
+    } else if (stray.isEmpty()) {
+      history.forgetEmpty();
+    }
+    return stray;
   }
 
   private EmptyFile liveAsEmpty() throws IOException {
@@ -130,26 +159,30 @@ record FileChooser(
   }
 
   /** Finds the file that was empty, if it has strayed with lines. Only its inode tells it. */
-  private Optional<Rotated> findOnceEmpty(EmptyFile empty, List<Rotated> rotated)
-      throws IOException {
-    EmptyFile now = liveAsEmpty();
+  private Optional<Rotated> findOnceEmpty(EmptyFile empty, EmptyFile now) throws IOException {
     if (now.equals(empty)) {
       return Optional.empty();
     }
+    List<Rotated> rotated = rotations.list();
     boolean hasLeft = empty.getInode() != 0 && empty.getInode() != now.getInode();
     boolean isGone = hasLeft && wasAway && !others.haveTakenOver(empty.getInode());
     Rotated found = null;
     for (Rotated file : Sets.union(Set.copyOf(rotated), Set.copyOf(rotations.strays()))) {
       boolean hasLines = !file.start().bytes().isEmpty();
-      if (file.modifiedMillis() < empty.getSinceMillis()
-          || !history.logsOf(file.start()).isEmpty()) {
+      if (file.modifiedMillis() < empty.getSinceMillis()) {
         continue;
       }
-      if (rotated.contains(file)) {
-        isGone = false;
-      } else if (hasLeft && OpenLog.inodeOf(file.path()) == empty.getInode()) {
+      boolean isIt = hasLeft && OpenLog.inodeOf(file.path()) == empty.getInode();
+      if (!history.logsOf(file.start()).isEmpty()) {
+        isGone &= !isIt;
+      } else if (rotated.contains(file)) {
+        isGone &= !isIt && !Rotations.isPacked(file);
+      } else if (isIt) {
         isGone = false;
         found = hasLines ? file : null;
+        if (!hasLines) {
+          history.noteEmptyStray(file.path(), empty.getInode());
+        }
         if (wasAway && rotations.hasLaterFolder(file, unreadStrays())) {
           losses.accept(Loss.STRAYED);
         }
@@ -172,13 +205,14 @@ record FileChooser(
    */
   Optional<Rotated> grownBeside(OpenLog open) throws IOException {
     List<Rotated> rotated = rotations.list();
-    List<Rotated> changed = new ArrayList<>(rotations.unfollowed(history.changedStray().stream()));
-    rotated.stream().filter(history::isUnread).forEach(changed::add);
+    List<Rotated> changed =
+        rotations.withStray(rotated, history.stray()).stream().filter(history::isUnread).toList();
     Optional<FileStart> liveStart = FileStart.ifThere(live);
     for (Rotated file : changed) {
       Fingerprint its = file.start().fingerprint();
       boolean isEarlier =
           !history.logsOf(file.start()).isEmpty()
+              || OpenLog.inodeOf(file.path()) == history.position().getEmptyStray()
               || (rotated.contains(file)
                   && rotations.isNumberedOrDated(file.path())
                   && open.isStillAt(live));

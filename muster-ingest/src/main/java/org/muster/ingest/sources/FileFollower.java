@@ -89,8 +89,10 @@ final class FileFollower implements Closeable {
   private @Nullable Long watchedAtNanos;
 
   private boolean wasAway;
+  private boolean strayWaits;
   private boolean rotationsAreDue = true;
   private long rotationsSeenNanos;
+  private long stampOfStray;
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
@@ -153,7 +155,15 @@ final class FileFollower implements Closeable {
 
   /** For a pattern's log, whose folder is listed for it. */
   synchronized void noteListing(boolean rotationsHaveChanged) {
-    rotationsAreDue |= rotationsHaveChanged || history.changedStray().isPresent();
+    long stamp =
+        history
+            .stray()
+            .map(
+                file ->
+                    file.toFile().lastModified() + file.resolveSibling(".").toFile().lastModified())
+            .orElse(0L);
+    rotationsAreDue |= rotationsHaveChanged || stamp != stampOfStray;
+    stampOfStray = stamp;
     noteLook();
   }
 
@@ -173,7 +183,7 @@ final class FileFollower implements Closeable {
 
   /** Returns whether later lines wait until an earlier file has been quiet for long enough. */
   synchronized boolean hasLinesWaiting() throws IOException {
-    return current != null && isBehind() && (hasLiveLines() || hasLaterRotation(current.log()));
+    return current != null && isBehind() && hasLaterLines(current.log());
   }
 
   /** Returns whether the file ends in lines that other options might make readable. */
@@ -323,18 +333,14 @@ final class FileFollower implements Closeable {
     Set<Loss> losses = EnumSet.noneOf(Loss.class);
     FileChooser chooser = chooser(losses::add);
     newestStoredMillis = chooser.latest().getNewestMillis();
+    EmptyFile empty = history.position().getEmpty();
     current = chooser.afterTheLatest().next().orElse(null);
     if (current != null) {
       current.log().check();
     }
     othersHash = 0;
     hasSoughtPassedOver = false;
-    if (mayBeGone) {
-      losses.remove(Loss.GONE);
-    }
-    for (Loss loss : losses) {
-      commitLoss(loss, chooser.latest());
-    }
+    commitLosses(losses, chooser, empty);
     commitDamage(chooser);
     commitHistory();
     mayRepeat = true;
@@ -355,6 +361,7 @@ final class FileFollower implements Closeable {
         commitLoss(Loss.STRAYED, file.progress());
       }
     }
+    strayWaits = !isLive && watchFromBehind();
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
@@ -370,6 +377,7 @@ final class FileFollower implements Closeable {
     if (!batch.records().isEmpty()) {
       store(file, batch.records(), finished);
     } else if (isLive && !file.progress().hasLast() && !history.position().hasFile()) {
+      history.recognize(log);
       history.watch(log.start().fingerprint());
     }
     List<Gap> gaps = file.takeGaps();
@@ -385,6 +393,15 @@ final class FileFollower implements Closeable {
       close();
     }
     return finished || goesOn || !batch.atEnd();
+  }
+
+  private boolean watchFromBehind() throws IOException {
+    Set<Loss> losses = EnumSet.noneOf(Loss.class);
+    FileChooser chooser = chooser(losses::add);
+    EmptyFile empty = history.position().getEmpty();
+    boolean hasStrayed = chooser.watchFromBehind();
+    commitLosses(losses, chooser, empty);
+    return hasStrayed;
   }
 
   /**
@@ -421,7 +438,7 @@ final class FileFollower implements Closeable {
         store(file, batch.records(), finished);
       }
       if (finished) {
-        history.finishLate(grown, rotations.list());
+        history.finish(grown, rotations.withStray(rotations.list(), history.stray()));
         commitWith(file.takeGaps());
       }
       return !batch.atEnd();
@@ -505,7 +522,7 @@ final class FileFollower implements Closeable {
       copies = Rotations.startingWith(own, rotations.strays());
       for (Rotated stray : copies) {
         if (log.isStillAt(stray.path())) {
-          history.finishStray(stray.path(), log.hasBeenReadWhole() ? stray.modifiedMillis() : 0);
+          history.noteStray(stray.path());
         }
       }
       if (chooser(_ -> {}).haveSuccessors(copies)) {
@@ -514,13 +531,15 @@ final class FileFollower implements Closeable {
         commitLoss(Loss.OVERTAKEN, file.progress());
       }
     }
+    history.recognize(log);
     history.leave(isTakenOver || !copies.isEmpty());
     // The peer may stop before it has stored a line of the live file, which must then be looked
     // for.
     next.ifPresent(start -> history.watch(start.fingerprint()));
-    for (Rotated each : rotated) {
+    List<Rotated> watched = rotations.withStray(rotated, history.stray());
+    for (Rotated each : watched) {
       if (log.isStillAt(each.path()) && log.hasBeenReadWhole()) {
-        history.finish(each, rotated);
+        history.finish(each, watched);
       }
     }
   }
@@ -542,7 +561,11 @@ final class FileFollower implements Closeable {
     boolean quiet = System.nanoTime() - busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
     boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
-    return (quiet || old) && (hasLiveLines() || hasLaterRotation(log) || hasEnded(log));
+    return (quiet || old) && (hasLaterLines(log) || hasEnded(log));
+  }
+
+  private boolean hasLaterLines(OpenLog log) throws IOException {
+    return strayWaits || hasLiveLines() || hasLaterRotation(log);
   }
 
   private boolean hasLiveLines() throws IOException {
@@ -577,6 +600,22 @@ final class FileFollower implements Closeable {
   private void commitHistory() throws IOException {
     if (!Objects.equals(history.position(), committed)) {
       commitWith(List.of());
+    }
+  }
+
+  /** If the log has had no record, the lost lines follow the time at which it was empty. */
+  private void commitLosses(Set<Loss> losses, FileChooser chooser, EmptyFile empty)
+      throws IOException {
+    if (mayBeGone) {
+      losses.remove(Loss.GONE);
+    }
+    for (Loss loss : losses) {
+      FileProgress before = chooser.latest();
+      commitLoss(
+          loss,
+          before.getNewestMillis() == 0
+              ? before.toBuilder().setNewestMillis(empty.getSinceMillis()).build()
+              : before);
     }
   }
 

@@ -51,6 +51,7 @@ final class FileHistory {
 
   /** Notes that a file is being read as the log of that name. */
   void enter(String log, OpenLog file) {
+    recognize(file);
     if (position.getLog().equals(log) && file.start().matches(position.getFile())) {
       return;
     }
@@ -104,7 +105,7 @@ final class FileHistory {
 
   /** Notes how the live file begins, while none of its lines has been stored. */
   void watch(Fingerprint start) {
-    position = position.toBuilder().setWithoutRows(start).clearEmpty().build();
+    position = position.toBuilder().setWithoutRows(start).build();
   }
 
   void watch(EmptyFile file) {
@@ -115,18 +116,24 @@ final class FileHistory {
     position = position.toBuilder().clearEmpty().build();
   }
 
-  /** Notes where a finished file lies that is not among the rotations. */
-  void finishStray(Path file, long modifiedMillis) {
-    position =
-        position.toBuilder().setStray(file.toString()).setStrayMillis(modifiedMillis).build();
+  /** Ends the search for the file that was empty, if it is this one. */
+  void recognize(OpenLog file) {
+    if (position.getEmpty().getInode() == file.inode()) {
+      forgetEmpty();
+    }
   }
 
-  /** Returns that file's path, if it has been written to since. */
-  Optional<Path> changedStray() {
-    return Optional.of(position.getStray())
-        .filter(name -> !name.isEmpty())
-        .map(Path::of)
-        .filter(file -> file.toFile().lastModified() > position.getStrayMillis());
+  /** Notes where a finished file lies that is not among the rotations. */
+  void noteStray(Path file) {
+    position = position.toBuilder().setStray(file.toString()).build();
+  }
+
+  void noteEmptyStray(Path file, long inode) {
+    position = position.toBuilder().setStray(file.toString()).setEmptyStray(inode).build();
+  }
+
+  Optional<Path> stray() {
+    return Optional.of(position.getStray()).filter(name -> !name.isEmpty()).map(Path::of);
   }
 
   /**
@@ -143,15 +150,6 @@ final class FileHistory {
         .filter(other -> unchanged.contains(other) || !file.start().matches(other.getFile()))
         .forEach(next::addFinished);
     position = next.addFinished(finished(file)).build();
-  }
-
-  /** Finishes a rotation or the stray once more. */
-  void finishLate(Rotated file, List<Rotated> rotated) {
-    if (file.path().toString().equals(position.getStray())) {
-      finishStray(file.path(), file.modifiedMillis());
-    } else {
-      finish(file, rotated);
-    }
   }
 
   /** Notes that the file's malformed lines have a gap, as far as it has been read. */
@@ -197,12 +195,7 @@ final class FileHistory {
   }
 
   private Position.Builder withoutFile() {
-    return position.toBuilder()
-        .clearFile()
-        .clearLog()
-        .clearOffset()
-        .clearWithoutRows()
-        .clearEmpty();
+    return position.toBuilder().clearFile().clearLog().clearOffset().clearWithoutRows();
   }
 
   private static FinishedFile finished(Rotated file) {

@@ -116,6 +116,17 @@ final class Rotations {
     }
   }
 
+  /** Returns the rotated files, and then a stray with the rotations that lie beside it. */
+  List<Rotated> withStray(List<Rotated> rotated, Optional<Path> stray) {
+    Stream<Path> beside =
+        stray.stream()
+            .flatMap(
+                last ->
+                    entries(last.resolveSibling("."))
+                        .filter(file -> isRotation(file) || isSameFile(file, last)));
+    return Stream.concat(rotated.stream(), unfollowed(beside).stream()).distinct().toList();
+  }
+
   /** A name that vanishes before its inode is read gets a value that equals no other. */
   private Map<Path, Object> inodes() throws IOException {
     List<Path> files = new ArrayList<>(MoreFiles.listFiles(folder));
@@ -331,7 +342,7 @@ final class Rotations {
           && !other.start().bytes().isEmpty()
           && !other.start().equals(stray.start())
           && !other.path().resolveSibling(nameOf(live)).equals(live)
-          && isSameFile(live, live.resolveSibling(nameOf(other.path())))
+          && otherLogs().noneMatch(log -> isRotationOf(log, other.path()))
           && !isCopyOfLive(other)) {
         long born = bornMillis(other.path());
         if (born >= stray.modifiedMillis()
@@ -356,7 +367,11 @@ final class Rotations {
 
   /** Returns whether a rotation's name could not be another log's, as fw-2 could beside fw. */
   boolean isNumberedOrDated(Path file) {
-    return nameOf(file).matches(Pattern.quote(nameOf(live)) + "(\\.\\d+|[-._]20\\d{6}.*)");
+    String stem = stemOf(live);
+    String extension = Pattern.quote(nameOf(live).substring(stem.length()));
+    String ending =
+        "(%s)?(\\.\\d+(%s)?|[-._]20\\d\\d-?\\d\\d-?\\d\\d.*)".formatted(extension, extension);
+    return PACKED.matcher(nameOf(file)).replaceFirst("").matches(Pattern.quote(stem) + ending);
   }
 
   boolean fitsPattern(Path file) {
@@ -390,8 +405,19 @@ final class Rotations {
         && broken.asMap().putIfAbsent(new Version(failure.file(), now), failure) == null;
   }
 
+  static boolean isPacked(Rotated file) {
+    return PACKED.matcher(nameOf(file.path())).find();
+  }
+
   static boolean mayBeUnderCompression(Rotated file) {
-    return PACKED.matcher(nameOf(file.path())).find() && !isSettled(file.modifiedMillis());
+    try {
+      if (isPacked(file) && !isSettled(file.modifiedMillis())) {
+        Compression.check(file.path());
+      }
+      return false;
+    } catch (IOException lacksItsEnd) {
+      return true;
+    }
   }
 
   private static boolean isSettled(long modifiedMillis) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,7 +52,9 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Bookmark;
+import org.muster.store.Gap;
 import org.muster.store.LogBatch;
+import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -1011,6 +1014,10 @@ class ChangedFilesTest {
     "fw.log.1, 5, false",
     "fw.log.1, 50, true",
     "fw.log.1, 0, false",
+    "old/fw.log.1, 0, false",
+    "old/fw.log.1, 0, true",
+    "fw.1.log, 0, false",
+    "fw.2027-01-04.log, 0, false",
     "old/fw.log.1, 5, true"
   })
   void aSecondWriterGoesOnInTheRotatedFile(String name, int lines, boolean down) throws Exception {
@@ -1094,6 +1101,147 @@ class ChangedFilesTest {
     drain();
     assertStored(IntStream.range(0, written).filter(line -> times == 1 || line / 5 != 2));
     assertThat(status.trouble().isPresent()).isEqualTo(times == 2);
+  }
+
+  @Test
+  void theLogIsRotatedInsideAFolderThatIsPassedOver() throws Exception {
+    write(5);
+    drain();
+    restart();
+    Files.move(top.resolve("current"), top.resolve("run1"));
+    Files.createDirectory(top.resolve("current"));
+    write(5);
+    rotate("fw.log.1");
+    write(0);
+    Files.move(top.resolve("current"), top.resolve("run2"));
+    Files.createDirectory(top.resolve("current"));
+    write(5);
+    drain();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @Test
+  void theGapOfAnEmptyFileBeginsWithThatFile() throws Exception {
+    fileMillis = options.clock().millis() - 60_000;
+    write(0);
+    long since = fileMillis;
+    drain();
+    restart();
+    rotate("../far/away/fw.log.1");
+    write(0);
+    drain();
+    try (Snapshot snapshot = store.pin()) {
+      long early = 1_000 * (since - Gap.LONGEST_LAG.toMillis() - 1_000);
+      assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, new Period(0, early))).getGapsList())
+          .isEmpty();
+      assertThat(
+              snapshot
+                  .covered(() -> Map.of(Table.FIREWALL, new Period(0, 1_000 * since)))
+                  .getGapsList())
+          .hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "old/fw.log.1, 5",
+    "old/fw.log.1, 0",
+    "before, 5",
+    "../far/away/fw.log, 5",
+    "../far/away/fw.log, 0"
+  })
+  void theEmptyFileThatARotationLeftIsMovedWhileThePeerIsDown(String name, int later)
+      throws Exception {
+    write(5);
+    drain();
+    rotate("fw.log.1");
+    write(0);
+    drain();
+    restart();
+    write(5);
+    rotate(name);
+    write(later);
+    drain();
+    boolean isFar = name.contains("far");
+    assertStored(IntStream.range(0, written).filter(line -> !isFar || line / 5 != 1));
+    assertThat(status.trouble().isPresent()).isEqualTo(isFar);
+  }
+
+  @Test
+  void aLaterRotationIsNotTakenForTheFileThatWasEmpty() throws Exception {
+    loseAnEmptyFileByTwoRotations();
+    drain();
+    assertStored(IntStream.range(5, 15));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @Test
+  @ExpectedFailure("empty-file-was-rotated-away-unseen")
+  void aLaterArchiveIsNotTakenForTheFileThatWasEmpty() throws Exception {
+    compress(loseAnEmptyFileByTwoRotations());
+    drain();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  private Path loseAnEmptyFileByTwoRotations() throws IOException {
+    write(0);
+    drain();
+    restart();
+    write(5);
+    Path first = rotate("fw.log.2");
+    write(5);
+    Path second = rotate("fw.log.1");
+    write(5);
+    Files.delete(first);
+    return second;
+  }
+
+  @Test
+  @ExpectedFailure("empty-file-was-rotated-away-unseen")
+  void aFileThatWasEmptyIsCopiedFarAwayAndTruncated() throws Exception {
+    write(0);
+    drain();
+    restart();
+    write(5);
+    Files.writeString(live, "");
+    write(5);
+    drain();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileInAnotherFolderGainsLinesAndMovesOn(boolean compressed) throws Exception {
+    fileMillis = System.currentTimeMillis() - 20_000;
+    write(5);
+    drain();
+    Path old = rotate("old/fw.log.1");
+    write(5);
+    drain();
+    restart();
+    written += 5;
+    dated(Files.writeString(old, lines(10, 15), APPEND));
+    if (compressed) {
+      compress(old);
+    } else {
+      Files.move(old, old.resolveSibling("fw.log.2"));
+      rotate("old/fw.log.1");
+    }
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  @ExpectedFailure("late-lines-of-a-rotated-file-were-lost")
+  void aSecondWriterGoesOnInAFileThatWasMovedFarAway() throws Exception {
+    write(5);
+    drain();
+    Path old = rotate("../far/away/fw.log.1");
+    write(5);
+    drain();
+    written += 5;
+    dated(Files.writeString(old, lines(10, 15), APPEND));
+    assertEachLineOnce();
   }
 
   @Test
