@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,6 +28,7 @@ public final class UnstoredGaps {
 
   private static final int TIMES_BYTES = 2 * Long.BYTES;
   private static final int NOTE_BYTES = TIMES_BYTES + Integer.BYTES;
+  private static final int WHOLE_BYTES = NOTE_BYTES + 2 * Integer.BYTES;
 
   private final Path file;
   private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
@@ -66,10 +68,13 @@ public final class UnstoredGaps {
       long made = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
       return Optional.of(Outage.since(made, 0));
     }
-    // Release 0.2.0 noted no lead.
-    int lead = note.remaining() == NOTE_BYTES + Integer.BYTES ? note.getInt(NOTE_BYTES) : 0;
+    // Release 0.2.0 noted no lead or lag.
+    note = ByteBuffer.wrap(Arrays.copyOf(note.array(), WHOLE_BYTES));
     return Optional.of(
-        new Outage(Gap.notListening(note.getLong(), note.getLong()), Math.max(0, lead)));
+        new Outage(
+            Gap.notListening(note.getLong(), note.getLong()),
+            Math.max(0, note.getInt(NOTE_BYTES)),
+            Math.max(0, note.getInt(NOTE_BYTES + Integer.BYTES))));
   }
 
   /**
@@ -80,10 +85,10 @@ public final class UnstoredGaps {
   public synchronized void note(Outage outage) throws IOException {
     Gap atRisk = outage.atRisk();
     ByteBuffer note =
-        ByteBuffer.allocate(NOTE_BYTES + Integer.BYTES)
-            .putLong(atRisk.fromMillis())
-            .putLong(atRisk.toMillis());
-    note.putInt(checksum(note)).putInt(Math.toIntExact(outage.leadMillis()));
+        ByteBuffer.allocate(WHOLE_BYTES).putLong(atRisk.fromMillis()).putLong(atRisk.toMillis());
+    note.putInt(checksum(note))
+        .putInt(Math.toIntExact(outage.leadMillis()))
+        .putInt(Math.toIntExact(outage.lagMillis()));
     Files.write(file, note.array(), CREATE, WRITE);
     if (noted == null || atRisk.fromMillis() < noted.fromMillis()) {
       DurableFiles.sync(file);

@@ -63,12 +63,12 @@ final class Unstored {
   /** And the most by which it has followed it. */
   private long leadMillis;
 
-  private long formerLeadMillis;
+  private Outage former = Outage.since(0, 0);
   private final long beganNanos = System.nanoTime();
 
   /** Takes over what was known of the senders before an outage. */
   synchronized void resumeAfter(Outage outage) {
-    formerLeadMillis = Math.max(formerLeadMillis, outage.leadMillis());
+    former = former.and(outage);
   }
 
   synchronized void lost(Gap gap) {
@@ -151,21 +151,24 @@ final class Unstored {
 
   /** What would be missing if the peer ended now, with the records that are about to come. */
   synchronized Outage atRisk(long nowMillis) {
-    Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
+    long lag = known(lagMillis, former.lagMillis());
+    Gap coming = Gap.notListening(nowMillis - lag - USUAL_WAIT.toMillis(), nowMillis);
     return new Outage(
-        Streams.concat(missed(), overdue(), waiting()).reduce(coming, Gap::and), knownLeadMillis());
+        Streams.concat(missed(), overdue(), waiting()).reduce(coming, Gap::and),
+        known(leadMillis, former.leadMillis()),
+        lag);
   }
 
   /** No record may have come yet to show how late they are. */
   private Gap byRecordTimes(Gap ofArrival) {
     return ofArrival
-        .reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()))
-        .reachingAhead(knownLeadMillis());
+        .reachingBack(Math.max(known(lagMillis, former.lagMillis()), Gap.LONGEST_LAG.toMillis()))
+        .reachingAhead(known(leadMillis, former.leadMillis()));
   }
 
-  private long knownLeadMillis() {
+  private long known(long ofThisRun, long ofFormerRun) {
     boolean remembers = System.nanoTime() - beganNanos < FORMER_RUN_COUNTS_FOR.toNanos();
-    return Math.max(leadMillis, remembers ? formerLeadMillis : 0);
+    return Math.max(ofThisRun, remembers ? ofFormerRun : 0);
   }
 
   /** The times at which any unread records arrived, if that may be unusually long ago. */

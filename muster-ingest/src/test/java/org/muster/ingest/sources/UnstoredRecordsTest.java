@@ -148,7 +148,7 @@ class UnstoredRecordsTest {
     long tomorrow = 1_000L * (now + 86_400);
     store
         .unstoredGaps()
-        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0));
+        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0, 0));
     stop();
     long whileDown = System.currentTimeMillis();
     open(logs, StoreLimits.DEFAULT);
@@ -168,6 +168,20 @@ class UnstoredRecordsTest {
       assertThat(causesAt(whileListening)).containsExactly("not_listening");
     }
     assertThat(store.head().sequence()).isOne();
+  }
+
+  @Test
+  void aRunThatHearsNothingRemembersHowLateFlowsAre() throws Exception {
+    listen(LogFormat.NETFLOW);
+    sendFlowThatBegan(now - 600);
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    assertThat(store.unstoredGaps().lastNote().orElseThrow().atRisk().fromMillis())
+        .isLessThan(System.currentTimeMillis() - 600_000);
   }
 
   @Test
