@@ -148,7 +148,7 @@ class UnstoredRecordsTest {
     long tomorrow = 1_000L * (now + 86_400);
     store
         .unstoredGaps()
-        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0));
+        .note(new Outage(Gap.notListening(knewLag ? 1_000L * now : tomorrow, tomorrow), 0, 0));
     stop();
     long whileDown = System.currentTimeMillis();
     open(logs, StoreLimits.DEFAULT);
@@ -168,6 +168,20 @@ class UnstoredRecordsTest {
       assertThat(causesAt(whileListening)).containsExactly("not_listening");
     }
     assertThat(store.head().sequence()).isOne();
+  }
+
+  @Test
+  void aRunThatHearsNothingRemembersHowLateFlowsAre() throws Exception {
+    listen(LogFormat.NETFLOW);
+    sendFlowThatBegan(now - 600);
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    assertThat(store.unstoredGaps().lastNote().orElseThrow().atRisk().fromMillis())
+        .isLessThan(System.currentTimeMillis() - 600_000);
   }
 
   @Test
@@ -200,6 +214,29 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFLOW);
     assertThat(causesAt(1_000L * (now + 120))).containsOnly("not_listening");
     assertThat(causesAt(System.currentTimeMillis() + 121_000)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the listener is removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRunThatHearsNothingRemembersThatASenderIsAhead(boolean removed) throws Exception {
+    Sources.Listener listener =
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+    send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    long leadMillis = 1_000L * (now + 120) - System.currentTimeMillis();
+    if (removed) {
+      listener.close();
+    }
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    await().until(() -> causesAt(System.currentTimeMillis() + leadMillis).isEmpty());
+    stop();
+    long lostMillis = System.currentTimeMillis() + leadMillis;
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(lostMillis)).containsOnly("not_listening");
   }
 
   @ParameterizedTest(name = "over TCP: {0}, with a time: {1}")
