@@ -481,6 +481,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A capture with a repeated datagram that 0.2.0 imported is held when it is imported again](old-capture-with-a-copied-datagram-is-held.md)
 - [Questions with long lists waited past their deadlines](waiting-lists-outlasted-their-deadlines.md)
 - [A scoped question left out a site behind a cut that nobody had noticed](site-behind-an-unnoticed-cut-was-left-out.md)
 - [An `as_of` beyond the calendar got a 500](time-beyond-the-calendar-got-a-500.md)
