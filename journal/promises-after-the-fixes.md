@@ -14,7 +14,7 @@ One row that its model gets wrong fails every check of exactness, so it could no
 which its model forgot with the disk, and it did not yet know the 503. With those two corrected, the same record passed 88, and no answer was wrong.
 The last failure is the checker's own: it missed the forgery "erased lines read again", as the unchanged one had.
 
-**That copy was less strict.** An independent model reader found three ways, and each has been closed:
+**That copy was less strict.** An independent model reader found three ways, which we narrowed:
 
 | it | now |
 | --- | --- |
@@ -23,3 +23,6 @@ The last failure is the checker's own: it missed the forgery "erased lines read 
 | Knew an erased record without its ports | It knows a shipped one by its whole text |
 
 With seed 5521, on the merge of 2ffd85940, 87 promises held and none failed.
+
+**A second reader still finds it less strict.** It takes a site's own count of held records on trust, accepts a `malformed` gap at any time after a bad batch, and demands neither gap.
+It still accepts a 507 for a shipment, and knows an erased imported row without its ports. The first table's last row no longer holds.
