@@ -12,3 +12,5 @@ The rest of the time that a cold or starved process needs to accept and read a r
 **Fix.** Over HTTP, the deadline runs from when the kernel got the request's last byte (`TCP_INFO`). For that the port is served by epoll, as links already were. A question that has waited unread for over half of its time gets a 429.
 
 **Cost.** Such a question might still have been answered in the rest. Without epoll, as on macOS, and on the PostgreSQL port, only `PauseDetector` applies, as before.
+
+**Attempt to break it**, by an independent model tester of the fixes. A pause was taken off twice, which is fixed, and shown only by the tester's script. A body that is larger than the socket's buffer gets its last byte after the pause, so its reply can still be late.

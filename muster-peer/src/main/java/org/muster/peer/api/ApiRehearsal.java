@@ -32,7 +32,8 @@ public final class ApiRehearsal implements Questions {
 
   public static void run(HttpServer.Settings settings) {
     Routes routes = new Routes(_ -> Optional.of(new Caller("rehearsal", Set.of(Caller.Right.ASK))));
-    QueryCalls.addTo(routes, new ApiRehearsal(), new LargeRequests(Runnable::run), Runnable::run);
+    QueryCalls.addTo(
+        routes, new ApiRehearsal(), new LargeRequests(Runnable::run), Runnable::run, () -> 0);
     HttpServer.rehearse(settings, routes, REQUEST.getBytes(UTF_8));
   }
 

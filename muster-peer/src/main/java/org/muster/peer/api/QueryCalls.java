@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
@@ -35,6 +36,7 @@ public final class QueryCalls {
   private final Questions questions;
   private final LargeRequests large;
   private final LocalPages pages;
+  private final LongSupplier presumedWaitMillis;
 
   /**
    * The streamed queries, by their handles. A handle is random, so only the client that was given
@@ -42,15 +44,23 @@ public final class QueryCalls {
    */
   private final Map<String, CompletableFuture<Verdict>> watched = new ConcurrentHashMap<>();
 
-  private QueryCalls(Questions questions, LargeRequests large, LocalPages pages) {
+  private QueryCalls(
+      Questions questions, LargeRequests large, LocalPages pages, LongSupplier presumedWaitMillis) {
     this.pages = pages;
+    this.presumedWaitMillis = presumedWaitMillis;
     this.large = large;
     this.questions = questions;
   }
 
+  /** Adds the calls. The questions take their presumed wait off a deadline by themselves. */
   public static void addTo(
-      Routes routes, Questions questions, LargeRequests large, Executor pageThreads) {
-    QueryCalls calls = new QueryCalls(questions, large, new LocalPages(pageThreads));
+      Routes routes,
+      Questions questions,
+      LargeRequests large,
+      Executor pageThreads,
+      LongSupplier presumedWaitMillis) {
+    QueryCalls calls =
+        new QueryCalls(questions, large, new LocalPages(pageThreads), presumedWaitMillis);
     routes.add("POST /v1/queries", Right.ASK, LargeRequests.MAX_BYTES, calls::ask);
     routes.add("DELETE /v1/queries/{handle}", Right.ASK, calls::cancel);
     routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch);
@@ -75,7 +85,9 @@ public final class QueryCalls {
           }
           turnAwayIfOver(waited, PROMPT.plusMillis(question.terms().getDeadlineMillis() / 2));
           // The time that a question waited, and took to read, counts against its deadline.
-          Duration taken = Duration.ofNanos(System.nanoTime() - arrivedAt);
+          Duration taken =
+              Duration.ofNanos(System.nanoTime() - arrivedAt)
+                  .minusMillis(question.isLocal() ? 0 : presumedWaitMillis.getAsLong());
           ask(call.exchange(), taken.compareTo(PROMPT) < 0 ? question : question.after(taken));
         });
   }

@@ -46,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
   private final ChannelGroup connections;
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
 
-  /** Starts listening. The event loops must be of the NIO kind. */
+  /** Starts listening. The event loops must use {@link EventLoops#sockets}. */
   public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
       throws IOException {
     connections = new DefaultChannelGroup(threads.next(), true);

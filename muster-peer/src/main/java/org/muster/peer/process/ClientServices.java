@@ -99,7 +99,12 @@ final class ClientServices {
                 questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads));
     logged = new RecordedQuestions(parts.metrics().measure(routed, configuration.site()), history);
     LargeRequests large = new LargeRequests(resources.listThreads);
-    QueryCalls.addTo(routes, logged, large, resources.exportThreads);
+    QueryCalls.addTo(
+        routes,
+        logged,
+        large,
+        resources.exportThreads,
+        resources.pauseDetector::presumedWaitMillis);
     ListCalls.addTo(routes, large);
     ContextCalls.addTo(routes, parts.networks(), large);
     ExportCalls.addTo(routes, logged, resources.exportThreads);

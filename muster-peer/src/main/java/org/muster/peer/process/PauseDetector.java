@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  * starved machine. A request that is read just afterwards may have been waiting all that time.
  */
 final class PauseDetector {
+  /** The most that a question is taken to have waited before it was read. */
+  private static final long MOST_WAITED_MILLIS = 1_000;
+
   private static final long GAP_MILLIS = 200;
 
   private volatile long beatAtNanos = System.nanoTime();
@@ -21,8 +24,8 @@ final class PauseDetector {
    * Returns the length of a pause that has only just ended. It works even if the overdue heartbeat
    * has not run yet.
    */
-  long standstillMillis() {
-    return Math.max(overdueMillis(), lastBeatLateMillis);
+  long presumedWaitMillis() {
+    return Math.min(MOST_WAITED_MILLIS, Math.max(overdueMillis(), lastBeatLateMillis));
   }
 
   private void beat() {

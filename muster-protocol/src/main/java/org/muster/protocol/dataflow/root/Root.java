@@ -62,9 +62,6 @@ final class Root implements Cancellable {
   /** The layout is fixed once this share of the members is sealed. */
   private static final double SAMPLE = 1 / 8.0;
 
-  /** A scout may go on without this share of the members, rounded up, if they are slow. */
-  private static final double SCOUTS_MAY_LACK = 1 / 4.0;
-
   /**
    * How long a split group's old aggregator is kept, so that its sites go on computing until the
    * new aggregators have asked.
@@ -228,8 +225,7 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING
-        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose() || hasScoutedEnough())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
@@ -246,27 +242,6 @@ final class Root implements Cancellable {
       }
     }
     return silent <= FewSites.among(sitesOf(offers()));
-  }
-
-  /**
-   * A site that is slow for a scout is as slow for the pass that answers, and may have time for
-   * only one. But a giant is awaited, since it would send all its rows if the hint were poor.
-   */
-  private boolean hasScoutedEnough() {
-    if (!query.getScout()) {
-      return false;
-    }
-    int members = context.addressed(query).size();
-    if (members - sitesOf(offers()) > Math.ceil(SCOUTS_MAY_LACK * members)
-        || !turn.hasAwaitedTheSlowest()) {
-      return false;
-    }
-    Choice choice = choose();
-    Roster roster = context.overlay().roster();
-    return choice.objection(query.getTerms()).isEmpty()
-        && choice.manifest().getMissingList().stream()
-            .filter(site -> site.getReason() == MissingSite.Reason.LATE)
-            .noneMatch(site -> roster.find(site.getSite()).filter(Member::giant).isPresent());
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */

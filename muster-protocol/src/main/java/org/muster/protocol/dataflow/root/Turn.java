@@ -19,14 +19,10 @@ final class Turn {
 
   private static final long LAST_SEAL_MILLIS = 750;
 
-  /** The slowest sites are awaited for at least this share of the time. */
-  private static final double LEAST_GRACE_SHARE = 1 / 8.0;
-
   private final Job job;
   private final Admission admission;
   private final Timetable timetable;
   private final long startedAt;
-  private long graceEndsAt = Long.MAX_VALUE;
 
   Turn(Job job, Timetable timetable) {
     this.job = job;
@@ -41,16 +37,6 @@ final class Turn {
         Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
     return job.hasReached(timetable.chooseBy())
         && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
-  }
-
-  /**
-   * Whether the last sites have had their grace, which begins with the first call. They get as long
-   * again as the others took, or more.
-   */
-  boolean hasAwaitedTheSlowest() {
-    long least = (long) (LEAST_GRACE_SHARE * (timetable.replyBy() - startedAt));
-    graceEndsAt = Math.min(graceEndsAt, job.now() + Math.max(least, job.now() - startedAt));
-    return job.hasReached(graceEndsAt) && !isQueued();
   }
 
   /** Says who is at fault, if the turn cannot come in time. */
