@@ -1,6 +1,6 @@
 # A shipper's retry of one record was held
 
-**Fixed.** A broken promise. An independent model tester of the fixes found it. It came with [the fix for equal batches](shipped-records-counted-wrongly.md), and was never released.
+**Partly fixed.** A broken promise. An independent model tester of the fixes found it. It came with [the fix for equal batches](shipped-records-counted-wrongly.md), and was never released.
 
 **How it showed.** Without an `Idempotency-Key`, the retry of a batch of one record got another reply, and left a held record. A quiet site's batches are mostly such.
 
@@ -19,3 +19,7 @@
 **Test.** `ShipmentTest.theRetryOfOneWrappedLineGetsTheFirstReply` and `oneBareLineThatComesAgainIsHeldOnlyIfItsClockCountsSeconds`. `ShippersIT.eachShippersBatchOfOneInstantIsStoredOnceHoweverOftenItIsSent` and `aFloodThatIsSentLineByLineIsNoRetry`.
 
 **Cost.** Two equal bare lines of one millisecond count once if each is sent alone, on a connection of its own. Those are the very requests of a retry. The manual's syslog-ng, Vector and Fluent Bit stamp each line, so they cannot send them.
+
+**Attempt to break it**, by an independent model tester of the fixes. A stamp that was padded with zeros, or any member named `received`, passed for microseconds, so an acknowledged equal line was dropped. Now the digits after the millisecond must be neither 000 nor 999: `ShipmentTest.aCoarseStampDoesNotMakeAnEqualLineARetry`. So up to one true retry in 500 is held.
+
+**Still open.** The two bare lines: `ShipmentTest.twoEqualBareLinesOfOneMillisecondAreBothKept` is expected to fail. Keeping the second means holding every such retry too, which was this bug.

@@ -22,7 +22,12 @@ public final class Wrapper {
   public static final ImmutableList<String> STAMPS =
       ImmutableList.of("@timestamp", "timestamp", "date");
 
-  private static final Pattern MICROSECONDS = Pattern.compile("[.,]\\d{4}");
+  /** Zeros may only pad a coarser clock's stamp, and nines may be its rounding error. */
+  private static final String FINE_FRACTION = "\\d{3}(?!999)0{0,2}[1-9]";
+
+  private static final Pattern MICROSECONDS =
+      Pattern.compile("(\\d{6}|:\\d\\d)[.,]" + FINE_FRACTION);
+  private static final Pattern RECEIVED = Pattern.compile("(?=\\d{6}$)" + FINE_FRACTION);
 
   private final ObjectNode object;
 
@@ -79,7 +84,7 @@ public final class Wrapper {
    */
   public boolean hasSerial() {
     return offset() != null
-        || object.has("received")
+        || RECEIVED.matcher(member("received").asText()).lookingAt()
         || STAMPS.stream()
             .map(this::member)
             .anyMatch(

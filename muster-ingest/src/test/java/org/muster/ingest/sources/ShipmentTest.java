@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
@@ -207,6 +208,22 @@ class ShipmentTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"date\":\"2026-03-01T10:00:00.000000Z\"",
+        "\"date\":1772359200.1229999",
+        "\"date\":\"01.03.2026 10:00:00\"",
+        "\"received\":1772359200",
+        "\"received\":\"000000\""
+      })
+  void aCoarseStampDoesNotMakeAnEqualLineARetry(String member) throws IOException {
+    String record = "{\"log\":\"%s fw %s\",%s}".formatted(yesterday, PACKET.formatted(1), member);
+    ship(record, LogFormat.NETFILTER, "log", at(now));
+    ship(record, LogFormat.NETFILTER, "log", at(now));
+    assertThat(store.head().heldRecords()).isOne();
+  }
+
+  @ParameterizedTest
   @CsvSource({"250, 0", "0, 1"})
   void oneBareLineThatComesAgainIsHeldOnlyIfItsClockCountsSeconds(int millis, int held)
       throws Exception {
@@ -215,6 +232,15 @@ class ShipmentTest {
     ship(line, LogFormat.NETFILTER, null, at(now));
     assertThat(SampleRows.count(store, Table.FIREWALL)).isOne();
     assertThat(store.head().heldRecords()).isEqualTo(held);
+  }
+
+  @Test
+  @ExpectedFailure("retry-of-one-record-was-held")
+  void twoEqualBareLinesOfOneMillisecondAreBothKept() throws Exception {
+    String line = yesterday.plusMillis(250) + " fw " + PACKET.formatted(1);
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    assertThat(SampleRows.count(store, Table.FIREWALL) + store.head().heldRecords()).isEqualTo(2);
   }
 
   @Test
