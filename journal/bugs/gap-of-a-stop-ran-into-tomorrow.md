@@ -1,6 +1,6 @@
 # A clock that had been ahead left a gap that ran into tomorrow
 
-**Fixed.** A wrong gap. An independent model tester suspected it.
+**Partly fixed.** A wrong gap. An independent model tester suspected it.
 
 **How it showed.** A peer was stopped under a clock that was a day ahead, and started under the right one. Every answer of the next day had a `not_listening` gap. If no record had come meanwhile, the stop itself had none.
 
@@ -11,3 +11,7 @@
 **Test.** `UnstoredRecordsTest.aStopUnderAClockThatWasAheadIsAGapThatEndsNow`.
 
 **Cost.** The gap also covers the time for which the clock was wrong. It is still dated by the clock at the start, so one that is behind then misplaces it.
+
+**Attempt to break it**, by an independent model tester of the fixes. A peer that starts under a clock that is a day ahead stores a gap that ends tomorrow, and it stays once the clock is right.
+
+**Still open.** `UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` is expected to fail. Cutting stored gaps at a later start was considered and not built. The peer cannot tell which of the two clocks was wrong, so one that is behind would erase true gaps, which is worse than a needless one.

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -155,6 +156,18 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFILTER);
     assertThat(causesAt(whileDown)).containsExactly("not_listening");
     assertThat(causesAt(System.currentTimeMillis() + 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("gap-of-a-stop-ran-into-tomorrow")
+  void aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture() throws Exception {
+    Gap ofThatStart = Gap.notListening(1_000L * now, 1_000L * (now + 86_400));
+    store.append(SampleRows.flows(0, 1).withRemarks(List.of(ofThatStart)));
+    store.unstoredGaps().note(Outage.since(ofThatStart.toMillis(), 0));
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFILTER);
+    assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
   }
 
   @Test
