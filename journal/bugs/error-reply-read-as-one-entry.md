@@ -13,3 +13,6 @@ Making every list that shrinks much wait for its operator was rejected, since fe
 **Test.** `BlocklistsTest.anErrorReplacesNeitherACopyNorAFile`, `anErrorIsNoFirstCopy` and `ImporterTest.aFailedDownloadIsNotImportedAsItsList`. `aListMayShrinkAndHaveWords` and `aFeedOfNamesAndAddressesGoesOn` guard the other side.
 
 **Cost.** A list of just one address must set its words off by `#`, `;`, a tab or a bare comma. A reply that is nothing but an address is a list.
+
+**Attempt to break it**, by an independent model tester of the fixes. An error was still imported under a new name, or after a list with no last newline, while an unchanged list of one entry with words was refused. Now a doubtful text is refused once the site has had any list, unless the last import had that text: `ImporterTest.anErrorUnderANewNameIsNotImportedEither`, `aListThatReadsLikeAnErrorCanBeImportedAgain`.
+An address with `/32`, and a plain page with two addresses, also passed. Now up to four addresses are in doubt if malformed lines, with words among them, outnumber them. The wording is still all there is to judge by: a file or import whose error is worded as a list is taken for one.

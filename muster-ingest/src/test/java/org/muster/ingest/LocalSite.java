@@ -29,7 +29,8 @@ import org.muster.store.Snapshot;
 public record LocalSite(SiteStore store) implements Importer.Site {
   @Override
   public Map<String, String> positions(Collection<String> names) throws IOException {
-    return store.positions(names.stream().filter(ImportedRecords::mayAskFor).toList());
+    return ListEndings.positionsIn(store)
+        .positions(names.stream().filter(ImportedRecords::mayAskFor).toList());
   }
 
   @Override

@@ -59,9 +59,11 @@ public final class Transaction {
   public Receipt append(LogBatch batch) throws SQLException, StoreException {
     int first = lines.size();
     open.ledger().checkReplaced(batch.bookmark());
-    if (WithdrawnLines.isWithdrawnList(connection(), batch)) {
-      return append(
-          LogBatch.of(Table.FLOWS, List.of()).withBookmark(batch.bookmark()).from(batch.origin()));
+    Bookmark version = batch.bookmark();
+    if (version != null && WithdrawnLines.isWithdrawnList(connection(), batch)) {
+      Bookmark keptOut =
+          new Bookmark(version.source(), version.position() + WithdrawnLines.KEPT_OUT);
+      return append(LogBatch.of(Table.FLOWS, List.of()).withBookmark(keptOut).from(batch.origin()));
     }
     long sequence = nextSequence();
     SortedRemarks remarks = new SortedRemarks(batch, sequence);

@@ -21,6 +21,9 @@ import org.muster.store.WithdrawalMessages.Bar;
  * restore or under a new name. An import is asked for, so nothing is kept from it.
  */
 public final class WithdrawnLines {
+  /** Is added to the bookmark of a blocklist that is not stored, since it was withdrawn. */
+  public static final String KEPT_OUT = " withdrawn";
+
   private WithdrawnLines() {}
 
   /** Returns a test that tells which of a follower's records have been withdrawn. */

@@ -80,6 +80,7 @@ public final class Importer implements RecordSink {
   private long doubtfulCopies;
   private boolean unterminated;
   private boolean hasGaps;
+  private boolean siteHasAList;
   private @Nullable ListEndings endings;
   private ListWording wording = new ListWording();
   private ImportedLog log;
@@ -193,17 +194,16 @@ public final class Importer implements RecordSink {
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
     if (format == LogFormat.BLOCKLIST && endings == null) {
-      endings =
-          new ListEndings(
-              site.positions(List.of(ListEndings.OF_IMPORTS))
-                  .getOrDefault(ListEndings.OF_IMPORTS, ""));
+      String marks = site.positions(List.of(ListEndings.OF_IMPORTS)).get(ListEndings.OF_IMPORTS);
+      siteHasAList = marks != null;
+      endings = new ListEndings(marks == null ? "" : marks);
     }
     try (InputStream in = Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
     if (endings != null) {
-      endings.checkIsAList(path, wording);
+      endings.checkIsAList(path, wording, siteHasAList);
       FileRecord last = log.end(true);
       endings.finishFile(path, unterminated, last == null ? List.of() : last.remarks(), this);
     }

@@ -4,8 +4,10 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +19,7 @@ import org.muster.store.HeldRecord;
 import org.muster.store.LogBatch;
 import org.muster.store.Remark;
 import org.muster.store.Remarks;
+import org.muster.store.SiteStore;
 
 /**
  * Decides about a blocklist's last address, if that lacks its newline and could take another digit.
@@ -27,15 +30,26 @@ public final class ListEndings {
   /** The bookmark that imports of blocklists share. */
   public static final String OF_IMPORTS = "imported blocklists";
 
-  private final List<String> hadNewline;
-  private final Set<String> haveHadNewline = new TreeSet<>();
+  private final List<String> lastMarks;
+  private final Set<String> marks = new TreeSet<>();
   private final List<Remark> held = new ArrayList<>();
 
   /**
-   * @param marks what {@link #marks} gave for the last list
+   * @param last what {@link #marks} gave for the last list
    */
-  public ListEndings(String marks) {
-    hadNewline = Splitter.on(' ').splitToList(marks);
+  public ListEndings(String last) {
+    lastMarks = Splitter.on(' ').splitToList(last);
+  }
+
+  /** Returns positions for an import. {@link #OF_IMPORTS} has one if the site has had any list. */
+  public static KnownLog.Finder positionsIn(SiteStore store) {
+    return names -> {
+      Map<String, String> positions = new HashMap<>(store.positions(names));
+      if (names.contains(OF_IMPORTS) && store.head().blocklistSequence() > 0) {
+        positions.putIfAbsent(OF_IMPORTS, "");
+      }
+      return positions;
+    };
   }
 
   /** Throws an {@link IllegalArgumentException} unless an import could have sent the notes. */
@@ -46,14 +60,20 @@ public final class ListEndings {
         .from(ImportedRecords.origin(notes.getFile(), notes.getImportId()));
   }
 
-  /** Throws if an imported file is no list, or may be a failed download of one. */
-  public void checkIsAList(Path file, ListWording wording) throws IOException {
+  /**
+   * Throws if an imported file is no list, or may be a failed download of one.
+   *
+   * @param siteHasAList if so, a doubtful text passes only if the last import had it too
+   */
+  public void checkIsAList(Path file, ListWording wording, boolean siteHasAList)
+      throws IOException {
+    String text = HexFormat.of().toHexDigits(FileRecord.hash(wording.outline()));
+    boolean isHarmless = wording.hasEntries() && (!siteHasAList || lastMarks.contains(text));
+    wording.doubt().ifPresent(_ -> marks.add(text));
     Optional<String> flaw =
         wording.isAllMalformed()
             ? Optional.of("is no blocklist")
-            : wording
-                .doubt()
-                .filter(_ -> !wording.hasEntries() || hadNewline.contains(markOf(file)));
+            : wording.doubt().filter(_ -> !isHarmless);
     if (flaw.isPresent()) {
       throw new IOException(
           "%s %s, so the site's own has been left as it was.".formatted(file, flaw.get()));
@@ -68,8 +88,8 @@ public final class ListEndings {
   /** Holds the file's last entry, or gives it to the sink after all. */
   public void finishFile(Path file, boolean unterminated, List<Remark> inDoubt, RecordSink sink) {
     String mark = markOf(file);
-    if (!unterminated || hadNewline.contains(mark)) {
-      haveHadNewline.add(mark);
+    if (!unterminated || lastMarks.contains(mark)) {
+      marks.add(mark);
       held.addAll(inDoubt);
     } else if (!inDoubt.isEmpty() && inDoubt.getLast() instanceof HeldRecord entry) {
       entry.rows().forEach(sink::row);
@@ -84,8 +104,8 @@ public final class ListEndings {
     return List.copyOf(held);
   }
 
-  /** Names the files that have ended in a newline, in one line. */
+  /** Names the files that have ended in a newline, and the doubtful texts, in one line. */
   public String marks() {
-    return String.join(" ", haveHadNewline);
+    return String.join(" ", marks);
   }
 }

@@ -13,10 +13,16 @@ public final class ListWording {
   /** One address, and words that no tab, bare comma or remark's sign sets apart from it. */
   private static final Pattern SENTENCE =
       Pattern.compile(
-          "[\\s\"']*+[\\p{XDigit}.:]++[^\\s#;/\\p{L}]*+ [^#;\t]*?[\\p{L}&&[^\\p{XDigit}to]]");
+          "[\\s\"']*+[\\p{XDigit}.:]++((?<=\\.\\d{1,3})/32|/128)?[^\\s#;/\\p{L}]*+ [^#;\t]*?[\\p{L}&&[^\\p{XDigit}to]]");
+
+  private static final Pattern WORDS = Pattern.compile("\\p{L} +\\w");
+
+  /** An error may name its client, its server, and proxies between them. */
+  private static final int MOST_ADDRESSES_OF_AN_ERROR = 4;
 
   private long entries;
-  private boolean firstIsASentence;
+  private String firstEntry = "";
+  private boolean hasWords;
   private long otherLines;
   private boolean isMarkup;
   private String line = "";
@@ -30,7 +36,7 @@ public final class ListWording {
   /** Says that the present line gives a row. */
   public void entry() {
     if (!lineIsAnEntry && ++entries == 1) {
-      firstIsASentence = SENTENCE.matcher(line).lookingAt();
+      firstEntry = line;
     }
     lineIsAnEntry = true;
   }
@@ -46,6 +52,7 @@ public final class ListWording {
   /** Says that the present line is malformed. */
   public void malformed() {
     otherLines += lineIsAnEntry ? 0 : 1;
+    hasWords = hasWords || WORDS.matcher(line).find();
     isMarkup |= entries == 0 && line.stripLeading().startsWith("<");
   }
 
@@ -54,10 +61,16 @@ public final class ListWording {
     if (line.isBlank() && entries + otherLines == 0) {
       return Optional.of("is empty (to empty a list, leave a comment in it)");
     }
-    if (isOneAddressAmidWords() || (isMarkup && isMostlyMalformed())) {
+    boolean isPage = isMarkup || (hasWords && entries <= MOST_ADDRESSES_OF_AN_ERROR);
+    if (isOneAddressAmidWords() || (isPage && isMostlyMalformed())) {
       return Optional.of("reads like a server's error (if it is a list, put its words after a #)");
     }
     return Optional.empty();
+  }
+
+  /** Is equal for two readings of one text. */
+  String outline() {
+    return entries + " " + otherLines + " " + firstEntry;
   }
 
   public boolean hasEntries() {
@@ -73,6 +86,6 @@ public final class ListWording {
   }
 
   public boolean isOneAddressAmidWords() {
-    return entries == 1 && (firstIsASentence || otherLines > 0);
+    return entries == 1 && (SENTENCE.matcher(firstEntry).lookingAt() || otherLines > 0);
   }
 }

@@ -19,6 +19,7 @@ import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
+import org.muster.store.WithdrawnLines;
 
 /** Keeps the site's blocklist equal to the union of some files. */
 final class BlocklistLoader {
@@ -105,6 +106,15 @@ final class BlocklistLoader {
     loaded = position.substring(0, position.lastIndexOf('\n') + 1);
     marks = position.substring(loaded.length());
     knowsBookmark = true;
+    if (isKeptOut()) {
+      status.missing(
+          "this very list was withdrawn, and is not loaded: change it, or import it",
+          UNTIL_THE_NEXT_LIST);
+    }
+  }
+
+  private boolean isKeptOut() {
+    return marks.endsWith(WithdrawnLines.KEPT_OUT);
   }
 
   /** A list that was imported or posted does not go with the last file. */
@@ -141,7 +151,7 @@ final class BlocklistLoader {
     }
   }
 
-  /** Returns false if the files have changed meanwhile, or others are wanted. */
+  /** Returns false if the files have changed meanwhile, others are wanted, or it was withdrawn. */
   private synchronized boolean commit(RowList list, ListEndings endings, String version)
       throws IOException {
     if (!version.equals(versions.of(files))) {
@@ -152,14 +162,12 @@ final class BlocklistLoader {
             .withRemarks(endings.held())
             .withBookmark(new Bookmark(SOURCE, version + endings.marks()))
             .from(origin()));
-    marks = endings.marks();
-    loaded = version;
-    return true;
+    readBookmark();
+    return !isKeptOut();
   }
 
   /** A download that fails tends to leave an error page, or nothing, in a list's place. */
   private BlocklistFile read(Path file, RowList list) throws IOException {
-
     BlocklistFile found;
     try {
       found = reading.call(() -> BlocklistFile.read(file, list.rows::add, status));

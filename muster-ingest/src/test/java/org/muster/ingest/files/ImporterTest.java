@@ -39,12 +39,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.LogBatch;
 import org.muster.store.Retention;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -333,6 +336,30 @@ class ImporterTest {
     Files.writeString(list, body);
     assertThatThrownBy(() -> load(LogFormat.BLOCKLIST, list)).hasMessageContaining("as it was");
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+  }
+
+  @ParameterizedTest(name = "the list in force was imported: {0}")
+  @ValueSource(booleans = {true, false})
+  void anErrorUnderANewNameIsNotImportedEither(boolean imported) throws Exception {
+    if (imported) {
+      load(LogFormat.BLOCKLIST, Files.writeString(folder.resolve("list"), "192.0.2.0/24"));
+    } else {
+      store.append(
+          LogBatch.of(
+              Table.BLOCKLIST,
+              List.of(new BlockedNetwork(IpNetwork.parse("192.0.2.0/24"), null, null))));
+    }
+    Path error = Files.writeString(folder.resolve("other"), "198.51.100.8 asks too often\n");
+    assertThatThrownBy(() -> load(LogFormat.BLOCKLIST, error)).hasMessageContaining("as it was");
+  }
+
+  @Test
+  void aListThatReadsLikeAnErrorCanBeImportedAgain() throws Exception {
+    Path list = Files.writeString(folder.resolve("list"), "203.0.113.9 ssh scanner\n");
+    for (int time = 0; time < 3; time++) {
+      load(LogFormat.BLOCKLIST, list);
+    }
+    assertThat(count(store, Table.BLOCKLIST)).isOne();
   }
 
   /** Each file is given by its first and last minute, counted from the end of summer time. */

@@ -79,6 +79,8 @@ class BlocklistsTest {
         " \r\n\t\n",
         "\uFEFF",
         "198.51.100.8 has exceeded its download limit.\n",
+        "198.51.100.8/32 has exceeded its limit\n",
+        "Error 429\nToo many requests\nClient:\n198.51.100.8\nServer:\n203.0.113.1\n",
         "198.51.100.8, you ask too often",
         "2001:db8::8 - 429 Too Many Requests\n",
         "Too many requests from\n198.51.100.8\n",
@@ -172,6 +174,24 @@ class BlocklistsTest {
       store.withdraw(Withdrawal.ofBatches(List.of(1L)));
       assertThat(entries()).isZero();
     }
+  }
+
+  @Test
+  void aListThatIsKeptOutIsReportedUntilItChanges() throws Exception {
+    SourceStatus status = new SourceStatus("b");
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, status);
+    save(TWO, loader);
+    store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+    save(TWO + "# again\n", loader);
+    assertThat(status.trouble()).get().asString().contains("withdrawn");
+
+    SourceStatus restarted = new SourceStatus("b");
+    loader = new BlocklistLoader(List.of(own), store, restarted);
+    loader.step();
+    assertThat(restarted.trouble()).isEqualTo(status.trouble());
+    save(TWO + "::1\n", loader);
+    assertThat(entries()).isEqualTo(3);
+    assertThat(restarted.trouble()).isEmpty();
   }
 
   private void load(String list, BlocklistLoader loader) throws Exception {

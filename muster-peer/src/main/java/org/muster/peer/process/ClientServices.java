@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Release;
+import org.muster.ingest.progress.ListEndings;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
@@ -193,7 +194,8 @@ final class ClientServices {
     TableCalls.addTo(routes, metered, resources.ingestThreads);
     ShipperCalls.addTo(routes, intake, parts.logs()::shipper);
     BatchCalls.addTo(routes, intake);
-    ImportCalls.addTo(routes, metered, parts.store()::positions, resources.ingestThreads);
+    ImportCalls.addTo(
+        routes, metered, ListEndings.positionsIn(parts.store()), resources.ingestThreads);
     SourceCalls.addTo(routes, parts.logs().statuses());
 
     new Replays(
