@@ -14,4 +14,4 @@
 
 **Attempt to break it.** An independent model tester of the fixes restarted twice with no record between, and the second gap had no lead. A listener now takes over the noted lead, until it has run for seven days:
 `UnstoredRecordsTest.aRunThatHearsNothingRemembersThatASenderIsAhead`. So a clock that has been put right lengthens gaps until then.
-How late records come was forgotten in the same way, and is now noted too: `UnstoredRecordsTest.aRunThatHearsNothingRemembersHowLateFlowsAre`.
+How late records come was forgotten in the same way, and is now noted too: `UnstoredRecordsTest.aRunOfShortFlowsRemembersHowLateOthersWere`.

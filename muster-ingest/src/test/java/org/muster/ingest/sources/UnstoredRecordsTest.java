@@ -171,13 +171,15 @@ class UnstoredRecordsTest {
   }
 
   @Test
-  void aRunThatHearsNothingRemembersHowLateFlowsAre() throws Exception {
+  void aRunOfShortFlowsRemembersHowLateOthersWere() throws Exception {
     listen(LogFormat.NETFLOW);
     sendFlowThatBegan(now - 600);
     await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
     stop();
     open(logs, StoreLimits.DEFAULT);
     listen(LogFormat.NETFLOW);
+    sendFlowThatBegan(now);
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 2);
     stop();
     open(logs, StoreLimits.DEFAULT);
     assertThat(store.unstoredGaps().lastNote().orElseThrow().atRisk().fromMillis())
