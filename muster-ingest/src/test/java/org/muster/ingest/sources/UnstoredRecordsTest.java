@@ -122,7 +122,7 @@ class UnstoredRecordsTest {
     try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
       SampleRows.flows(0, 300_000).rows().forEach(queue::row);
       // Until its first commit has failed, the queue may yet make room for the last row.
-      await(() -> causesAt(299_999).contains("not_stored"));
+      await().until(() -> causesAt(299_999).contains("not_stored"));
       SampleRows.flows(0, 300_000).rows().forEach(queue::row);
       assertThat(causesAt(299_999)).containsExactly("not_stored", "queue_full");
     } catch (StoreException refused) {
