@@ -44,6 +44,11 @@ public interface Transport {
   /** How often another member has dialled this peer, which shows that its port is open. */
   long dialsAccepted();
 
+  /** Whether a connection has come to this peer's port, and its handshake is not over yet. */
+  default boolean isBeingDialled() {
+    return false;
+  }
+
   /**
    * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,
    * unless the other machine has accepted a connection whose handshake is still under way.

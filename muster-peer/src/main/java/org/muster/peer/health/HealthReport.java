@@ -180,7 +180,7 @@ record HealthReport(
       problems.add(
           new Problem(
               Kind.NO_MAJORITY,
-              "Only %d of %d members that were tried answer, and this site waits for more than half. A new site can need one more. `muster members` shows who is silent."
+              "Only %d of %d members have answered, and this site waits for more than half. A new site can need one more. `muster members` shows who is silent."
                   .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
     } else {
       whyNotReady().ifPresent(why -> problems.add(new Problem(Kind.STARTING, why)));

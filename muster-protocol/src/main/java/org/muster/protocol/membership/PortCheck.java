@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>The site is reachable if any member has dialled it since the last check. Otherwise it asks a
  * few members to dial it. If most of them reply that they have tried, and still no dial has come,
  * the site signs that it is outbound-only. So one honest helper is enough to prevent that, and a
- * site that is merely cut off, and hears no replies, concludes nothing.
+ * site that is merely cut off, and hears no replies, concludes nothing. Nor does one whose
+ * handshakes are slow.
  */
 public final class PortCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PortCheck.class);
@@ -105,7 +106,7 @@ public final class PortCheck {
       dialsSeen = transport.dialsAccepted();
       declare(false);
       loop.schedule(GAP_WHEN_OPEN_MILLIS, this::check);
-    } else if (mostHaveTried) {
+    } else if (mostHaveTried && !transport.isBeingDialled()) {
       declare(true);
       membership.joinOverlay();
       loop.schedule(GAP_WHEN_CLOSED_MILLIS, this::check);

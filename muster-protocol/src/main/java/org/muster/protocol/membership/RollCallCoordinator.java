@@ -60,7 +60,10 @@ final class RollCallCoordinator {
     Cells cells = Cells.of(overlay.roster());
     Tally sample = sampleOwnCell(cells);
     if (isHopeless(sample)) {
-      waiters.forEach(waiter -> waiter.responder().reply(sample));
+      // A waiter that took the sample for a majority would dial strangers to confirm it.
+      int unheard = overlay.roster().members().size() - sample.getAnswered();
+      Tally tally = sample.toBuilder().setSilent(unheard).build();
+      waiters.forEach(waiter -> waiter.responder().reply(tally));
       finished.run();
       return;
     }

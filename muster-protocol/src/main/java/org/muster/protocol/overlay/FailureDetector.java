@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
@@ -94,7 +95,7 @@ public final class FailureDetector {
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
   private final Neighbourhood neighbours;
   private final Relays relays;
-  private final TimeoutEstimator timeouts = new TimeoutEstimator();
+  private final TimeoutEstimator timeouts;
   private final Tempo tempo;
   private long healedAt = Contact.NEVER;
 
@@ -108,6 +109,7 @@ public final class FailureDetector {
       BiConsumer<Route, Frame> sender,
       Supplier<List<String>> neighbours,
       Relays relays,
+      BooleanSupplier isStarvedWithMost,
       Listener listener) {
     this.self = self;
     this.loop = loop;
@@ -116,6 +118,7 @@ public final class FailureDetector {
     this.listener = listener;
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.relays = relays;
+    this.timeouts = new TimeoutEstimator(isStarvedWithMost);
     this.tempo = new Tempo(loop);
   }
 

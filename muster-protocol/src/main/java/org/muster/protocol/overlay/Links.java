@@ -59,6 +59,7 @@ public final class Links {
             (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE),
             neighbours,
             relays,
+            this::isStarvedWithMost,
             new Opinions());
     this.starvation = new Starvation(loop, () -> 1 + detector.reachable().size());
   }
@@ -66,6 +67,14 @@ public final class Links {
   /** Whether the site gets a processor only now and then, unlike most of the others. */
   public boolean isStarved(String site) {
     return starvation.singlesOut(site);
+  }
+
+  /**
+   * Whether this peer and most others are starved together, as on one overloaded machine. A late
+   * reply then says little of its sender, and asking another instead only adds to the load.
+   */
+  public boolean isStarvedWithMost() {
+    return starvation.isWidespread();
   }
 
   /** About how long rows that are sent now would wait for this site's line. */

@@ -32,6 +32,14 @@ final class Starvation {
   /** If more of the sites in reach are starved, moving their roles would only add to the load. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
 
+  /** While most are starved, each says so this seldom, since all that telling starves them more. */
+  private static final long WIDESPREAD_GAP_MILLIS = 60_000;
+
+  private static final long WIDESPREAD_MEMORY_MILLIS = WIDESPREAD_GAP_MILLIS + MEMORY_MILLIS;
+
+  /** Fewer than these cannot keep one another busy with telling and retrying. */
+  private static final int FEWEST_WIDESPREAD = 32;
+
   private final Loop loop;
   private final IntSupplier sitesInReach;
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
@@ -39,6 +47,7 @@ final class Starvation {
   private long lostMillis;
   private long stalledAt = Contact.NEVER;
   private long announcedAt = Contact.NEVER;
+  private long widespreadAt = Contact.NEVER;
 
   Starvation(Loop loop, IntSupplier sitesInReach) {
     this.loop = loop;
@@ -73,9 +82,24 @@ final class Starvation {
 
   /** Whether the site has lately said that it is starved, and few others have. */
   boolean singlesOut(String site) {
-    toldAt.values().removeIf(moment -> loop.now() - moment > MEMORY_MILLIS);
-    return toldAt.containsKey(site)
-        && toldAt.size() <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt());
+    return isRecent(toldAt.getOrDefault(site, Contact.NEVER))
+        && toldAt.values().stream().filter(this::isRecent).count()
+            <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt())
+        && !mostAreStarved();
+  }
+
+  /** Whether this peer has lately been starved together with most of the many in its reach. */
+  boolean isWidespread() {
+    return isRecent(widespreadAt);
+  }
+
+  private boolean isRecent(long moment) {
+    return loop.now() - moment <= MEMORY_MILLIS;
+  }
+
+  private boolean mostAreStarved() {
+    toldAt.values().removeIf(moment -> loop.now() - moment > WIDESPREAD_MEMORY_MILLIS);
+    return toldAt.size() >= FEWEST_WIDESPREAD && 2 * toldAt.size() > sitesInReach.getAsInt();
   }
 
   private void stalled(long millis, Runnable announce) {
@@ -83,9 +107,15 @@ final class Starvation {
     lostMillis += millis;
     long ranMillis = stalledAt - lostMillis;
     stalls.add(ranMillis);
-    if (stalls.size() == STALLS
-        && ranMillis - stalls.element() < SPELL_MILLIS
-        && !hasJustAnnounced()) {
+    if (stalls.size() < STALLS || ranMillis - stalls.element() >= SPELL_MILLIS) {
+      return;
+    }
+    long gap = ANNOUNCING_GAP_MILLIS;
+    if (mostAreStarved()) {
+      widespreadAt = stalledAt;
+      gap = WIDESPREAD_GAP_MILLIS;
+    }
+    if (stalledAt - announcedAt >= gap) {
       announcedAt = stalledAt;
       announce.run();
     }

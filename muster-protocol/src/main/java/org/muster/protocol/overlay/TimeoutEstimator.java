@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * How long a probe may go unanswered before its site is suspected.
  *
@@ -14,10 +16,12 @@ final class TimeoutEstimator {
   /** A dial and a handshake, on top of the probe's own round trip. */
   private static final long DIALLING_MILLIS = 900;
 
-  /** A reply later than this tells of a stall at one site, not of how things are. */
+  /** A reply later than this tells of a stall at one site, unless most sites are starved. */
   private static final long STALL_MILLIS = 3_000;
 
   private static final double HALF_LIFE_MILLIS = 5_000;
+
+  private final BooleanSupplier mostAreStarved;
 
   /** The contact whose replies have lately been the latest, and by how much. */
   private String slowest = "";
@@ -29,9 +33,13 @@ final class TimeoutEstimator {
 
   private long notedAt;
 
+  TimeoutEstimator(BooleanSupplier mostAreStarved) {
+    this.mostAreStarved = mostAreStarved;
+  }
+
   void replied(Contact contact, long roundTripMillis, long now) {
-    if (roundTripMillis >= 0 && roundTripMillis < STALL_MILLIS) {
-      double millis = contact.roundTrip.sample(roundTripMillis, now);
+    if (roundTripMillis >= 0 && (roundTripMillis < STALL_MILLIS || mostAreStarved.getAsBoolean())) {
+      double millis = contact.roundTrip.sample(Math.min(roundTripMillis, STALL_MILLIS), now);
       slowestMillis *= fading(now);
       othersMillis *= fading(now);
       notedAt = now;

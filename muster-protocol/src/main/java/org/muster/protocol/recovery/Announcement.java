@@ -26,6 +26,12 @@ final class Announcement {
    */
   static final long LIFETIME_MILLIS = 3_000;
 
+  /**
+   * While most peers are starved, the witnesses get this many times as long before others are told
+   * or the calls end. Otherwise every reply would come too late, and cause more notes.
+   */
+  private static final int PATIENCE_AMONG_STARVED = 10;
+
   private final Overlay overlay;
   private final Note note;
   private final Predicate<Set<String>> isQuorum;
@@ -62,8 +68,9 @@ final class Announcement {
     witnesses.addAll(sites);
     awaited.addAll(sites);
     sites.forEach(site -> tell(site, false));
-    overlay.loop().schedule(GRACE_MILLIS, () -> endGrace(appoints));
-    overlay.loop().schedule(LIFETIME_MILLIS, this::expire);
+    int patience = overlay.links().isStarvedWithMost() ? PATIENCE_AMONG_STARVED : 1;
+    overlay.loop().schedule(patience * GRACE_MILLIS, () -> endGrace(appoints));
+    overlay.loop().schedule(patience * LIFETIME_MILLIS, this::expire);
   }
 
   /** Whether this announcement is of that note, and has succeeded or still may. */

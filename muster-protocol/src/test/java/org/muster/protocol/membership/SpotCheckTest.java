@@ -2,6 +2,7 @@ package org.muster.protocol.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.core.transport.Transport;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
@@ -24,6 +27,7 @@ class SpotCheckTest {
   private final World world = new World(1);
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<Boolean> results = new ArrayList<>();
+  private boolean dialsAreTaken;
 
   @Test
   void nobodyIsDialledInPlaceOfBusyMembers() {
@@ -75,6 +79,40 @@ class SpotCheckTest {
     assertThat(results).containsExactly(true);
   }
 
+  @Test
+  void aCoordinatorThatHoldsNoRoundReportsNoMajorityToCheck() {
+    dialsAreTaken = true;
+    Overlay site = linkedSiteOf(1_000);
+    Cells cells = Cells.of(site.roster());
+    for (String neighbour : site.neighbours()) {
+      if (cells.cellOf(neighbour) != cells.cellOf(site.self())) {
+        hosts.get(neighbour).pause();
+      }
+      site.detector().check(neighbour, 0);
+    }
+    world.runFor(2_000);
+    Gossip gossip = new Gossip(site, new Directory(site.self(), site.roster()));
+    RollCallRequests requests = new RollCallRequests(site, gossip);
+    assertThat(requests.isSwamped()).isTrue();
+    RollCallCoordinator coordinator = new RollCallCoordinator(site, gossip, requests);
+    site.calls()
+        .serve(
+            RollCallCoordinator.COORDINATE,
+            (request, responder) ->
+                coordinator.join(new RollCallRequests.Waiter<>(request, responder)));
+
+    Attempt.call(
+        site,
+        site.self(),
+        RollCallCoordinator.COORDINATE,
+        RollCallRequest.getDefaultInstance(),
+        tally -> results.add(Quorum.isReachedForReading(tally)),
+        () -> {});
+    world.runFor(100);
+
+    assertThat(results).containsExactly(false);
+  }
+
   /** Makes a pact, and returns a site that has links to its nearest members alone. */
   private Overlay linkedSiteOf(int members) {
     Roster roster = SeededPact.of(members).roster();
@@ -90,12 +128,22 @@ class SpotCheckTest {
     Host host = hosts.computeIfAbsent(site, world::addHost);
     Overlay overlay =
         new Overlay(
-            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+            site, host.loop(), transportOf(host), () -> roster, ModelNotary.of(roster, site));
     Attendance present =
         Attendance.newBuilder().setDigest(roster.digest()).addEstablished(member.id()).build();
     overlay.calls().serve(CellRollCall.CALL_MEMBER, (_, responder) -> responder.reply(present));
     overlay.listen();
     return overlay;
+  }
+
+  /** The simulator has no handshakes that a machine has taken and its peer has yet to answer. */
+  private Transport transportOf(Host host) {
+    return Reflection.newProxy(
+        Transport.class,
+        (_, method, arguments) ->
+            dialsAreTaken && method.getName().equals("isAcknowledged")
+                ? Boolean.TRUE
+                : method.invoke(host.transport(), arguments));
   }
 
   private List<Host> nearestTo(Overlay site) {

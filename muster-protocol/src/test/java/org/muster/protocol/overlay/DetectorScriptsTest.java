@@ -45,6 +45,7 @@ class DetectorScriptsTest {
           this::sent,
           () -> neighbours,
           new Relays("self", SeededPact.of(1)::roster),
+          () -> false,
           surroundings);
   private final Map<String, State> states = new TreeMap<>();
   private final Map<String, Long> probeStamps = new HashMap<>();

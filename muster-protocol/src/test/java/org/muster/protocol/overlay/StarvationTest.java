@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
@@ -47,6 +48,19 @@ class StarvationTest {
     world.runFor(10_000);
     assertThat(starvation.singlesOut("b")).isFalse();
     assertThat(starvation.singlesOut("c")).isTrue();
+  }
+
+  @Test
+  void amongManyStarvedPeersEachSaysSoSeldomAndNoneIsSpared() {
+    IntStream.range(0, 40).forEach(site -> starvation.told("site-" + site));
+    stall(90, 500, 100);
+    starvation.told("site-0");
+
+    assertThat(announcements).hasSize(1);
+    assertThat(starvation.isWidespread()).isTrue();
+    assertThat(starvation.singlesOut("site-0")).isFalse();
+    world.runFor(30_000);
+    assertThat(starvation.isWidespread()).isFalse();
   }
 
   private void stall(int times, long pausedMillis, long runningMillis) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class TimeoutEstimatorTest {
-  private final TimeoutEstimator patience = new TimeoutEstimator();
+  private final TimeoutEstimator patience = new TimeoutEstimator(() -> false);
   private final Contact one = linked("one");
   private final Contact other = linked("other");
   private final Contact bystander = linked("bystander");
@@ -53,5 +53,14 @@ class TimeoutEstimatorTest {
     contact.link = Contact.Link.TWO_WAY;
     patience.replied(contact, 100, 0);
     return contact;
+  }
+
+  @Test
+  void amongStarvedPeersEvenVeryLateRepliesStretchTheTimeout() {
+    TimeoutEstimator starved = new TimeoutEstimator(() -> true);
+    starved.replied(new Contact("x"), 4_000, 0);
+    starved.replied(new Contact("y"), 4_000, 0);
+    assertThat(starved.millis(new Contact("z"), 0)).isGreaterThan(4_000);
+    assertThat(starved.repliesArePrompt(0)).isFalse();
   }
 }

@@ -178,6 +178,32 @@ class RecoveryTest {
   }
 
   @Test
+  void sitesThatAreAllStarvedSendFewNotesForABatch() {
+    roster = SeededPact.of(48).roster();
+    startPact();
+    starveAll(40);
+    Multiset<String> requests = HashMultiset.create();
+    world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
+    sites.values().forEach(site -> site.host.loop().execute(site::beginToIngest));
+    starveAll(12);
+
+    assertThat(requests.count("note") / sites.size())
+        .isBetween(Witnesses.COUNT, 3 * Witnesses.COUNT);
+  }
+
+  /** In each round, every site gets a moment to run. */
+  private void starveAll(int rounds) {
+    sites.values().forEach(site -> site.host.pause());
+    for (int round = 0; round < rounds; round++) {
+      for (Site site : sites.values()) {
+        site.host.resume();
+        world.runFor(20);
+        site.host.pause();
+      }
+    }
+  }
+
+  @Test
   void aNoteThatIsStillBeingWrittenConfirmsNothing() {
     Site site = startPact();
     site.witnesses().forEach(witness -> witness.host.loop().slowDisk(2_000));

@@ -155,6 +155,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
         retiredThere = true;
         reassembler.clear();
         closeIfRetired();
+        link.retiredThere(this);
         return;
       }
       usedAt = loop.now();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
@@ -33,6 +34,11 @@ final class Link {
 
     /** Reports that the link has no connection, dial or frame left, and can be discarded. */
     void finished(Link link, boolean broken);
+
+    /**
+     * Whether the link is idle, leads to no neighbour, and could be dialled again by either end.
+     */
+    boolean canSpare(Link link);
   }
 
   private static final int MAX_CONNECTIONS = 3;
@@ -271,14 +277,33 @@ final class Link {
                 connection.authenticated().member().publicKey().equals(member.publicKey()));
   }
 
+  /** When the link was last used. It is empty unless closing the link would interrupt nothing. */
+  OptionalLong idleSince() {
+    return writer != null && outbox.isEmpty() && fence == null
+        ? OptionalLong.of(writer.usedAt())
+        : OptionalLong.empty();
+  }
+
+  void retire() {
+    Connection retired = writer();
+    writer = null;
+    retired.retire();
+  }
+
+  /** The other end wants the socket back, and would otherwise wait until it has long been idle. */
+  void retiredThere(Connection connection) {
+    if (connection == writer && connections.size() == 1 && owner.canSpare(this)) {
+      retire();
+    }
+  }
+
   void retireIfUnusedSince(long time) {
     for (Connection connection : List.copyOf(connections)) {
       if (connection.usedAt() >= time) {
         continue;
       }
       if (connection == writer && outbox.isEmpty()) {
-        writer = null;
-        connection.retire();
+        retire();
       } else {
         // The connection was retired long ago with no answer, or it is stuck and takes no frames.
         connection.ended();

@@ -10,23 +10,27 @@ import java.net.InetSocketAddress;
  * @param handshakeMillis the time limit for TLS and the hellos. It is long, because a busy peer is
  *     not a dead one
  * @param idleMillis the time after which an unused link closes
+ * @param descriptors when these run short, unused links close sooner
  */
 public record LinkSettings(
     InetSocketAddress listen,
     int uplinkMegabits,
     TrafficShaper shaper,
     long handshakeMillis,
-    long idleMillis) {
+    long idleMillis,
+    Descriptors descriptors) {
 
   public static LinkSettings listeningOn(InetSocketAddress listen) {
-    return new LinkSettings(listen, 0, TrafficShaper.NONE, 30_000, 600_000);
+    return new LinkSettings(
+        listen, 0, TrafficShaper.NONE, 30_000, 600_000, Descriptors.OF_THIS_PROCESS);
   }
 
   public LinkSettings withUplinkMegabits(int megabits) {
-    return new LinkSettings(listen, megabits, shaper, handshakeMillis, idleMillis);
+    return new LinkSettings(listen, megabits, shaper, handshakeMillis, idleMillis, descriptors);
   }
 
   public LinkSettings withShaper(TrafficShaper other) {
-    return new LinkSettings(listen, uplinkMegabits, other, handshakeMillis, idleMillis);
+    return new LinkSettings(
+        listen, uplinkMegabits, other, handshakeMillis, idleMillis, descriptors);
   }
 }

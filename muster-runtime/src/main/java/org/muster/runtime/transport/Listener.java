@@ -70,6 +70,10 @@ final class Listener {
     port.config().setAutoRead(true);
   }
 
+  boolean hasStrangers() {
+    return !strangers.isEmpty();
+  }
+
   void close() {
     port.close();
     List.copyOf(strangers.keySet()).forEach(Channel::close);

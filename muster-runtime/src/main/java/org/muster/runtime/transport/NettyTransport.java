@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,6 +210,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return dialsAccepted;
   }
 
+  @Override
+  public boolean isBeingDialled() {
+    return listener.hasStrangers();
+  }
+
   /** Returns the traffic since the peer started. */
   public Traffic totals() {
     Traffic totals = new Traffic().add(ofClosedLinks);
@@ -296,6 +302,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (link.offer(connection)) {
       loop.run(() -> requireNonNull(receiver).heard(site));
     }
+    settings.descriptors().countUntilClosed(authenticated.channel());
+    if (settings.descriptors().areOverdrawn()) {
+      retireLeastUsedBut(site);
+    }
+  }
+
+  /** Two go for the one that came, since the process's other peers may have none to spare. */
+  private void retireLeastUsedBut(String site) {
+    links.values().stream()
+        .filter(link -> !link.site().equals(site) && owner.canSpare(link))
+        .sorted(Comparator.comparingLong(link -> link.idleSince().orElseThrow()))
+        .limit(2)
+        .toList()
+        .forEach(Link::retire);
   }
 
   /**
@@ -389,6 +409,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
           loop.run(() -> requireNonNull(receiver).broken(link.site()));
         }
       }
+    }
+
+    @Override
+    public boolean canSpare(Link link) {
+      return link.idleSince().isPresent()
+          && !neighbours.get().contains(link.site())
+          && canBeDialled(link.site())
+          && canBeDialled(credentials.site());
+    }
+
+    private boolean canBeDialled(String site) {
+      return credentials.roster().find(site).filter(member -> !member.outboundOnly()).isPresent();
     }
 
     private boolean isCurrent(Link link) {

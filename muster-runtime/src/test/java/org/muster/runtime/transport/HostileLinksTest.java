@@ -177,7 +177,10 @@ class HostileLinksTest {
   @Test
   void aSlowHandshakeIsCutOff() throws Exception {
     network.start(
-        3, usual -> new LinkSettings(usual.listen(), 0, TrafficShaper.NONE, 300, 600_000));
+        3,
+        usual ->
+            new LinkSettings(
+                usual.listen(), 0, TrafficShaper.NONE, 300, 600_000, usual.descriptors()));
     InetSocketAddress impatient = network.address(3);
     try (Socket silent = new Socket(impatient.getAddress(), impatient.getPort())) {
       silent.getOutputStream().write(new byte[] {0x16, 3, 1, 2, 0, 1});

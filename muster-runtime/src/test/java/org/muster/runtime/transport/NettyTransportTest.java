@@ -245,7 +245,9 @@ class NettyTransportTest {
   @Test
   void anUnusedLinkClosesWithoutABreak() throws Exception {
     UnaryOperator<LinkSettings> shortIdle =
-        settings -> new LinkSettings(settings.listen(), 0, TrafficShaper.NONE, 30_000, 1_000);
+        settings ->
+            new LinkSettings(
+                settings.listen(), 0, TrafficShaper.NONE, 30_000, 1_000, settings.descriptors());
     Endpoint one = network.start(0, shortIdle);
     Endpoint other = network.start(1, shortIdle);
     one.reach(other);
@@ -256,6 +258,40 @@ class NettyTransportTest {
     assertThat(one.ask(one.transport::totals).connections()).isEqualTo(2);
     assertThat(one.breaks).isEmpty();
     assertThat(other.breaks).isEmpty();
+  }
+
+  @Test
+  void whenDescriptorsRunShortIdleLinksCloseButNotANeighbours() throws Exception {
+    Endpoint one =
+        network.start(
+            0,
+            usual ->
+                new LinkSettings(
+                    usual.listen(), 0, TrafficShaper.NONE, 30_000, 600_000, new Descriptors(2)));
+    one.run(() -> one.transport.yieldToTwin(() -> List.of(name(1)), Claim::newBuilder, _ -> {}));
+    List<Endpoint> others = List.of(network.start(1), network.start(2), network.start(3));
+    for (Endpoint other : others) {
+      one.reach(other);
+    }
+    others.get(1).await(() -> others.get(1).transport.links().isEmpty());
+    assertThat(one.ask(one.transport::links))
+        .extracting(LinkReport::site)
+        .containsOnly(name(1), name(3));
+
+    one.reach(others.get(1));
+    assertThat(one.breaks).isEmpty();
+    assertThat(others.get(1).breaks).isEmpty();
+  }
+
+  @Test
+  void aSlowHandshakeShowsThatThePortIsBeingDialled() throws Exception {
+    Endpoint site = network.start(0);
+    assertThat(site.ask(site.transport::isBeingDialled)).isFalse();
+    try (Socket slow = new Socket()) {
+      slow.connect(network.address(0));
+      site.await(site.transport::isBeingDialled);
+    }
+    site.await(() -> !site.transport.isBeingDialled());
   }
 
   @Test

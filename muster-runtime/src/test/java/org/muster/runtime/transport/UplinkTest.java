@@ -84,4 +84,9 @@ class UplinkTest implements Link.Owner {
 
   @Override
   public void finished(Link link, boolean broken) {}
+
+  @Override
+  public boolean canSpare(Link link) {
+    return false;
+  }
 }
