@@ -1,5 +1,6 @@
 package org.muster.protocol.recovery;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,12 +27,6 @@ final class Announcement {
    */
   static final long LIFETIME_MILLIS = 3_000;
 
-  /**
-   * While most peers are starved, the witnesses get this many times as long before others are told
-   * or the calls end. Otherwise every reply would come too late, and cause more notes.
-   */
-  private static final int PATIENCE_AMONG_STARVED = 10;
-
   private final Overlay overlay;
   private final Note note;
   private final Predicate<Set<String>> isQuorum;
@@ -42,7 +37,11 @@ final class Announcement {
   private final List<Cancellable> calls = new ArrayList<>();
   private final List<Runnable> awaitingQuorum = new ArrayList<>();
   private final List<Runnable> awaitingAll = new ArrayList<>();
+  private final NotePace pace;
+  private final long sentAt;
+  private boolean appoints;
   private boolean graceIsOver;
+  private boolean seeksHelp;
   private boolean hasAskedToPassOn;
   private boolean expired;
 
@@ -53,10 +52,13 @@ final class Announcement {
   Announcement(
       Overlay overlay,
       Note note,
+      NotePace pace,
       Predicate<Set<String>> isQuorum,
       BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.note = note;
+    this.pace = pace;
+    this.sentAt = overlay.loop().now();
     this.isQuorum = isQuorum;
     this.replies = replies;
   }
@@ -65,12 +67,14 @@ final class Announcement {
    * @param appoints whether the note changes the witnesses, which may take the word of others
    */
   void send(Set<String> sites, boolean appoints) {
+    this.appoints = appoints;
     witnesses.addAll(sites);
     awaited.addAll(sites);
     sites.forEach(site -> tell(site, false));
-    int patience = overlay.links().isStarvedWithMost() ? PATIENCE_AMONG_STARVED : 1;
-    overlay.loop().schedule(patience * GRACE_MILLIS, () -> endGrace(appoints));
-    overlay.loop().schedule(patience * LIFETIME_MILLIS, this::expire);
+    overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
+    long lag = pace.lagMillis();
+    overlay.loop().schedule(GRACE_MILLIS + 2 * lag, this::seekHelp);
+    overlay.loop().schedule(LIFETIME_MILLIS + 3 * lag, this::expire);
   }
 
   /** Whether this announcement is of that note, and has succeeded or still may. */
@@ -119,10 +123,14 @@ final class Announcement {
       public void replied(NoteReply reply) {
         replies.accept(site, reply);
         if (!reply.getUnsaved()) {
+          boolean wasHeld = isHeld();
           holders.add(site);
+          if (!wasHeld && isHeld()) {
+            pace.waitedSince(sentAt);
+          }
         }
         awaited.remove(site);
-        if (graceIsOver && witnesses.contains(site)) {
+        if (seeksHelp && witnesses.contains(site)) {
           askToPassOn(site);
         }
         review();
@@ -136,15 +144,31 @@ final class Announcement {
     };
   }
 
-  private void endGrace(boolean appoints) {
+  /** Whether as many have the note as make a quorum, be they witnesses or not. */
+  private boolean isHeld() {
+    return 2 * holders.size() >= Witnesses.COUNT || isQuorum.test(holders);
+  }
+
+  private boolean hasQuorumInReach() {
+    return isQuorum.test(Sets.filter(witnesses, site -> !overlay.detector().suspects(site)));
+  }
+
+  private void endGrace() {
     graceIsOver = true;
+    review();
+  }
+
+  private void seekHelp() {
+    if (seeksHelp) {
+      return;
+    }
+    seeksHelp = true;
     holders.forEach(this::askToPassOn);
     if (!isQuorum.test(holders)) {
       Witnesses.vicinityOf(overlay.self(), overlay).stream()
           .filter(site -> !witnesses.contains(site) && !overlay.detector().suspects(site))
           .forEach(site -> tell(site, !appoints));
     }
-    review();
   }
 
   /**
@@ -162,6 +186,9 @@ final class Announcement {
 
   private void expire() {
     expired = true;
+    if (!isHeld() && hasQuorumInReach()) {
+      pace.waitedSince(sentAt);
+    }
     calls.forEach(Cancellable::cancel);
   }
 
@@ -171,6 +198,8 @@ final class Announcement {
       if (awaited.isEmpty() || graceIsOver) {
         runAll(awaitingAll);
       }
+    } else if (graceIsOver && !hasQuorumInReach()) {
+      seekHelp();
     }
   }
 

@@ -34,6 +34,7 @@ final class Announcer {
 
   private final Overlay overlay;
   private final Loop loop;
+  private final NotePace pace;
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
   private final BiConsumer<String, NoteReply> replies;
@@ -72,6 +73,7 @@ final class Announcer {
       BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.loop = overlay.loop();
+    this.pace = new NotePace(loop);
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
     this.replies = replies;
@@ -188,7 +190,7 @@ final class Announcer {
     Predicate<Set<String>> isQuorum =
         holders ->
             after.haveWriteQuorum(holders::contains) && canAppoint(before, holders::contains);
-    Announcement announcement = new Announcement(overlay, note, isQuorum, replies);
+    Announcement announcement = new Announcement(overlay, note, pace, isQuorum, replies);
     lastAnnouncement = announcement;
     Set<String> sites = new LinkedHashSet<>(after.sites());
     sites.addAll(before.sites());

@@ -11,10 +11,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -178,29 +180,31 @@ class RecoveryTest {
   }
 
   @Test
-  void sitesThatAreAllStarvedSendFewNotesForABatch() {
+  void whileAllDisksAreSlowOnlyTheWitnessesAreToldAndTheirRepliesCount() {
     roster = SeededPact.of(48).roster();
-    startPact();
-    starveAll(40);
-    Multiset<String> requests = HashMultiset.create();
-    world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
-    sites.values().forEach(site -> site.host.loop().execute(site::beginToIngest));
-    starveAll(12);
-
-    assertThat(requests.count("note") / sites.size())
-        .isBetween(Witnesses.COUNT, 3 * Witnesses.COUNT);
-  }
-
-  /** In each round, every site gets a moment to run. */
-  private void starveAll(int rounds) {
-    sites.values().forEach(site -> site.host.pause());
-    for (int round = 0; round < rounds; round++) {
-      for (Site site : sites.values()) {
-        site.host.resume();
-        world.runFor(20);
-        site.host.pause();
-      }
+    Site site = startPact();
+    world.runFor(60_000);
+    sites.values().forEach(each -> each.host.loop().slowDisk(4_000));
+    for (int batch = 0; batch < 6; batch++) {
+      site.beginToIngest();
+      world.runFor(10_000);
     }
+    Set<String> told = new HashSet<>();
+    world
+        .network()
+        .observe(
+            (from, to, frame) -> {
+              if (from.equals(site.host.site())
+                  && frame.getRequest().getProcedure().equals("note")) {
+                told.add(to);
+              }
+            });
+    site.batches.add(++contents);
+    site.recovery.announce();
+    world.runFor(9_000);
+
+    assertThat(told).hasSize(Witnesses.COUNT);
+    assertThat(site.recovery.confirmedSequence()).isEqualTo(7);
   }
 
   @Test

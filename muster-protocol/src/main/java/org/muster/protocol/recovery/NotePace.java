@@ -1,0 +1,37 @@
+package org.muster.protocol.recovery;
+
+import org.muster.core.runtime.Loop;
+
+/**
+ * How long this site's notes have lately taken to reach other members' disks. If the whole vicinity
+ * is too slow for an acknowledgement, telling all of it again only slows it more, and ending the
+ * calls on time throws away every reply.
+ */
+final class NotePace {
+  /** A batch is announced within this time. After a longer lull, the disks may be quick again. */
+  private static final long MEMORY_MILLIS = 2 * Announcer.ANNOUNCE_EVERY_MILLIS;
+
+  private static final long LONGEST_LAG_MILLIS = 20_000;
+
+  private final Loop loop;
+  private long lagMillis;
+  private long measuredAt;
+
+  NotePace(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** A note has been written, or given up although its witnesses were in reach. */
+  void waitedSince(long sentAt) {
+    // A quick reply proves little, since a note that is repeated needs no write.
+    if (loop.now() - sentAt > Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
+      measuredAt = loop.now();
+      lagMillis = Math.min(measuredAt - sentAt, LONGEST_LAG_MILLIS);
+    }
+  }
+
+  /** Zero unless a recent note was too late for an acknowledgement. */
+  long lagMillis() {
+    return loop.now() - measuredAt <= MEMORY_MILLIS ? lagMillis : 0;
+  }
+}
