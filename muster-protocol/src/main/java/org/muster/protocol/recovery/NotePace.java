@@ -25,8 +25,8 @@ final class NotePace {
   void waitedSince(long sentAt) {
     // A quick reply proves little, since a note that is repeated needs no write.
     if (loop.now() - sentAt > Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
-      measuredAt = loop.now();
-      lagMillis = Math.min(measuredAt - sentAt, LONGEST_LAG_MILLIS);
+      lagMillis = Math.clamp(loop.now() - sentAt, lagMillis() * 3 / 4, LONGEST_LAG_MILLIS);
+    measuredAt = loop.now();
     }
   }
 
