@@ -97,6 +97,7 @@ public final class FailureDetector {
   private final Relays relays;
   private final TimeoutEstimator timeouts;
   private final Tempo tempo;
+  private final BooleanSupplier isStarvedWithMost;
   private long healedAt = Contact.NEVER;
 
   /**
@@ -119,7 +120,8 @@ public final class FailureDetector {
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.relays = relays;
     this.timeouts = new TimeoutEstimator(isStarvedWithMost);
-    this.tempo = new Tempo(loop);
+    this.tempo = new Tempo(loop, isStarvedWithMost);
+    this.isStarvedWithMost = isStarvedWithMost;
   }
 
   // What the rest of the peer can ask.
@@ -447,7 +449,8 @@ public final class FailureDetector {
    * reached. So every site that seems cut off is dialled afresh, and is told to do the same.
    */
   void healed() {
-    if (loop.now() - healedAt < HEALING_GAP_MILLIS) {
+    // Among starved peers, one or another always seems to be back from a cut.
+    if (loop.now() - healedAt < HEALING_GAP_MILLIS || isStarvedWithMost.getAsBoolean()) {
       return;
     }
     healedAt = loop.now();

@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import java.util.function.BooleanSupplier;
 import org.muster.core.runtime.Loop;
 
 /**
@@ -19,11 +20,13 @@ final class Tempo {
   private static final long SHORTEST_BUSY_GAP_MILLIS = 1_000;
 
   private final Loop loop;
+  private final BooleanSupplier mostAreStarved;
   private long busyUntil = Contact.NEVER;
   private long lastAt = Contact.NEVER;
   private long lastButOneAt = Contact.NEVER;
 
-  Tempo(Loop loop) {
+  Tempo(Loop loop, BooleanSupplier mostAreStarved) {
+    this.mostAreStarved = mostAreStarved;
     this.loop = loop;
   }
 
@@ -38,7 +41,9 @@ final class Tempo {
   }
 
   long relax(long gapMillis) {
-    return loop.now() < busyUntil ? Math.max(gapMillis, SHORTEST_BUSY_GAP_MILLIS) : gapMillis;
+    return loop.now() < busyUntil || mostAreStarved.getAsBoolean()
+        ? Math.max(gapMillis, SHORTEST_BUSY_GAP_MILLIS)
+        : gapMillis;
   }
 
   long quicken(long gapMillis) {

@@ -72,7 +72,7 @@ final class TimeoutEstimator {
 
   /** If not, a silence is more likely to be a queue than a stall. */
   boolean repliesArePrompt(long now) {
-    return othersMillis * fading(now) < 2 * FLOOR_MILLIS;
+    return othersMillis * fading(now) < 2 * FLOOR_MILLIS && !mostAreStarved.getAsBoolean();
   }
 
   private double lateness(Contact contact, long now) {

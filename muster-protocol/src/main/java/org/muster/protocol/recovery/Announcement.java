@@ -114,7 +114,8 @@ final class Announcement {
   private void tell(String site, boolean isSpare) {
     NoteRequest request =
         NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
-    calls.add(overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, listener(site)));
+    var procedure = pace.lagMillis() > 0 ? Witness.UNHURRIED_NOTE : Witness.NOTE;
+    calls.add(overlay.calls().call(site, procedure, request, Calls.URGENT, listener(site)));
   }
 
   private ReplyListener<NoteReply> listener(String site) {
@@ -176,12 +177,16 @@ final class Announcement {
    * that outlasts the quorum's disks.
    */
   private void askToPassOn(String witness) {
-    if (!isQuorum.test(holders) || !(hasAskedToPassOn || holders.containsAll(witnesses))) {
+    List<String> unreached = witnesses.stream().filter(site -> !hasGotIt(site)).toList();
+    if (!unreached.isEmpty() && !(hasAskedToPassOn && isQuorum.test(holders))) {
       hasAskedToPassOn = true;
-      NoteRequest.Builder request = NoteRequest.newBuilder();
-      witnesses.stream().filter(site -> !holders.contains(site)).forEach(request::addPassTo);
-      overlay.calls().notice(witness, Witness.NOTE, request.build());
+      overlay.calls().notice(witness, Witness.NOTE, NoteRequest.newBuilder().addAllPassTo(unreached).build());
     }
+  }
+
+  /** One that is still writing the note would do so no sooner for getting it again. */
+  private boolean hasGotIt(String site) {
+    return holders.contains(site) || (overlay.detector().hasHeardSince(site, sentAt) && overlay.detector().isAcknowledged(site));
   }
 
   private void expire() {

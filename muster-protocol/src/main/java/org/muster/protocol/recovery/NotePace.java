@@ -26,7 +26,7 @@ final class NotePace {
     // A quick reply proves little, since a note that is repeated needs no write.
     if (loop.now() - sentAt > Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
       lagMillis = Math.clamp(loop.now() - sentAt, lagMillis() * 3 / 4, LONGEST_LAG_MILLIS);
-    measuredAt = loop.now();
+      measuredAt = loop.now();
     }
   }
 

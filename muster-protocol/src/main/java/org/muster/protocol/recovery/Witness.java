@@ -16,8 +16,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
-import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -32,14 +32,21 @@ final class Witness {
   static final Procedure<NoteRequest, NoteReply> NOTE =
       new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.NORMAL);
 
+  /** The same call, for when replies are known to be slow. */
+  static final Procedure<NoteRequest, NoteReply> UNHURRIED_NOTE =
+      new Procedure<>(NOTE.name(), NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.PATIENT);
+
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 
   private static final Procedure<PassedNote, Empty> PASS =
-      new Procedure<>("note.pass", PassedNote.parser(), Empty.parser(), RenewalPolicy.NORMAL);
+      new Procedure<>("note.pass", PassedNote.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
   private static final long HAND_OVER_EVERY_MILLIS = 5_000;
-  private static final long PASSING_MILLIS = 3_000;
+
+  /** A reply waits for a write, and giving up on a slow one would only have it asked for again. */
+  private static final long PASSING_MILLIS = 60_000;
+
   private static final int LARGEST_NOTE_BYTES = 384;
 
   private final Overlay overlay;
@@ -52,7 +59,9 @@ final class Witness {
   private final Set<String> dubious;
   private final boolean beganWithoutNotebook;
 
-  /** For each site, the members that have taken its present note from this witness. */
+  /**
+   * For each site, the members that have its present note from this witness, or are being sent it.
+   */
   private final Map<String, Set<String>> passedTo = new HashMap<>();
 
   private boolean incomplete;
@@ -266,16 +275,21 @@ final class Witness {
       return;
     }
     Set<String> takers = passedTo.computeIfAbsent(site, _ -> new HashSet<>());
-    if (!takers.contains(other)) {
+    if (takers.add(other)) {
       PassedNote passed =
           PassedNote.newBuilder()
               .setSite(site)
               .setNote(note)
               .setDubious(isForgetfulOf(site))
               .build();
-      Cancellable call =
-          overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> takers.add(other));
-      overlay.loop().schedule(PASSING_MILLIS, call::cancel);
+      Scope passing = new Scope();
+      passing.add(overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> passing.cancel()));
+      Runnable giveUp =
+          () -> {
+            passing.cancel();
+            takers.remove(other);
+          };
+      passing.add(overlay.loop().schedule(PASSING_MILLIS, giveUp));
     }
   }
 
