@@ -73,7 +73,7 @@ final class Announcement {
     sites.forEach(site -> tell(site, false));
     overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
     long lag = pace.lagMillis();
-    overlay.loop().schedule(GRACE_MILLIS + 2 * lag, this::seekHelp);
+    overlay.loop().schedule(GRACE_MILLIS + 2 * lag, this::seekHelpSoon);
     overlay.loop().schedule(LIFETIME_MILLIS + 3 * lag, this::expire);
   }
 
@@ -159,6 +159,15 @@ final class Announcement {
     review();
   }
 
+  /** If one witness has written the note and all the others are at it, they will not be long. */
+  private void seekHelpSoon() {
+    if (!holders.isEmpty() && !awaited.isEmpty() && witnesses.stream().allMatch(this::hasGotIt)) {
+      overlay.loop().schedule(GRACE_MILLIS / 2, this::seekHelp);
+    } else {
+      seekHelp();
+    }
+  }
+
   private void seekHelp() {
     if (seeksHelp) {
       return;
@@ -180,13 +189,17 @@ final class Announcement {
     List<String> unreached = witnesses.stream().filter(site -> !hasGotIt(site)).toList();
     if (!unreached.isEmpty() && !(hasAskedToPassOn && isQuorum.test(holders))) {
       hasAskedToPassOn = true;
-      overlay.calls().notice(witness, Witness.NOTE, NoteRequest.newBuilder().addAllPassTo(unreached).build());
+      overlay
+          .calls()
+          .notice(witness, Witness.NOTE, NoteRequest.newBuilder().addAllPassTo(unreached).build());
     }
   }
 
   /** One that is still writing the note would do so no sooner for getting it again. */
   private boolean hasGotIt(String site) {
-    return holders.contains(site) || (overlay.detector().hasHeardSince(site, sentAt) && overlay.detector().isAcknowledged(site));
+    return holders.contains(site)
+        || (overlay.detector().hasHeardSince(site, sentAt)
+            && overlay.detector().isAcknowledged(site));
   }
 
   private void expire() {
