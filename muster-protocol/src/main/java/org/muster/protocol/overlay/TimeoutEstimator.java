@@ -16,7 +16,7 @@ final class TimeoutEstimator {
   /** A dial and a handshake, on top of the probe's own round trip. */
   private static final long DIALLING_MILLIS = 900;
 
-  /** A reply later than this tells of a stall at one site, unless most sites are starved. */
+  /** A reply later than this tells of a stall at one site, not of how things are. */
   private static final long STALL_MILLIS = 3_000;
 
   private static final double HALF_LIFE_MILLIS = 5_000;
@@ -38,8 +38,8 @@ final class TimeoutEstimator {
   }
 
   void replied(Contact contact, long roundTripMillis, long now) {
-    if (roundTripMillis >= 0 && (roundTripMillis < STALL_MILLIS || mostAreStarved.getAsBoolean())) {
-      double millis = contact.roundTrip.sample(Math.min(roundTripMillis, STALL_MILLIS), now);
+    if (roundTripMillis >= 0 && roundTripMillis < STALL_MILLIS) {
+      double millis = contact.roundTrip.sample(roundTripMillis, now);
       slowestMillis *= fading(now);
       othersMillis *= fading(now);
       notedAt = now;
@@ -54,7 +54,9 @@ final class TimeoutEstimator {
   }
 
   long millis(Contact contact, long now) {
-    long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(contact, now)));
+    // Among starved peers, the replies that would stretch the timeout come too late to count.
+    long floor = mostAreStarved.getAsBoolean() ? STALL_MILLIS : FLOOR_MILLIS;
+    long slack = Math.max(floor, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.hasLink() && !contact.isRelayed() ? 0 : DIALLING_MILLIS;
     return contact.roundTrip.longMillis(now) + slack + dialling;
   }

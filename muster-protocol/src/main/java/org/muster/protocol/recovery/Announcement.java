@@ -151,7 +151,7 @@ final class Announcement {
   }
 
   private boolean hasQuorumInReach() {
-    return isQuorum.test(Sets.filter(witnesses, site -> !overlay.detector().suspects(site)));
+    return isQuorum.test(Sets.filter(witnesses, site -> !Witnesses.isAway(site, overlay)));
   }
 
   private void endGrace() {

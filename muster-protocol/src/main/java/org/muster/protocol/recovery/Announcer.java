@@ -73,7 +73,7 @@ final class Announcer {
       BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.loop = overlay.loop();
-    this.pace = new NotePace(loop);
+    this.pace = new NotePace(overlay);
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
     this.replies = replies;

@@ -1,4 +1,6 @@
 package org.muster.protocol.recovery;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Links;
 
 import org.muster.core.runtime.Loop;
 
@@ -14,11 +16,11 @@ final class NotePace {
   private static final long LONGEST_LAG_MILLIS = 20_000;
 
   private final Loop loop;
+private final Links links;
   private long lagMillis;
   private long measuredAt;
 
-  NotePace(Loop loop) {
-    this.loop = loop;
+  NotePace(Overlay overlay) { this.loop = overlay.loop(); this.links = overlay.links();
   }
 
   /** A note has been written, or given up although its witnesses were in reach. */
@@ -30,8 +32,8 @@ final class NotePace {
     }
   }
 
-  /** Zero unless a recent note was too late for an acknowledgement. */
-  long lagMillis() {
-    return loop.now() - measuredAt <= MEMORY_MILLIS ? lagMillis : 0;
+  /** Zero unless a recent note was too late for an acknowledgement, or most peers are starved. */
+ long lagMillis() {
+    return Math.max(loop.now() - measuredAt <= MEMORY_MILLIS ? lagMillis : 0, links.isStarvedWithMost() ? Announcement.LIFETIME_MILLIS : 0);
   }
 }

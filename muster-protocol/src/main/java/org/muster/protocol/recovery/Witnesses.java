@@ -1,4 +1,5 @@
 package org.muster.protocol.recovery;
+import org.muster.protocol.overlay.FailureDetector;
 
 import java.util.List;
 import java.util.Set;
@@ -59,9 +60,15 @@ record Witnesses(List<String> sites, int count) {
   /** Returns this site's nearest candidates that are not suspected. */
   static List<String> inReach(Overlay overlay) {
     return candidatesOf(overlay.self(), overlay).stream()
-        .filter(site -> !overlay.detector().suspects(site))
+        .filter(site -> !isAway(site, overlay))
         .limit(COUNT)
         .toList();
+  }
+
+  /** Among starved peers suspicions come and go, and each change of witnesses costs more notes. */
+  static boolean isAway(String site, Overlay overlay) {
+    FailureDetector detector = overlay.detector();
+    return detector.suspects(site) && (!overlay.links().isStarvedWithMost() || (detector.isAbsent(site) && !detector.isAcknowledged(site)));
   }
 
   Witnesses withoutDeparted(Roster roster) {

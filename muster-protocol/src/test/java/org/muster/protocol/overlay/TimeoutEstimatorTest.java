@@ -56,7 +56,7 @@ class TimeoutEstimatorTest {
   }
 
   @Test
-  void amongStarvedPeersEvenVeryLateRepliesStretchTheTimeout() {
+  void amongStarvedPeersTheTimeoutIsLongThoughAllRepliesAreTooLateToCount() {
     TimeoutEstimator starved = new TimeoutEstimator(() -> true);
     starved.replied(new Contact("x"), 4_000, 0);
     starved.replied(new Contact("y"), 4_000, 0);
