@@ -159,9 +159,9 @@ final class Announcement {
     review();
   }
 
-  /** If one witness has written the note and all the others are at it, they will not be long. */
+  /** A quorum that is writing the note gets a moment more. */
   private void seekHelpSoon() {
-    if (!holders.isEmpty() && !awaited.isEmpty() && witnesses.stream().allMatch(this::hasGotIt)) {
+    if (!isQuorum.test(holders) && isQuorum.test(Sets.filter(witnesses, this::hasGotIt))) {
       overlay.loop().schedule(GRACE_MILLIS / 2, this::seekHelp);
     } else {
       seekHelp();

@@ -1,8 +1,8 @@
 package org.muster.protocol.recovery;
-import org.muster.protocol.overlay.Overlay;
-import org.muster.protocol.overlay.Links;
 
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.Links;
+import org.muster.protocol.overlay.Overlay;
 
 /**
  * How long this site's notes have lately taken to reach other members' disks. If the whole vicinity
@@ -16,11 +16,13 @@ final class NotePace {
   private static final long LONGEST_LAG_MILLIS = 20_000;
 
   private final Loop loop;
-private final Links links;
+  private final Links links;
   private long lagMillis;
   private long measuredAt;
 
-  NotePace(Overlay overlay) { this.loop = overlay.loop(); this.links = overlay.links();
+  NotePace(Overlay overlay) {
+    this.loop = overlay.loop();
+    this.links = overlay.links();
   }
 
   /** A note has been written, or given up although its witnesses were in reach. */
@@ -33,7 +35,9 @@ private final Links links;
   }
 
   /** Zero unless a recent note was too late for an acknowledgement, or most peers are starved. */
- long lagMillis() {
-    return Math.max(loop.now() - measuredAt <= MEMORY_MILLIS ? lagMillis : 0, links.isStarvedWithMost() ? Announcement.LIFETIME_MILLIS : 0);
+  long lagMillis() {
+    return Math.max(
+        loop.now() - measuredAt <= MEMORY_MILLIS ? lagMillis : 0,
+        links.isStarvedWithMost() ? Announcement.LIFETIME_MILLIS : 0);
   }
 }

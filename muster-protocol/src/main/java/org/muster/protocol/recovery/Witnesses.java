@@ -1,5 +1,4 @@
 package org.muster.protocol.recovery;
-import org.muster.protocol.overlay.FailureDetector;
 
 import java.util.List;
 import java.util.Set;
@@ -7,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -68,7 +68,9 @@ record Witnesses(List<String> sites, int count) {
   /** Among starved peers suspicions come and go, and each change of witnesses costs more notes. */
   static boolean isAway(String site, Overlay overlay) {
     FailureDetector detector = overlay.detector();
-    return detector.suspects(site) && (!overlay.links().isStarvedWithMost() || (detector.isAbsent(site) && !detector.isAcknowledged(site)));
+    return detector.suspects(site)
+        && (!overlay.links().isStarvedWithMost()
+            || (detector.isAbsent(site) && !detector.isAcknowledged(site)));
   }
 
   Witnesses withoutDeparted(Roster roster) {
