@@ -19,6 +19,10 @@ So is a file that has gone without a trace while the peer was not looking.
 - The empty file that an ordinary rotation leaves was not noted, since the follower still held the earlier one. The note is now kept whichever file is open: `theEmptyFileThatARotationLeftIsMovedWhileThePeerIsDown`.
 - Any unread rotation passed for the file. An uncompressed one must now have its inode: `aLaterRotationIsNotTakenForTheFileThatWasEmpty`.
 
-**Still open.** Two forms lose lines with no gap, if the file was empty when the peer stopped. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
-or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). The inode tells neither: the first leaves the same files as one rotation with compression, and the second the same as plain writing.
-A gap for them would also follow those ordinary stops.
+**Rotated out of existence.** An archive has a new inode, so a later one passed for the file that was empty. But rotations are deleted from the oldest on: while one is left that the log had before the stop, none after it is missing.
+If all of those have gone, there is now a gap: `anEmptyFileIsLostOnlyIfAllOlderRotationsHaveGone`. That gap is needless if the stop had exactly as many rotations as are kept.
+A running peer [keeps the empty file open](late-lines-of-a-rotated-file-were-lost.md), and so finds it anywhere.
+
+**Still open.** Two forms lose lines with no gap, if the file was empty when the peer stopped, and the log had never been rotated. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
+or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). The first leaves the same files as one rotation with compression, and the second the same as plain writing.
+A gap for them would also follow those ordinary stops. A log that has been copied far away before does get its gap: `aLogThatIsAlwaysCopiedFarAwayLeavesAGapAfterAStop`.

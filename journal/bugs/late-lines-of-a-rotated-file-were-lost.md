@@ -1,6 +1,6 @@
 # Lines that were added to a rotated file were not read
 
-**Partly fixed.** Lost data. An independent model tester of the connectors found it.
+**Fixed.** Lost data. An independent model tester of the connectors found it.
 
 **How it showed.** `fw.log` was renamed to `fw.log.1`, and one writer began the new file. Fifteen seconds later another, which had not reopened, added ten lines to the old one. They were missing, with no gap.
 
@@ -11,11 +11,17 @@ The position also names the last file that was finished in another folder. A fil
 
 **Test.** `ChangedFilesTest.aSecondWriterGoesOnInTheRotatedFile`, `PatternFollowerTest.aSecondWriterGoesOnInTheRotatedFile`.
 
-**Cost.** A source of one file lists its rotations every two seconds. A pattern's logs do so only when its listing shows a change. Lines that are written to a deleted file, once the follower has left it, cannot be seen.
+**Cost.** A source of one file lists its rotations every two seconds. A pattern's logs do so only when its listing shows a change.
 
 **Attempt to break it.** An independent model tester of the fixes lost late lines in five more ways, and four are fixed. A file in another folder was known only by its path, and so was lost when it was renumbered or compressed.
 That folder is now listed with the rotations, and its files are known by their first bytes, or by the inode if one arrived empty. A new archive is read as soon as it is whole.
 Names such as `fw.1.log` count for a file that was rotated while empty. The tests are more cases of the first one above, and `ChangedFilesTest.aFileInAnotherFolderGainsLinesAndMovesOn`.
 
-**Still open.** Late lines are lost with no gap if the file has moved to a folder that is neither below nor beside the log's: `ChangedFilesTest.aSecondWriterGoesOnInAFileThatWasMovedFarAway`.
-No listing finds it. The follower would have to keep it open after leaving it, which has not been tried, and would also keep a deleted file's room on the disk.
+**The fifth way** was a file that no listing finds, since it has moved far away. A model developer found the same for one that was deleted, as `compress` without `delaycompress` does, and for one that was still empty.
+`LeftFiles` now keeps each finished or empty file open until it has rested for five minutes. `/proc/self/fd` gives its present path, or one to read it by if it has none, so it is read like any other rotation.
+A path far away is committed, and so outlasts those minutes and a restart. Later files beside it are a gap.
+The tests are `aSecondWriterGoesOnInAFileThatWasMovedFarAway`, `aSecondWriterGoesOnInARotationThatNoListingFinds`, `anEmptyFileIsMovedFarAwayBeforeItsWriterHearsOfIt` and
+`twoFilesAreMovedFarAwayWhileThePeerIsPaused` in `ChangedFilesTest`, all of whose cases fail without it, and `LeftFilesTest`.
+
+It costs a descriptor for each such file, and a deleted file's room on the disk for those five minutes. A longer time would keep an operator from freeing a full disk.
+What is written into a deleted file after such a rest, or while the peer is down, is in no file that anyone can open, and is not seen. Nor is a finished file sought that is moved far away only then.

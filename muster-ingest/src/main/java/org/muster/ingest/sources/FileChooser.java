@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.KnownLog;
@@ -30,6 +31,7 @@ import org.muster.store.SiteStore;
 record FileChooser(
     Path live,
     Rotations rotations,
+    LeftFiles left,
     FileHistory history,
     Opener opener,
     SiteStore store,
@@ -59,6 +61,7 @@ record FileChooser(
     return new FileChooser(
         live,
         rotations,
+        left,
         history,
         opener.after(latest().getNewestMillis()),
         store,
@@ -167,7 +170,7 @@ record FileChooser(
     boolean hasLeft = empty.getInode() != 0 && empty.getInode() != now.getInode();
     boolean isGone = hasLeft && wasAway && !others.haveTakenOver(empty.getInode());
     Rotated found = null;
-    for (Rotated file : Sets.union(Set.copyOf(rotated), Set.copyOf(rotations.strays()))) {
+    for (Rotated file : Sets.union(Set.copyOf(rotated), Set.copyOf(withLeft(rotations.strays())))) {
       boolean hasLines = !file.start().bytes().isEmpty();
       if (file.modifiedMillis() < empty.getSinceMillis()) {
         continue;
@@ -178,12 +181,14 @@ record FileChooser(
       } else if (rotated.contains(file)) {
         isGone &= !isIt && !Rotations.isPacked(file);
       } else if (isIt) {
-        isGone = false;
+        // A deleted file shows nothing of those that may have followed it.
+        isGone &= LeftFiles.isDeleted(file.path());
         found = hasLines ? file : null;
-        if (!hasLines) {
-          history.noteEmptyStray(file.path(), empty.getInode());
+        if (LeftFiles.isDeleted(file.path())) {
+          continue;
         }
-        if (wasAway && rotations.hasLaterFolder(file, unreadStrays())) {
+        history.noteEmptyStray(file.path(), empty.getInode());
+        if (wasAway && haveSuccessors(List.of(file))) {
           losses.accept(Loss.STRAYED);
         }
       } else if (rotations.isArchived(file)) {
@@ -193,31 +198,71 @@ record FileChooser(
         }
       }
     }
-    if (isGone) {
+    if (isGone || (wasAway && mayHaveDroppedOut(empty, rotated))) {
       losses.accept(Loss.GONE);
     }
     return Optional.ofNullable(found);
   }
 
   /**
+   * Rotations are deleted from the oldest on. So if none is left of those that the log had, and no
+   * file has the empty one's inode, nothing shows that the oldest archive is of that file.
+   */
+  private boolean mayHaveDroppedOut(EmptyFile empty, List<Rotated> rotated) {
+    return history.hasHadRotations()
+        && !rotated.isEmpty()
+        && rotated.stream()
+            .allMatch(
+                file ->
+                    history.isUnread(file)
+                        && history.logsOf(file.start()).isEmpty()
+                        && !OpenLog.hasInode(file.path(), empty.getInode()));
+  }
+
+  /** Adds the files that have been left, and lie elsewhere or are deleted. */
+  List<Rotated> withLeft(List<Rotated> files) throws IOException {
+    List<Rotated> all = new ArrayList<>(rotations.withStray(files, history.stray()));
+    for (Rotated file : rotations.unfollowed(left.paths().stream())) {
+      if (!all.contains(file) && !mayBeAnothers(file)) {
+        all.add(file);
+      }
+    }
+    return all;
+  }
+
+  /** A file that was left empty may have been filled, and then moved or copied to another log. */
+  private boolean mayBeAnothers(Rotated file) {
+    Fingerprint its = file.start().fingerprint();
+    return history.isUnread(file)
+        && history.logsOf(file.start()).isEmpty()
+        && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
+            || !Rotations.startingWith(its, rotations.strays()).isEmpty());
+  }
+
+  List<Rotated> strays() {
+    return rotations.withStray(rotations.strays(), history.stray());
+  }
+
+  /**
    * Finds an earlier file than the open one that has changed since it was left, as it does if one
    * of its writers has not heard of the rotation.
    */
-  Optional<Rotated> grownBeside(OpenLog open) throws IOException {
+  Optional<Rotated> grownBeside(@Nullable OpenLog open) throws IOException {
     List<Rotated> rotated = rotations.list();
-    List<Rotated> changed =
-        rotations.withStray(rotated, history.stray()).stream().filter(history::isUnread).toList();
+    List<Rotated> changed = withLeft(rotated).stream().filter(history::isUnread).toList();
     Optional<FileStart> liveStart = FileStart.ifThere(live);
     for (Rotated file : changed) {
       Fingerprint its = file.start().fingerprint();
       boolean isEarlier =
           !history.logsOf(file.start()).isEmpty()
-              || OpenLog.inodeOf(file.path()) == history.position().getEmptyStray()
+              || OpenLog.hasInode(file.path(), history.position().getEmptyStray())
+              || (!rotated.contains(file) && left.paths().contains(file.path()))
               || (rotated.contains(file)
                   && rotations.isNumberedOrDated(file.path())
+                  && open != null
                   && open.isStillAt(live));
       if (isEarlier
-          && !file.start().matches(open.start().fingerprint())
+          && (open == null || !file.start().matches(open.start().fingerprint()))
           && liveStart.filter(start -> start.matches(its)).isEmpty()
           && !rotations.fitsPattern(file.path())
           && !Rotations.mayBeUnderCompression(file)
@@ -433,9 +478,7 @@ record FileChooser(
   }
 
   private List<Rotated> unreadStrays() {
-    return rotations.strays().stream()
-        .filter(file -> history.logsOf(file.start()).isEmpty())
-        .toList();
+    return strays().stream().filter(file -> history.logsOf(file.start()).isEmpty()).toList();
   }
 
   private boolean hasContent(FileStart start) throws IOException {

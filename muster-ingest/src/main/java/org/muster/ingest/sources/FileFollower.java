@@ -63,6 +63,7 @@ final class FileFollower implements Closeable {
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
+  private final LeftFiles left = new LeftFiles(System::nanoTime);
   private final Positions positions;
   private OtherSources sources;
   private final RecordIntake intake;
@@ -154,7 +155,7 @@ final class FileFollower implements Closeable {
   }
 
   /** For a pattern's log, whose folder is listed for it. */
-  synchronized void noteListing(boolean rotationsHaveChanged) {
+  synchronized void noteListing(boolean rotationsHaveChanged) throws IOException {
     long stamp =
         history
             .stray()
@@ -169,7 +170,7 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the files that it has left are yet to be looked at. */
   synchronized boolean mayHaveLateLines() {
-    return rotationsAreDue && current != null;
+    return rotationsAreDue;
   }
 
   synchronized boolean hasOpenFile() {
@@ -229,10 +230,10 @@ final class FileFollower implements Closeable {
         file.noteCut(record);
         store(file, List.of(record), false);
       } catch (StaleBookmarkException followedTwice) {
-        close();
+        startOver();
         return false;
       } catch (IOException | RuntimeException e) {
-        close();
+        startOver();
         throw e;
       }
     }
@@ -287,27 +288,33 @@ final class FileFollower implements Closeable {
       if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {
         wasAway = false;
       }
-      return file != null && (read(file) || readLateLines(file.log()));
+      return (file != null && read(file)) || readLateLines();
     } catch (StaleBookmarkException followedTwice) {
-      close();
+      startOver();
       return true;
     } catch (BrokenArchiveException broken) {
-      close();
+      startOver();
       if (!rotations.setAside(broken)) {
         throw broken;
       }
       return true;
     } catch (IOException | RuntimeException e) {
-      close();
+      startOver();
       throw e;
     } finally {
       status.missing(missing(), LOSS_IS_REPORTED_FOR);
     }
   }
 
-  /** Closes the file that is being read. The next step continues from the committed position. */
   @Override
   public synchronized void close() throws IOException {
+    try (left) {
+      startOver();
+    }
+  }
+
+  /** Closes the file that is being read. The next step continues from the committed position. */
+  private void startOver() throws IOException {
     FollowedFile last = current;
     current = null;
     committed = null;
@@ -316,7 +323,15 @@ final class FileFollower implements Closeable {
     }
   }
 
-  private void noteLook() {
+  private void noteLook() throws IOException {
+    long empty = history.position().getEmpty().getInode();
+    if (OpenLog.hasInode(live, empty)) {
+      left.keep(empty, live);
+    }
+    rotationsAreDue |= left.haveChanged();
+    if (!rotationsAreDue) {
+      left.closeRested();
+    }
     long now = System.nanoTime();
     wasAway |=
         watchedAtNanos == null
@@ -326,7 +341,7 @@ final class FileFollower implements Closeable {
 
   private FileChooser chooser(Consumer<Loss> losses) {
     return new FileChooser(
-        live, rotations, history, opener, store, sources, isOfPattern, wasAway, losses);
+        live, rotations, left, history, opener, store, sources, isOfPattern, wasAway, losses);
   }
 
   private void open() throws IOException {
@@ -351,7 +366,7 @@ final class FileFollower implements Closeable {
     OpenLog log = file.log();
     boolean isLive = log.isStillAt(live);
     if (log.wasRewritten() || (!isLive && log.path().equals(live) && goesOnInLive(file))) {
-      close();
+      startOver();
       return true;
     }
     if (isOfPattern && !isLive && !hasSoughtPassedOver && Files.notExists(live)) {
@@ -366,7 +381,7 @@ final class FileFollower implements Closeable {
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
-      close();
+      startOver();
       return true;
     }
     if (log.offset() != offset || isLive) {
@@ -390,7 +405,7 @@ final class FileFollower implements Closeable {
     }
     commitHistory();
     if (finished || goesOn) {
-      close();
+      startOver();
     }
     return finished || goesOn || !batch.atEnd();
   }
@@ -408,7 +423,7 @@ final class FileFollower implements Closeable {
    * Stores a batch of what has been added to a file that was left. The open file keeps its place,
    * so neither waits for the other's writer to rest.
    */
-  private boolean readLateLines(OpenLog open) throws IOException {
+  private boolean readLateLines() throws IOException {
     rotationsAreDue |=
         !isOfPattern && System.nanoTime() - rotationsSeenNanos >= quietTime.toNanos();
     if (!rotationsAreDue) {
@@ -416,7 +431,7 @@ final class FileFollower implements Closeable {
     }
     rotationsSeenNanos = System.nanoTime();
     FileChooser chooser = chooser(_ -> {});
-    Rotated grown = chooser.grownBeside(open).orElse(null);
+    Rotated grown = chooser.grownBeside(current == null ? null : current.log()).orElse(null);
     if (grown == null) {
       rotationsAreDue = false;
       return false;
@@ -438,7 +453,8 @@ final class FileFollower implements Closeable {
         store(file, batch.records(), finished);
       }
       if (finished) {
-        history.finish(grown, rotations.withStray(rotations.list(), history.stray()));
+        keep(log, rotations.list());
+        history.finish(grown, chooser.withLeft(rotations.list()));
         commitWith(file.takeGaps());
       }
       return !batch.atEnd();
@@ -518,13 +534,11 @@ final class FileFollower implements Closeable {
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = Rotations.startingWith(own, rotated);
     boolean isTakenOver = copies.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
+    if (!isTakenOver) {
+      keep(log, rotated);
+    }
     if (copies.isEmpty() && !isTakenOver) {
-      copies = Rotations.startingWith(own, rotations.strays());
-      for (Rotated stray : copies) {
-        if (log.isStillAt(stray.path())) {
-          history.noteStray(stray.path());
-        }
-      }
+      copies = Rotations.startingWith(own, chooser(_ -> {}).strays());
       if (chooser(_ -> {}).haveSuccessors(copies)) {
         commitLoss(Loss.STRAYED, file.progress());
       } else if (copies.isEmpty() && history.hasUnreadRotation(rotated, own)) {
@@ -536,11 +550,20 @@ final class FileFollower implements Closeable {
     // The peer may stop before it has stored a line of the live file, which must then be looked
     // for.
     next.ifPresent(start -> history.watch(start.fingerprint()));
-    List<Rotated> watched = rotations.withStray(rotated, history.stray());
+    List<Rotated> watched = chooser(_ -> {}).withLeft(rotated);
     for (Rotated each : watched) {
       if (log.isStillAt(each.path()) && log.hasBeenReadWhole()) {
         history.finish(each, watched);
       }
+    }
+  }
+
+  /** Sees that a finished file is found again, should a writer add to it. */
+  private void keep(OpenLog log, List<Rotated> rotated) throws IOException {
+    Optional<Path> path =
+        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.path());
+    if (Rotations.startingWith(log.start().fingerprint(), rotated).isEmpty()) {
+      path.filter(name -> !LeftFiles.isDeleted(name)).ifPresent(history::noteStray);
     }
   }
 

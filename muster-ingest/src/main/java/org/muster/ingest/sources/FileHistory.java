@@ -33,6 +33,10 @@ final class FileHistory {
     return position.getFinishedList().contains(finished(file));
   }
 
+  boolean hasHadRotations() {
+    return position.getFinishedCount() + position.getLeftAloneCount() > 0;
+  }
+
   boolean hasUnreadRotation(List<Rotated> rotated, Fingerprint apartFrom) {
     return rotated.stream()
         .anyMatch(

@@ -126,6 +126,14 @@ final class OpenLog implements Closeable {
     return inodeOf(Files.readAttributes(file, BasicFileAttributes.class));
   }
 
+  static boolean hasInode(Path file, long inode) {
+    try {
+      return inodeOf(file) == inode;
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
   private static long inodeOf(BasicFileAttributes attributes) {
     return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
   }

@@ -49,7 +49,7 @@ final class PatternLog implements Closeable {
   /**
    * @param sawAll the last listing was a moment ago, so what has gone since had no time to grow
    */
-  void update(FolderListing listing, boolean sawAll) {
+  void update(FolderListing listing, boolean sawAll) throws IOException {
     isGone = !listing.logs().contains(file);
     wentWhenRead = isGone && (wentWhenRead || (sawAll && isRead()));
     stamp = listing.stampOf(file);
@@ -98,7 +98,10 @@ final class PatternLog implements Closeable {
    * @param staysOpen if so, its lines are read even if it is deleted before the next listing
    */
   boolean step(boolean staysOpen) {
-    if (isRead() && (follower == null ? !staysOpen : staysOpen && !isOpen())) {
+    if (isRead()
+        && (follower == null
+            ? !staysOpen
+            : staysOpen && !isOpen() && !follower.mayHaveLateLines())) {
       return false;
     }
     if (status == null) {

@@ -218,7 +218,7 @@ final class Rotations {
     List<Rotated> found = new ArrayList<>();
     for (Path file : files.distinct().toList()) {
       try {
-        if (!file.equals(live) && !otherLogs.contains(file)) {
+        if (!isLive(file) && !otherLogs.contains(file)) {
           describe(file).ifPresent(found::add);
         }
       } catch (IOException notOursToRead) {
@@ -441,10 +441,15 @@ final class Rotations {
     try {
       return nameOf(file).equals(nameOf(live))
           && DATED_FOLDER.matcher(nameOf(file.resolveSibling(".").normalize())).matches()
-          && !(Files.exists(live) && Files.isSameFile(file, live));
+          && !isLive(file);
     } catch (IOException goneMeanwhile) {
       return false;
     }
+  }
+
+  /** The log's name may be a link to today's file. */
+  private boolean isLive(Path file) throws IOException {
+    return file.equals(live) || (Files.exists(live) && Files.isSameFile(file, live));
   }
 
   private Optional<Rotated> describe(Path file) throws IOException {

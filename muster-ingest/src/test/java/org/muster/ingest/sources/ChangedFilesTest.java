@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
@@ -1231,17 +1232,147 @@ class ChangedFilesTest {
     assertEachLineOnce();
   }
 
-  @Test
-  @ExpectedFailure("late-lines-of-a-rotated-file-were-lost")
-  void aSecondWriterGoesOnInAFileThatWasMovedFarAway() throws Exception {
+  @ParameterizedTest(name = "the peer restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSecondWriterGoesOnInAFileThatWasMovedFarAway(boolean restarts) throws Exception {
     write(5);
     drain();
     Path old = rotate("../far/away/fw.log.1");
     write(5);
     drain();
+    if (restarts) {
+      restart();
+    }
     written += 5;
     dated(Files.writeString(old, lines(10, 15), APPEND));
     assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "it had {0} lines, and is {1}")
+  @CsvSource({"5, moved", "5, compressed", "5, deleted", "0, moved", "0, compressed", "0, deleted"})
+  void aSecondWriterGoesOnInARotationThatNoListingFinds(int lines, String fate) throws Exception {
+    fileMillis = System.currentTimeMillis() - 20_000;
+    write(lines);
+    drain();
+    try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
+      Path old = rotate("fw.log.1");
+      write(5);
+      drain();
+      switch (fate) {
+        case "moved" -> Files.move(old, top.resolve("elsewhere"));
+        case "compressed" -> compress(old);
+        default -> Files.delete(old);
+      }
+      for (int turn = 0; turn < 2; turn++) {
+        drain();
+        writer.write(lines(written, written + 5).getBytes(UTF_8));
+        written += 5;
+        assertEachLineOnce();
+      }
+    }
+    restart();
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "it has {0} lines by the next look")
+  @ValueSource(ints = {0, 5})
+  void anEmptyFileIsMovedFarAwayBeforeItsWriterHearsOfIt(int lines) throws Exception {
+    follower =
+        new FileFollower(
+            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ofSeconds(2));
+    write(0);
+    drain();
+    write(lines);
+    Path old = rotate("../far/away/fw.log.1");
+    write(0);
+    drain();
+    written += 5;
+    dated(Files.writeString(old, lines(lines, written), APPEND));
+    await().untilAsserted(this::assertEachLineOnce);
+  }
+
+  @Test
+  void aLogThatIsAlwaysCopiedFarAwayLeavesAGapAfterAStop() throws Exception {
+    write(5);
+    drain();
+    Files.writeString(live, "");
+    aFileThatWasEmptyIsCopiedFarAwayAndTruncated();
+  }
+
+  @Test
+  void twoFilesAreMovedFarAwayWhileThePeerIsPaused() throws Exception {
+    write(5);
+    drain();
+    rotate("../far/away/fw.log.2");
+    write(5);
+    rotate("../far/away/fw.log.1");
+    write(5);
+    drain();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest(name = "{0} rotations, of which 3 are kept, by copytruncate: {1}")
+  @CsvSource({"1, false", "2, false", "4, false", "1, true", "2, true", "4, true"})
+  void anEmptyFileIsLostOnlyIfAllOlderRotationsHaveGone(int rotations, boolean copies)
+      throws Exception {
+    compress(Files.writeString(live.resolveSibling("fw.log-20270100"), lines(900, 905)));
+    write(0);
+    drain();
+    restart();
+    for (int day = 1; day <= rotations; day++) {
+      write(5);
+      String name = "fw.log-2027010" + day;
+      compress(copies ? Files.copy(live, live.resolveSibling(name)) : rotate(name));
+      dated(Files.writeString(live, ""));
+      Files.deleteIfExists(live.resolveSibling("fw.log-2027010" + (day - 3) + ".gz"));
+    }
+    write(5);
+    drain();
+    assertStored(IntStream.range(rotations < 4 ? 0 : 5, written));
+    assertThat(status.trouble().isPresent()).isEqualTo(rotations == 4);
+  }
+
+  @ParameterizedTest(name = "line {0} is removed, the peer is down: {1}")
+  @CsvSource({"0, false", "3, false", "50, false", "99, false", "0, true", "50, true"})
+  void aRotatedFileIsEdited(int line, boolean down) throws Exception {
+    write(100);
+    drain();
+    Path old = rotate("fw.log.1");
+    write(5);
+    drain();
+    if (down) {
+      restart();
+    }
+    Path draft = Files.writeString(top.resolve("draft"), lines(0, line) + lines(line + 1, 100));
+    dated(Files.move(draft, old, REPLACE_EXISTING));
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "its files are {0}, the peer is down: {1}")
+  @CsvSource({
+    "fw-2027010%d.log, false",
+    "fw-2027010%d.log, true",
+    "day%d, false",
+    "day%d, true",
+    "days/fw.log.%d, false",
+    "days/fw.log.%d, true",
+    "../far/away/%d/fw.log, false"
+  })
+  void theLogIsALinkToTodaysFile(String names, boolean down) throws Exception {
+    for (int day = 1; day < 4; day++) {
+      Path today = live.resolveSibling(names.formatted(day)).normalize();
+      Files.createDirectories(today.getParent());
+      Files.deleteIfExists(live);
+      Files.createSymbolicLink(live, Files.createFile(today));
+      write(20);
+      assertEachLineOnce();
+      if (down) {
+        restart();
+      }
+      write(5);
+    }
   }
 
   @Test
