@@ -80,6 +80,15 @@ public final class ListEndings {
     }
   }
 
+  /** Notes how a file is worded, and returns whether its last version was informal. */
+  public boolean noteWording(Path file, ListWording wording) {
+    String mark = "~" + markOf(file);
+    if (wording.isInformal()) {
+      marks.add(mark);
+    }
+    return lastMarks.contains(mark);
+  }
+
   private static String markOf(Path file) {
     return HexFormat.of()
         .toHexDigits((int) FileRecord.hash(file.toAbsolutePath().normalize().toString()));

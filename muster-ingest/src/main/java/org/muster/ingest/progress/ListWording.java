@@ -86,6 +86,15 @@ public final class ListWording {
   }
 
   public boolean isOneAddressAmidWords() {
-    return entries == 1 && (SENTENCE.matcher(firstEntry).lookingAt() || otherLines > 0);
+    return entries == 1 && isAmidWords();
+  }
+
+  /** Returns whether the next version of such a list may well read like an error. */
+  public boolean isInformal() {
+    return entries == 0 || (entries <= MOST_ADDRESSES_OF_AN_ERROR && isAmidWords());
+  }
+
+  private boolean isAmidWords() {
+    return SENTENCE.matcher(firstEntry).lookingAt() || otherLines > 0;
   }
 }

@@ -138,7 +138,7 @@ final class BlocklistLoader {
     RowList list = new RowList(status);
     reading = new Interruption();
     for (Path file : ofStep) {
-      BlocklistFile found = read(file, list);
+      BlocklistFile found = read(file, list, endings);
       endings.finishFile(file, found.isUnterminated(), found.inDoubt(), list);
     }
     if (commit(list, endings, version)) {
@@ -167,7 +167,7 @@ final class BlocklistLoader {
   }
 
   /** A download that fails tends to leave an error page, or nothing, in a list's place. */
-  private BlocklistFile read(Path file, RowList list) throws IOException {
+  private BlocklistFile read(Path file, RowList list, ListEndings endings) throws IOException {
     BlocklistFile found;
     try {
       found = reading.call(() -> BlocklistFile.read(file, list.rows::add, status));
@@ -181,7 +181,8 @@ final class BlocklistLoader {
       throw new RefusedListException(file + " is no blocklist");
     }
     Optional<String> doubt = wording.doubt();
-    if (doubt.isPresent() && hadOtherContent(file)) {
+    boolean isAsBefore = endings.noteWording(file, wording) && wording.hasEntries();
+    if (doubt.isPresent() && !isAsBefore && hadOtherContent(file)) {
       throw new RefusedListException(file + " " + doubt.get());
     }
     return found;

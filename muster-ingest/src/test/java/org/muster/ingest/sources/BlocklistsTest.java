@@ -114,6 +114,16 @@ class BlocklistsTest {
     assertThat(entries()).isEqualTo(list.lines().count());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# Ours\n", "::1 scans\n", "Our list\n::1\n", "::1 scans\n::2 spams\n"})
+  void aShortListWithWordsCanBeEdited(String first) throws Exception {
+    List<Path> files = List.of(own, Files.writeString(folder.resolve("other.txt"), "::9\n"));
+    save(first, new BlocklistLoader(files, store, new SourceStatus("b")));
+    Files.writeString(files.getLast(), TWO);
+    save("::3 ssh scanner\n", new BlocklistLoader(files, store, new SourceStatus("b")));
+    assertThat(entries()).isEqualTo(3);
+  }
+
   @Test
   void aFeedOfNamesAndAddressesGoesOn() throws Exception {
     String names = "a.example\nb.example\nc.example\nd.example\n";
