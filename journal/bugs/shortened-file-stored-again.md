@@ -7,12 +7,16 @@
 1. A firewall logs some packets, its log is renamed, and the same packets are sent again within that second, and begin the new file.
 2. It logs them once, its log is renamed, and someone begins the new file with a copy of those lines.
 
-The two leave the same bytes, names, inodes and times of change, in the same order of events, so neither a running peer nor a later one can tell
-them apart. Skipping the lines would lose packets in the first, and holding them would hide packets at ordinary rotations, to guard against a copy
-that no usual tool makes. So they are stored. A copy is recognised if it has a line of an earlier second, or times finer than a second.
-It is held if it has over 300 different lines in the kept file's order, most of which that file has once (`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain`).
-That bounds the harm, and does not tell the two apart: a true retry of so long a burst is held too.
-`norAreAFewOfItsLines` is expected to fail. It has the very files of `theEndOfABurstIsRetriedAfterARotation`.
+The two leave the same bytes, but a retry is logged in its own second, so its file must have been begun by then. A file was begun no earlier than its birth, nor than
+the peer's last sight of the earlier file under the log's name. If that is two seconds or more after the start of the lines' second, and it begins with two or more
+of the kept file's lines in their order, most of which that file has once, they are held (`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain`, `norIsOneThatIsLeftInTheFileAfterThatWasCopied`).
+The same rule stops `sed -i` from doubling a rotated file of one second, which a model's review had suspected: `aRotatedFileOfOneSecondIsEdited`.
+A copy is also recognised if it has a line of an earlier second, or times finer than a second.
+
+**Its cost.** Such true retries are held if the device's clock or its relay is two seconds behind, or if their file is first read from an archive, which is born later.
+
+**Still open.** A copy is stored again, however long, if it is made within those two seconds by the lines' clock, or in place while the peer is down. So is a copy of one line, or of a flood.
+`norIsOneThatIsCopiedWithinThatSecond` is expected to fail. It has the very files and times of `theEndOfABurstIsRetriedAfterARotation`.
 
 The same holds for an imported excerpt, as `grep` makes one, that shares only some lines of a file's last or first second, and otherwise lies beyond
 that file. It is, byte for byte, the neighbouring rotation with a retried packet
@@ -20,7 +24,8 @@ that file. It is, byte for byte, the neighbouring rotation with a retried packet
 
 **Holding was tried, and is worse.** `Judgement` held a new file's beginning if it was, in order, just the kept file's last lines, with two or more different ones, and they did not all recur within one file.
 That held every such copy in `ChangedFilesTest`. But it also kept true retries out of answers in 6 of the 8 seeds of `OrdinaryRotationsTest`, where only logrotate touches the files. So it was not kept.
-A bound of 64 lines passed that test, but held the retried bursts of 99 or more packets in seven cases of `ChangedFilesTest`. The bound of 300 is the longest burst of those cases, and no measured limit.
+A bound of 64 lines passed that test, but held the retried bursts of 99 or more packets in seven cases of `ChangedFilesTest`. A bound of 300 was then used, which was only the longest burst of those cases.
+Those tests had rotated their files 17 hours after the second of their retries, by the follower's clock. They now run in that second, with the same lines and demands.
 
 The rest of this file tells of the earlier attempts. The classes and some of the tests that it names are gone.
 

@@ -286,7 +286,8 @@ final class Judgement {
         && shared.stream().allMatch(i -> offer.records().get(i).mayBeRetried())
         && other.matches().stream().noneMatch(theirs -> matches.mayBeOfAnotherYear(offer, theirs))
         && (offer.reader().keptLogs().contains(other.name())
-            ? seam.followsKeptLog()
+            ? seam.followsKeptLog(
+                offer.reader().begunMillis() - offer.records().get(shared.getFirst()).timeMillis())
             : seam.adjoins());
   }
 

@@ -98,6 +98,12 @@ final class FileFollower implements Closeable {
   private long busyAtNanos;
   private long newestStoredMillis;
 
+  /** When the open file was last seen to be the live one. */
+  private long liveAtMillis;
+
+  /** The same for the last that was finished. Truncation gives its successor no new birth. */
+  private long earlierLiveAtMillis;
+
   /**
    * @param followed the files of all the site's sources
    * @param quietTime a renamed file is read on until it has not grown for this long, since its
@@ -364,6 +370,7 @@ final class FileFollower implements Closeable {
 
   private boolean read(FollowedFile file) throws IOException {
     OpenLog log = file.log();
+    long now = System.currentTimeMillis();
     boolean isLive = log.isStillAt(live);
     if (log.wasRewritten() || (!isLive && log.path().equals(live) && goesOnInLive(file))) {
       startOver();
@@ -387,6 +394,7 @@ final class FileFollower implements Closeable {
     if (log.offset() != offset || isLive) {
       busyAtNanos = System.nanoTime();
     }
+    liveAtMillis = isLive ? now : liveAtMillis;
     boolean goesOn = batch.atEnd() && log.hasNewMembers();
     boolean finished = ending && batch.atEnd() && !goesOn;
     if (!batch.records().isEmpty()) {
@@ -492,11 +500,14 @@ final class FileFollower implements Closeable {
             .filter(named -> !named.getReplaced())
             .map(named -> FileRecord.hash(named.getLog()))
             .collect(toSet());
+    long ageMillis =
+        System.currentTimeMillis() - Math.max(file.log().bornMillis(), earlierLiveAtMillis);
     Offer.Reader reader =
         new Offer.Reader(
             OtherSources.nameOf(live),
             otherSources,
             kept,
+            opener.options().clock().millis() - ageMillis,
             mayRepeat || isLate,
             file.progress().getNewSinceUpgrade(),
             false);
@@ -529,6 +540,7 @@ final class FileFollower implements Closeable {
   private void finish(FollowedFile file) throws IOException {
     OpenLog log = file.log();
     memory.flush();
+    earlierLiveAtMillis = liveAtMillis;
     Optional<FileStart> next = FileStart.ifThere(live);
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();

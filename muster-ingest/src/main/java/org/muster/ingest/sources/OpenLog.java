@@ -138,6 +138,10 @@ final class OpenLog implements Closeable {
     return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
   }
 
+  long bornMillis() {
+    return attributes.creationTime().toMillis();
+  }
+
   long modifiedMillis() {
     return attributes.lastModifiedTime().toMillis();
   }

@@ -262,8 +262,9 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "300, true"})
+  @CsvSource({"1, false", "3, false", "300, true", "900, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
+    liveInTheSecondOfTheBursts();
     shortenABurst(lines, true, down);
     assertStored(
         IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
@@ -272,7 +273,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"301, false", "900, true", "1999, false"})
+  @CsvSource({"2, false", "3, true", "300, true", "301, false", "900, true", "1999, false"})
   void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain(int lines, boolean down)
       throws Exception {
     shortenABurst(lines, true, down);
@@ -294,9 +295,27 @@ class ChangedFilesTest {
 
   @Test
   @ExpectedFailure("shortened-file-stored-again")
-  void norAreAFewOfItsLines() throws Exception {
+  void norIsOneThatIsCopiedWithinThatSecond() throws Exception {
+    liveInTheSecondOfTheBursts();
     shortenABurst(3, true, true);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
+  }
+
+  @Test
+  void norIsOneThatIsLeftInTheFileAfterThatWasCopied() throws Exception {
+    Instant second = Instant.ofEpochSecond(1_799_000_000);
+    options =
+        new LineOptions(
+            Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), second)), "drop");
+    restart();
+    written = 1_000;
+    Files.writeString(live, lines(1, 2) + burst(0, 1) + burst(2, written));
+    Thread.sleep(2_100);
+    drain();
+    Files.copy(live, live.resolveSibling("fw.log.1"));
+    Files.writeString(live, burst(900, written));
+    drain();
+    assertStored(IntStream.range(0, written));
   }
 
   @Test
@@ -545,8 +564,8 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 501", "100, 501", "0, 802"})
-  void aCopiedEndThatEndsInARetryIsKnownIfItHasAnOlderLine(int older, int rows) throws Exception {
+  @CsvSource({"1, 501", "100, 501", "0, 501"})
+  void aCopiedEndThatEndsInARetryIsKnown(int older, int rows) throws Exception {
     String last = lines(200, 500).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     String retry = last.substring(0, last.indexOf('\n') + 1);
     Files.writeString(live, lines(0, 200) + last + retry);
@@ -559,6 +578,7 @@ class ChangedFilesTest {
 
   @Test
   void allButOneOfALastBurstsPacketsAreRetriedAfterARotation() throws Exception {
+    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 300));
     drain();
     rotate("fw.log.1");
@@ -590,6 +610,7 @@ class ChangedFilesTest {
     "20, 2, 17"
   })
   void aFileIsRotatedAmidRoundsOfRetries(int packets, int rounds, int cut) throws Exception {
+    liveInTheSecondOfTheBursts();
     String round = lines(900, 900 + packets).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     List<String> all = round.repeat(rounds).lines().toList();
     write(900);
@@ -603,6 +624,7 @@ class ChangedFilesTest {
 
   @Test
   void aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem() throws Exception {
+    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 100) + burst(0, 3));
     drain();
     rotate("fw.log.1");
@@ -1350,6 +1372,21 @@ class ChangedFilesTest {
     assertStored(IntStream.range(0, written));
   }
 
+  @ParameterizedTest(name = "line {0} is removed")
+  @ValueSource(ints = {0, 3, 50})
+  void aRotatedFileOfOneSecondIsEdited(int line) throws Exception {
+    written = 100;
+    dated(Files.writeString(live, burst(0, 100)));
+    drain();
+    Path old = rotate("fw.log.1");
+    write(5);
+    drain();
+    Path draft = Files.writeString(top.resolve("draft"), burst(0, line) + burst(line + 1, 100));
+    dated(Files.move(draft, old, REPLACE_EXISTING));
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
   @ParameterizedTest(name = "its files are {0}, the peer is down: {1}")
   @CsvSource({
     "fw-2027010%d.log, false",
@@ -1931,6 +1968,12 @@ class ChangedFilesTest {
 
   private FileFollower follower(Path file, LogFormat format) {
     return new FileFollower(file, followed, format, options, store, status, Duration.ZERO);
+  }
+
+  /** Files are then made and rotated in that second, as they are amid true retries. */
+  private void liveInTheSecondOfTheBursts() throws IOException {
+    options = Findings.AS_LOGGED;
+    restart();
   }
 
   private void restart() throws IOException {

@@ -283,7 +283,7 @@ class FileHistoriesTest {
             live,
             List.of(live),
             LogFormat.NETFILTER,
-            Findings.OPTIONS,
+            Findings.AS_LOGGED,
             store,
             new SourceStatus("test"),
             Duration.ZERO);
