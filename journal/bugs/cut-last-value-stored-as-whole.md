@@ -6,12 +6,13 @@
 
 **Cause.** Both are, byte for byte, sound records.
 
-**Fix.** A session that ends in a count of bytes is held until a longer message of its device shows that it was not cut.
+**Fix.** A session that ends in any counter but its last is held until a longer message of its device shows that it was not cut.
 
 **What is open.** A table's last number without a newline is stored with a remark, and is replaced when the whole file is imported. A blocklist's last address is believed if that file has never ended in a newline.
 Holding both was tried. It kept the last row of whole tables out of answers, and the last entry of a typed list, in `ImporterTest`. Those are far commoner than cut ones, so it was not kept.
-Holding only while the file is under a minute old would do the same to every script that writes a table and imports it.
+Leaving the row out only while the file is under a minute old was then built too. The cut number stayed out, but so did the last row of a whole table in six cases of `ImporterTest`.
+They write a table and import it at once, as a script does. And a cut download that is imported a minute later would still be believed.
 
-**Test.** `LineParsersTest.butOneThatEndsInACountOfBytesIsHeld`. `ImporterTest.aTablesLastNumberThatMayBeCutIsNotStored` is expected to fail. Its file is, byte for byte, the whole table of `aTableThatMayBeCutInsideItsLastNumberIsReported`, which RFC 4180 allows.
+**Test.** `LineParsersTest.butItIsHeldUntilALongerOneComes`. `ImporterTest.aTablesLastNumberThatMayBeCutIsNotStored` is expected to fail. Its file is, byte for byte, the whole table of `aTableThatMayBeCutInsideItsLastNumberIsReported`, which RFC 4180 allows.
 
-**Cost.** A device whose messages really end in a count of bytes has its first ones held until their lengths differ.
+**Cost.** A device whose messages really end in such a counter has its first ones held until their lengths differ.

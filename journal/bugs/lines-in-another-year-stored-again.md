@@ -22,4 +22,7 @@ The bytes are the same. To hold E would hold a share of all the polls in an ordi
 **Test.** `OtherYearsTest`. Its `twoExcerptsThatTakeTurnsStoreTheirSharedLineOnce` is expected to fail.
 
 **Holding was tried, and is worse.** E was then not stored again, but neither were the polls in four cases of an ordinary second year.
-Demanding a `--year` wherever retention exceeds a year was not built. It would stop the regular imports of such sites.
+
+**So was asking for the year**, in its mildest form: a trial build refused an import only when it met such a line. The excerpt, imported again in its true year, then stored E once.
+But all three imports of an ordinary second year were refused too (`anEqualLineAmongNextYearsIsImported`), which would stop a site's regular imports. Demanding a `--year` wherever retention exceeds a year refuses more, so that option was not added.
+An excerpt gets its year from its file's date, which `touch -d` sets.

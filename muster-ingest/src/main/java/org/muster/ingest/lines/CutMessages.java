@@ -88,7 +88,7 @@ final class CutMessages {
       String last = lastNumber(line);
       boolean unusualEnd =
           last.equals("policyid")
-              || (last.endsWith("byte") && !line.endsWith("=0"))
+              || ((last.endsWith("byte") || last.equals("sentpkt")) && !line.endsWith("=0"))
               || (last.equals("rcvdpkt") && line.length() >= LENGTH_OF_A_CUT_LINE);
       if (!endsInNumbers
           && ((longestIsHeld && length > longest) || (unusualEnd && length < longest))) {

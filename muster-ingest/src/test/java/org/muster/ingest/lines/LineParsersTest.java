@@ -415,9 +415,9 @@ class LineParsersTest {
 
   @Test
   @ExpectedFailure("well-formed-lines-with-two-meanings")
-  void aShortSessionThatIsCutInsideItsPacketsIsNotStored() {
+  void aShortSessionThatIsCutInsideItsLastCounterIsNotStored() {
     String cut =
-        "eventtime=1799000000 logid=13 type=traffic srcip=::1 dstip=::2 proto=47 action=close sentbyte=720 sentpkt=1";
+        "eventtime=1799000000 logid=13 type=traffic srcip=::1 dstip=::2 proto=47 action=close sentbyte=720 rcvdbyte=720 sentpkt=12 rcvdpkt=1";
     assertThat(parsed("fortigate", cut).rows).isEmpty();
   }
 
@@ -426,12 +426,14 @@ class LineParsersTest {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
             + " action=\"close\" duration=1 sentbyte=100 sentpkt=1";
-    assertThat(parsed("fortigate", line).rows).hasSize(1);
+    Findings found = parsed("fortigate", line, line + "2", line);
+    assertThat(found.rows).hasSize(3);
+    assertThat(found.held).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56"})
-  void butOneThatEndsInACountOfBytesIsHeld(String end) {
+  @ValueSource(strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56", "sentbyte=720 sentpkt=1"})
+  void butItIsHeldUntilALongerOneComes(String end) {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
             + " action=\"close\" duration=1 ";
