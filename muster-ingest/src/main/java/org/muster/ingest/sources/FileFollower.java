@@ -335,9 +335,7 @@ final class FileFollower implements Closeable {
       left.keep(empty, live);
     }
     rotationsAreDue |= left.haveChanged();
-    if (!rotationsAreDue) {
-      left.closeRested();
-    }
+    left.closeRested(!rotationsAreDue);
     long now = System.nanoTime();
     wasAway |=
         watchedAtNanos == null

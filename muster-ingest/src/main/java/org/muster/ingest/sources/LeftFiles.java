@@ -28,6 +28,7 @@ final class LeftFiles implements Closeable {
     final FileChannel channel;
     Path path;
     long size;
+    long storedSize;
     long busyAtNanos;
 
     Kept(Path path) throws IOException {
@@ -52,6 +53,7 @@ final class LeftFiles implements Closeable {
         file = new Kept(path.get());
         byInode.put(inode, file);
       }
+      file.storedSize = file.channel.size();
       file.busyAtNanos = nanos.getAsLong();
     }
     return path;
@@ -86,10 +88,11 @@ final class LeftFiles implements Closeable {
     return paths;
   }
 
-  /** Call it only when all their lines are stored. */
-  void closeRested() throws IOException {
+  /** Unless all their lines are stored, it leaves those that have grown since they were kept. */
+  void closeRested(boolean areStored) throws IOException {
     for (Kept file : List.copyOf(byInode.values())) {
-      if (nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
+      if ((areStored || file.size == file.storedSize)
+          && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
         byInode.values().remove(file);
         file.channel.close();
       }

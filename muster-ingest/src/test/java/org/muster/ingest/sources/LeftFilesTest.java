@@ -22,13 +22,28 @@ class LeftFilesTest {
       nanos += LeftFiles.KEPT_FOR.toNanos();
       writer.write('x');
       assertThat(left.haveChanged()).isTrue();
-      left.closeRested();
+      left.closeRested(true);
       assertThat(left.paths()).map(Files::readString).containsExactly("x");
 
       nanos += LeftFiles.KEPT_FOR.toNanos();
       assertThat(left.haveChanged()).isFalse();
-      left.closeRested();
+      left.closeRested(true);
       assertThat(left.paths()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFullDiskKeepsOnlyAFileThatHasUnstoredLines(@TempDir Path top) throws IOException {
+    Path read = Files.writeString(top.resolve("read"), "x");
+    Path grown = Files.createFile(top.resolve("grown"));
+    try (LeftFiles left = new LeftFiles(() -> nanos)) {
+      left.keep(OpenLog.inodeOf(read), read);
+      left.keep(OpenLog.inodeOf(grown), grown);
+      Files.writeString(grown, "x");
+      assertThat(left.haveChanged()).isTrue();
+      nanos += LeftFiles.KEPT_FOR.toNanos();
+      left.closeRested(false);
+      assertThat(left.paths()).containsExactly(grown);
     }
   }
 }
