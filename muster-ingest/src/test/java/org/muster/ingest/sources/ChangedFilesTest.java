@@ -1222,6 +1222,10 @@ class ChangedFilesTest {
   @Test
   @ExpectedFailure("empty-file-was-rotated-away-unseen")
   void aFileThatWasEmptyIsCopiedFarAwayAndTruncated() throws Exception {
+    assertATruncationDuringAStopIsReported();
+  }
+
+  private void assertATruncationDuringAStopIsReported() throws IOException {
     write(0);
     drain();
     restart();
@@ -1318,7 +1322,7 @@ class ChangedFilesTest {
     write(5);
     drain();
     Files.writeString(live, "");
-    aFileThatWasEmptyIsCopiedFarAwayAndTruncated();
+    assertATruncationDuringAStopIsReported();
   }
 
   @Test
