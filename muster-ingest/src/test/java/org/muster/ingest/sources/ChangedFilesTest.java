@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
@@ -261,8 +262,9 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "300, true"})
+  @CsvSource({"1, false", "3, false", "300, true", "900, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
+    liveInTheSecondOfTheBursts();
     shortenABurst(lines, true, down);
     assertStored(
         IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
@@ -271,7 +273,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"301, false", "900, true", "1999, false"})
+  @CsvSource({"2, false", "3, true", "300, true", "301, false", "900, true", "1999, false"})
   void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain(int lines, boolean down)
       throws Exception {
     shortenABurst(lines, true, down);
@@ -293,9 +295,27 @@ class ChangedFilesTest {
 
   @Test
   @ExpectedFailure("shortened-file-stored-again")
-  void norAreAFewOfItsLines() throws Exception {
+  void norIsOneThatIsCopiedWithinThatSecond() throws Exception {
+    liveInTheSecondOfTheBursts();
     shortenABurst(3, true, true);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
+  }
+
+  @Test
+  void norIsOneThatIsLeftInTheFileAfterThatWasCopied() throws Exception {
+    Instant second = Instant.ofEpochSecond(1_799_000_000);
+    options =
+        new LineOptions(
+            Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), second)), "drop");
+    restart();
+    written = 1_000;
+    Files.writeString(live, lines(1, 2) + burst(0, 1) + burst(2, written));
+    Thread.sleep(2_100);
+    drain();
+    Files.copy(live, live.resolveSibling("fw.log.1"));
+    Files.writeString(live, burst(900, written));
+    drain();
+    assertStored(IntStream.range(0, written));
   }
 
   @Test
@@ -544,8 +564,8 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 501", "100, 501", "0, 802"})
-  void aCopiedEndThatEndsInARetryIsKnownIfItHasAnOlderLine(int older, int rows) throws Exception {
+  @CsvSource({"1, 501", "100, 501", "0, 501"})
+  void aCopiedEndThatEndsInARetryIsKnown(int older, int rows) throws Exception {
     String last = lines(200, 500).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     String retry = last.substring(0, last.indexOf('\n') + 1);
     Files.writeString(live, lines(0, 200) + last + retry);
@@ -558,6 +578,7 @@ class ChangedFilesTest {
 
   @Test
   void allButOneOfALastBurstsPacketsAreRetriedAfterARotation() throws Exception {
+    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 300));
     drain();
     rotate("fw.log.1");
@@ -589,6 +610,7 @@ class ChangedFilesTest {
     "20, 2, 17"
   })
   void aFileIsRotatedAmidRoundsOfRetries(int packets, int rounds, int cut) throws Exception {
+    liveInTheSecondOfTheBursts();
     String round = lines(900, 900 + packets).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     List<String> all = round.repeat(rounds).lines().toList();
     write(900);
@@ -602,6 +624,7 @@ class ChangedFilesTest {
 
   @Test
   void aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem() throws Exception {
+    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 100) + burst(0, 3));
     drain();
     rotate("fw.log.1");
@@ -1199,6 +1222,10 @@ class ChangedFilesTest {
   @Test
   @ExpectedFailure("empty-file-was-rotated-away-unseen")
   void aFileThatWasEmptyIsCopiedFarAwayAndTruncated() throws Exception {
+    assertATruncationDuringAStopIsReported();
+  }
+
+  private void assertATruncationDuringAStopIsReported() throws IOException {
     write(0);
     drain();
     restart();
@@ -1231,17 +1258,162 @@ class ChangedFilesTest {
     assertEachLineOnce();
   }
 
-  @Test
-  @ExpectedFailure("late-lines-of-a-rotated-file-were-lost")
-  void aSecondWriterGoesOnInAFileThatWasMovedFarAway() throws Exception {
+  @ParameterizedTest(name = "the peer restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSecondWriterGoesOnInAFileThatWasMovedFarAway(boolean restarts) throws Exception {
     write(5);
     drain();
     Path old = rotate("../far/away/fw.log.1");
     write(5);
     drain();
+    if (restarts) {
+      restart();
+    }
     written += 5;
     dated(Files.writeString(old, lines(10, 15), APPEND));
     assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "it had {0} lines, and is {1}")
+  @CsvSource({"5, moved", "5, compressed", "5, deleted", "0, moved", "0, compressed", "0, deleted"})
+  void aSecondWriterGoesOnInARotationThatNoListingFinds(int lines, String fate) throws Exception {
+    fileMillis = System.currentTimeMillis() - 20_000;
+    write(lines);
+    drain();
+    try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
+      Path old = rotate("fw.log.1");
+      write(5);
+      drain();
+      switch (fate) {
+        case "moved" -> Files.move(old, top.resolve("elsewhere"));
+        case "compressed" -> compress(old);
+        default -> Files.delete(old);
+      }
+      for (int turn = 0; turn < 2; turn++) {
+        drain();
+        writer.write(lines(written, written + 5).getBytes(UTF_8));
+        written += 5;
+        assertEachLineOnce();
+      }
+    }
+    restart();
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "it has {0} lines by the next look")
+  @ValueSource(ints = {0, 5})
+  void anEmptyFileIsMovedFarAwayBeforeItsWriterHearsOfIt(int lines) throws Exception {
+    follower =
+        new FileFollower(
+            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ofSeconds(2));
+    write(0);
+    drain();
+    write(lines);
+    Path old = rotate("../far/away/fw.log.1");
+    write(0);
+    drain();
+    written += 5;
+    dated(Files.writeString(old, lines(lines, written), APPEND));
+    await().untilAsserted(this::assertEachLineOnce);
+  }
+
+  @Test
+  void aLogThatIsAlwaysCopiedFarAwayLeavesAGapAfterAStop() throws Exception {
+    write(5);
+    drain();
+    Files.writeString(live, "");
+    assertATruncationDuringAStopIsReported();
+  }
+
+  @Test
+  void twoFilesAreMovedFarAwayWhileThePeerIsPaused() throws Exception {
+    write(5);
+    drain();
+    rotate("../far/away/fw.log.2");
+    write(5);
+    rotate("../far/away/fw.log.1");
+    write(5);
+    drain();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest(name = "{0} rotations, of which 3 are kept, by copytruncate: {1}")
+  @CsvSource({"1, false", "2, false", "4, false", "1, true", "2, true", "4, true"})
+  void anEmptyFileIsLostOnlyIfAllOlderRotationsHaveGone(int rotations, boolean copies)
+      throws Exception {
+    compress(Files.writeString(live.resolveSibling("fw.log-20270100"), lines(900, 905)));
+    write(0);
+    drain();
+    restart();
+    for (int day = 1; day <= rotations; day++) {
+      write(5);
+      String name = "fw.log-2027010" + day;
+      compress(copies ? Files.copy(live, live.resolveSibling(name)) : rotate(name));
+      dated(Files.writeString(live, ""));
+      Files.deleteIfExists(live.resolveSibling("fw.log-2027010" + (day - 3) + ".gz"));
+    }
+    write(5);
+    drain();
+    assertStored(IntStream.range(rotations < 4 ? 0 : 5, written));
+    assertThat(status.trouble().isPresent()).isEqualTo(rotations == 4);
+  }
+
+  @ParameterizedTest(name = "line {0} is removed, the peer is down: {1}")
+  @CsvSource({"0, false", "3, false", "50, false", "99, false", "0, true", "50, true"})
+  void aRotatedFileIsEdited(int line, boolean down) throws Exception {
+    write(100);
+    drain();
+    Path old = rotate("fw.log.1");
+    write(5);
+    drain();
+    if (down) {
+      restart();
+    }
+    Path draft = Files.writeString(top.resolve("draft"), lines(0, line) + lines(line + 1, 100));
+    dated(Files.move(draft, old, REPLACE_EXISTING));
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "line {0} is removed")
+  @ValueSource(ints = {0, 3, 50})
+  void aRotatedFileOfOneSecondIsEdited(int line) throws Exception {
+    written = 100;
+    dated(Files.writeString(live, burst(0, 100)));
+    drain();
+    Path old = rotate("fw.log.1");
+    write(5);
+    drain();
+    Path draft = Files.writeString(top.resolve("draft"), burst(0, line) + burst(line + 1, 100));
+    dated(Files.move(draft, old, REPLACE_EXISTING));
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "its files are {0}, the peer is down: {1}")
+  @CsvSource({
+    "fw-2027010%d.log, false",
+    "fw-2027010%d.log, true",
+    "day%d, false",
+    "day%d, true",
+    "days/fw.log.%d, false",
+    "days/fw.log.%d, true",
+    "../far/away/%d/fw.log, false"
+  })
+  void theLogIsALinkToTodaysFile(String names, boolean down) throws Exception {
+    for (int day = 1; day < 4; day++) {
+      Path today = live.resolveSibling(names.formatted(day)).normalize();
+      Files.createDirectories(today.getParent());
+      Files.deleteIfExists(live);
+      Files.createSymbolicLink(live, Files.createFile(today));
+      write(20);
+      assertEachLineOnce();
+      if (down) {
+        restart();
+      }
+      write(5);
+    }
   }
 
   @Test
@@ -1800,6 +1972,12 @@ class ChangedFilesTest {
 
   private FileFollower follower(Path file, LogFormat format) {
     return new FileFollower(file, followed, format, options, store, status, Duration.ZERO);
+  }
+
+  /** Files are then made and rotated in that second, as they are amid true retries. */
+  private void liveInTheSecondOfTheBursts() throws IOException {
+    options = Findings.AS_LOGGED;
+    restart();
   }
 
   private void restart() throws IOException {
