@@ -3,8 +3,8 @@ package org.muster.ingest.progress;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.ByteSource;
-import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
@@ -33,6 +33,8 @@ public final class ReplacementIntake {
 
   /** A part is held in memory. It has one batch of an import, which has at most 16 MB. */
   private static final int LARGEST_PART_BYTES = 17 << 20;
+
+  private static final String CUT_SHORT = "it is cut short";
 
   private record Part(ReplacementPart sent, @Nullable ImportedRecords records) {}
 
@@ -98,7 +100,9 @@ public final class ReplacementIntake {
     Set<Long> batches = new TreeSet<>();
     ReplacedTotals totals = new ReplacedTotals(transaction);
     InputStream in = open();
+    boolean hasLastPart = false;
     for (Part part = next(in, false); part != null; part = next(in, false)) {
+      hasLastPart |= !part.sent().hasRecords();
       if (part.records() != null) {
         totals.add(part.records().totals());
       }
@@ -111,6 +115,9 @@ public final class ReplacementIntake {
         }
         batches.addAll(ofLog);
       }
+    }
+    if (!hasLastPart) {
+      throw unreadable(new EOFException(CUT_SHORT));
     }
     batches.addAll(totals.batches());
     if (batches.isEmpty()) {
@@ -170,7 +177,9 @@ public final class ReplacementIntake {
       }
       int size = CodedInputStream.readRawVarint32(first, in);
       checkArgument(0 <= size && size <= LARGEST_PART_BYTES, "a part is too long");
-      ReplacementPart sent = ReplacementPart.parseFrom(ByteStreams.limit(in, size));
+      byte[] bytes = in.readNBytes(size);
+      checkArgument(bytes.length == size, CUT_SHORT);
+      ReplacementPart sent = ReplacementPart.parseFrom(bytes);
       boolean wanted = wantsLines ? sent.hasRecords() : !sent.getRecords().getTotals().isEmpty();
       return new Part(sent, wanted ? ImportedRecords.of(sent.getRecords()) : null);
     } catch (IOException | IllegalArgumentException e) {

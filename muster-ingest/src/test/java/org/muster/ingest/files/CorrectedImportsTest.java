@@ -7,6 +7,8 @@ import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.stored;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -37,6 +39,7 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.RecordBatch;
+import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.ingest.progress.ReplacementPart;
 import org.muster.store.Head;
 import org.muster.store.HeldSelection;
@@ -251,6 +254,19 @@ class CorrectedImportsTest {
     assertThat(hours()).isEqualTo(nCopies(400, "18"));
     replace(severalBatches(), new LocalSite(store));
     assertThat(hours()).isEqualTo(nCopies(400, "9"));
+  }
+
+  @Test
+  void aReplacementThatIsCutShortTakesNoRows() throws Exception {
+    load(lines(0, 100), false);
+    Head before = store.head();
+    ByteString.Output request = ByteString.newOutput();
+    ReplacementPart part = ReplacementPart.newBuilder().addDifferingBatches(1).build();
+    request.write(part.getSerializedSize() + 9);
+    part.writeTo(request);
+    ByteSource cut = ByteSource.wrap(request.toByteString().toByteArray());
+    assertThatThrownBy(() -> ReplacementIntake.take(store, cut)).hasMessageContaining("cut short");
+    assertThat(store.head()).isEqualTo(before);
   }
 
   @Test
