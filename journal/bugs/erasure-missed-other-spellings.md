@@ -11,3 +11,6 @@
 **Test.** `HostErasureTest`.
 
 **Cost.** One more look-up, and at times a second batch.
+
+**The erasures of 0.2.0** had left such rows too, as a model developer suspected. The upgrade's first start now erases the other form, as of the original's time.
+Like any repeat, it spares later batches, but for a file's lines that are dated before that time. See `WithdrawalTest.andTakesTheMappedFormThatItLeft`.

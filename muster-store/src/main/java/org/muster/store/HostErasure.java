@@ -47,7 +47,7 @@ public record HostErasure(Receipt receipt, long rows) {
     return any.toString();
   }
 
-  private static boolean isLogged(IpAddress address, SiteStore store) throws StoreException {
+  static boolean isLogged(IpAddress address, SiteStore store) throws StoreException {
     boolean[] found = {false};
     try (Snapshot snapshot = store.pin()) {
       for (Table table : StoredTables.LOGS) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -132,10 +133,12 @@ public final class WithdrawalJournal {
     }
     long written = Files.getLastModifiedTime(file).toMillis();
     List<SavedWithdrawal> completed =
-        store.onWriter(
-            connection ->
-                FormerErasures.completed(
-                    connection, FormerWithdrawals.completed(connection, found), written));
+        new ArrayList<>(
+            store.onWriter(
+                connection ->
+                    FormerErasures.completed(
+                        connection, FormerWithdrawals.completed(connection, found), written)));
+    completed.addAll(FormerErasures.ofOtherForms(store, found, completed));
     formerStretches =
         completed.stream().flatMap(saved -> saved.getStretchesList().stream()).toList();
     List<SavedWithdrawal> done =
