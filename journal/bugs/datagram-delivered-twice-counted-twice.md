@@ -11,6 +11,8 @@
 **Test.** `CopiedDatagramsTest`.
 
 **Cost.** A hash of each message, and about 3 MB for each collector, which a restart forgets. An exporter that numbers nothing loses a message that equals another of the same second in every byte.
-A file with copies that 0.2.0 has imported is held as repeated if it is imported again.
 
-**Attempt to break it**, by an independent model tester of the fixes. [Such a capture that 0.2.0 imported is held when it is imported again](old-capture-with-a-copied-datagram-is-held.md).
+**Attempt to break it**, by an independent model tester of the fixes. [Such a capture that 0.2.0 imported was held when it was imported again](old-capture-with-a-copied-datagram-is-held.md).
+
+**Unnumbered datagrams**, suspected by a model developer. Of A, B, A, B with equal headers, all four counted, since only the last message with each header was kept.
+Each is now kept, for twice the memory. See `andItsCopiesAreKnownAfterOtherMessages`.

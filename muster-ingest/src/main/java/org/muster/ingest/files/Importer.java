@@ -341,6 +341,8 @@ public final class Importer implements RecordSink {
 
   @Override
   public void skippedInPlace() {
+    endRecord(present());
+    rowsOfText += format == LogFormat.SFLOW ? 1 : 0;
     present().skippedInPlace();
     skipped();
   }

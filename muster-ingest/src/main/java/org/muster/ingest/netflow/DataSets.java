@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.ingest.DropReason;
@@ -20,6 +21,9 @@ import org.muster.store.HoldCause;
 
 /** Passes each record of a data set on: as rows, as a running total, as options, or to be held. */
 final class DataSets {
+  /** Is the raw form of a copy that waits beside its original, only to keep its place. */
+  private static final String COPY = "copy";
+
   private final ExporterOptions options;
   private final Replies replies;
   private final DataRecord record = new DataRecord();
@@ -49,7 +53,9 @@ final class DataSets {
         return;
       }
       if (template.options()) {
-        options.learn(message, record);
+        if (!message.isCopy()) {
+          options.learn(message, record);
+        }
         sink.skipped();
         continue;
       }
@@ -71,6 +77,10 @@ final class DataSets {
 
   /** Reads a record that was held for its options, given its {@link HeldRecord#raw}. */
   void readAgain(String raw, RecordSink sink, Consumer<HeldRecord> awaiting) {
+    if (raw.equals(COPY)) {
+      sink.skippedInPlace();
+      return;
+    }
     AwaitingRecord held = parse(raw);
     Header header =
         new Header(
@@ -101,6 +111,10 @@ final class DataSets {
    * Passes on a record whose options never came, with the text by which a later import knows it.
    */
   static void passOnAsHeld(HeldRecord awaiting, RecordSink sink) {
+    if (awaiting.raw().equals(COPY)) {
+      sink.skippedInPlace();
+      return;
+    }
     AwaitingRecord held = parse(awaiting.raw());
     sink.begin(() -> textOf(held.getExportMillis(), held.getRecord().asReadOnlyByteBuffer()));
     sink.remark(awaiting);
@@ -135,7 +149,16 @@ final class DataSets {
     Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
     Supplier<String> raw = () -> rawOf(awaitingRecord(header, template, bytes.get()));
     message.stream().noteRow(meaning.flow().timeMillis());
-    if (meaning.isRunningTotal()) {
+    if (message.isCopy()) {
+      String awaited = applied.awaited();
+      if (meaning.isRunningTotal() || meaning.rows().isEmpty()) {
+        sink.skipped();
+      } else if (awaited == null) {
+        sink.skippedInPlace();
+      } else {
+        awaiting.accept(new HeldRecord(HoldCause.MISSING_OPTIONS, awaited, COPY, List.of()));
+      }
+    } else if (meaning.isRunningTotal()) {
       RunningTotal total = TotalReports.of(message, record, bytes.get(), meaning, applied);
       String awaited = applied.awaited();
       if (awaited == null) {

@@ -89,6 +89,9 @@ public final class NetflowDecoder {
   /** Whether the present message has any. One with only templates is read as often as it comes. */
   private boolean hasData;
 
+  /** Whether it has come before. Nothing is learned from it then. */
+  private boolean isCopy;
+
   /** A file's records that lack an option, by their subjects. */
   private final ListMultimap<String, HeldRecord> awaiting = LinkedListMultimap.create();
 
@@ -144,15 +147,17 @@ public final class NetflowDecoder {
   public void decode(String sender, int port, String origin, ByteBuffer bytes, long nowMillis) {
     String socket = sender + " " + port;
     do {
-      if (recent.skipCopy(socket, bytes, nowMillis)) {
+      int start = bytes.position();
+      ByteBuffer copy = recent.takeCopy(socket, bytes, nowMillis);
+      isCopy = copy != null;
+      if (isCopy && collector != null) {
         sink.skipped();
         continue;
       }
       hasData = false;
-      int start = bytes.position();
       Supplier<String> place = () -> origin + ", message at byte " + start;
       try {
-        message(sender, port, bytes, place, nowMillis);
+        message(sender, port, copy != null ? copy : bytes, place, nowMillis);
       } catch (MalformedException e) {
         sink.malformed(place.get(), e);
         break;
@@ -325,7 +330,7 @@ public final class NetflowDecoder {
     boolean ipfix = header.exporter().isIpfix();
     List<DataSet> data = new ArrayList<>();
     first.note(header);
-    if (runs.note(header)) {
+    if (!isCopy && runs.note(header)) {
       for (int id : waiting.awaitedOf(header.exporter())) {
         Template valid = templates.find(header.sender(), id);
         if (valid != null) {
@@ -344,7 +349,7 @@ public final class NetflowDecoder {
             CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
         if (id >= Template.FIRST_ID) {
           data.add(new DataSet(id, templates.find(header.sender(), id), set));
-        } else {
+        } else if (!isCopy) {
           templateSet(header, id, set, place);
         }
       }
@@ -420,9 +425,9 @@ public final class NetflowDecoder {
   }
 
   private void read(Header header, List<DataSet> data, Supplier<String> place, long now) {
-    hasData = !data.isEmpty();
+    hasData = !data.isEmpty() && !isCopy;
     Count count = countOf(data);
-    if (header.exporter().isIpfix()) {
+    if (header.exporter().isIpfix() && !isCopy) {
       // If a restart was none, the templates from before it give the count.
       Count likely =
           count.whole()
@@ -473,6 +478,10 @@ public final class NetflowDecoder {
   }
 
   private Message place(Header header, Count count, long now) {
+    if (isCopy) {
+      MessageStream apart = new MessageStream(header, count, _ -> {});
+      return new Message(header, apart, apart.stretch(), null, true);
+    }
     if (numbering.turnTo(header, runs.previous(header.sender()))) {
       announcements.voidBoot(header.sender());
     }
@@ -490,12 +499,14 @@ public final class NetflowDecoder {
       file = span.clearNext().build();
       span.setNext(MessageStream.next(header, count));
     }
-    return new Message(header, stream, stream.stretch(), file);
+    return new Message(header, stream, stream.stretch(), file, false);
   }
 
   private void await(HeldRecord record) {
-    if (collector != null || awaiting.size() >= MOST_AWAITING) {
+    if (collector != null) {
       sink.remark(record);
+    } else if (awaiting.size() >= MOST_AWAITING) {
+      DataSets.passOnAsHeld(record, sink);
     } else {
       awaiting.put(record.subject(), record);
     }

@@ -77,6 +77,9 @@ final class WaitingSets {
 
   /** Reports a set that has been taken, and cannot be read. */
   void giveUp(Waiting waiting) {
+    if (waiting.message().isCopy()) {
+      return;
+    }
     sink.missing(gapOf(waiting));
     sink.malformed(
         waiting.place(),

@@ -1,9 +1,12 @@
 package org.muster.ingest.packets;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows a message that the network has delivered again. It must equal the first in every byte, and
@@ -16,15 +19,11 @@ public final class RecentMessages {
   /** A message is sought by its header, since not every protocol says how long a message is. */
   private record Start(Object sender, long headerHash) {}
 
-  private record Whole(int length, long hash, long arrivedAt) {}
+  private record Whole(Object sender, long hash) {}
 
   private final int headerBytes;
-  private final Map<Start, Whole> recent =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MOST_KEPT)
-          .<Start, Whole>build()
-          .asMap();
+  private final Map<Start, ImmutableSet<Integer>> lengths = bounded();
+  private final Map<Whole, Long> arrivals = bounded();
 
   /**
    * @param headerBytes these include the sequence number, and no message with records has fewer
@@ -33,17 +32,19 @@ public final class RecentMessages {
     this.headerBytes = headerBytes;
   }
 
-  /** Passes over the buffer's next message if it is a copy, and returns whether it was. */
-  public boolean skipCopy(Object sender, ByteBuffer bytes, long nowMillis) {
-    Whole first = bytes.remaining() < headerBytes ? null : recent.get(startOf(sender, bytes));
-    if (first == null
-        || nowMillis - first.arrivedAt() > SequenceGaps.LONGEST_DELAY_MILLIS
-        || first.length() > bytes.remaining()
-        || first.hash() != hash(bytes, first.length())) {
-      return false;
+  /** Passes over the buffer's next message if it is a copy, and returns that. */
+  public @Nullable ByteBuffer takeCopy(Object sender, ByteBuffer bytes, long nowMillis) {
+    if (bytes.remaining() < headerBytes) {
+      return null;
     }
-    CheckedReads.skip(bytes, first.length());
-    return true;
+    for (int length : lengths.getOrDefault(startOf(sender, bytes), ImmutableSet.of())) {
+      Long first =
+          length > bytes.remaining() ? null : arrivals.get(new Whole(sender, hash(bytes, length)));
+      if (first != null && nowMillis - first <= SequenceGaps.LONGEST_DELAY_MILLIS) {
+        return CheckedReads.take(bytes, length);
+      }
+    }
+    return null;
   }
 
   /** Notes the message that has been read from this place up to the buffer's position. */
@@ -51,12 +52,26 @@ public final class RecentMessages {
     int length = bytes.position() - start;
     if (length >= headerBytes) {
       ByteBuffer message = bytes.slice(start, length);
-      recent.put(startOf(sender, message), new Whole(length, hash(message, length), nowMillis));
+      arrivals.put(new Whole(sender, hash(message, length)), nowMillis);
+      lengths.merge(
+          startOf(sender, message),
+          ImmutableSet.of(length),
+          (known, added) ->
+              known.containsAll(added) ? known : Sets.union(known, added).immutableCopy());
     }
   }
 
   public void clear() {
-    recent.clear();
+    lengths.clear();
+    arrivals.clear();
+  }
+
+  private static <K, V> Map<K, V> bounded() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumSize(MOST_KEPT)
+        .<K, V>build()
+        .asMap();
   }
 
   private Start startOf(Object sender, ByteBuffer message) {

@@ -61,6 +61,9 @@ public final class SflowDecoder {
           .<Agent, SequenceGaps>build()
           .asMap();
 
+  /** Whether the present datagram has come before. */
+  private boolean isCopy;
+
   public SflowDecoder(RecordSink sink) {
     this(sink, sink::lost);
   }
@@ -88,8 +91,10 @@ public final class SflowDecoder {
   public void decode(String sender, String place, ByteBuffer datagrams, long timeMillis) {
     try {
       while (!CheckedReads.onlyZerosRemain(datagrams)) {
-        if (recent.skipCopy(sender, datagrams, timeMillis)) {
-          sink.skipped();
+        ByteBuffer copy = recent.takeCopy(sender, datagrams, timeMillis);
+        isCopy = copy != null;
+        if (copy != null) {
+          samples(place, header(place, copy, timeMillis), copy, timeMillis);
         } else {
           datagram(sender, place, datagrams, timeMillis);
         }
@@ -103,12 +108,16 @@ public final class SflowDecoder {
     int start = bytes.position();
     long samples = header(place, bytes, timeMillis);
     try {
-      for (; samples > 0; samples--) {
-        int kind = word(bytes);
-        sample(place, kind, opaque(bytes), timeMillis);
-      }
+      samples(place, samples, bytes, timeMillis);
     } finally {
       recent.add(sender, bytes, start, timeMillis);
+    }
+  }
+
+  private void samples(String place, long count, ByteBuffer bytes, long timeMillis) {
+    for (long left = count; left > 0; left--) {
+      int kind = word(bytes);
+      sample(place, kind, opaque(bytes), timeMillis);
     }
   }
 
@@ -135,6 +144,9 @@ public final class SflowDecoder {
   }
 
   private void number(Agent agent, SequenceGaps.Message datagram) {
+    if (isCopy) {
+      return;
+    }
     SequenceGaps numbers = agents.get(agent);
     if (numbers != null && !numbers.isRestart(datagram)) {
       numbers.add(datagram, datagram.timeMillis());
@@ -154,7 +166,7 @@ public final class SflowDecoder {
     }
     try {
       flowSample(sample, kind == EXPANDED_FLOW_SAMPLE, timeMillis)
-          .ifPresentOrElse(sink::row, sink::skipped);
+          .ifPresentOrElse(isCopy ? _ -> sink.skippedInPlace() : sink::row, sink::skipped);
     } catch (MalformedException e) {
       sink.malformed(place, e);
     } catch (IllegalArgumentException e) {

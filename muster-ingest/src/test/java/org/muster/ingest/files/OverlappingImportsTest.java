@@ -349,7 +349,6 @@ class OverlappingImportsTest {
   }
 
   @Test
-  @ExpectedFailure("old-capture-with-a-copied-datagram-is-held")
   void aCopiedDatagramKeepsTheNumbersThatTheLastReleaseGaveIt() {
     RecordDraft draft = new RecordDraft();
     NetflowDecoder decoder = new NetflowDecoder(draft);

@@ -10,13 +10,23 @@ import static org.muster.ingest.netflow.ExportForms.NOON;
 
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.sflow.SflowDecoder;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 
 /** A network may deliver a datagram twice. Each message here has one and the same record. */
 class CopiedDatagramsTest {
@@ -63,6 +73,34 @@ class CopiedDatagramsTest {
     deliver(protocol, "a", 0, 0);
     decode(protocol, "a", 0, other);
     assertThat(found.rows).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andItsCopiesAreKnownAfterOtherMessages(Protocol protocol) {
+    aSenderThatNumbersNothingLosesNothing(protocol);
+    aSenderThatNumbersNothingLosesNothing(protocol);
+  }
+
+  /** A site knows a file's records by their numbers, and release 0.2.0 numbered the copies. */
+  @ParameterizedTest
+  @EnumSource
+  void inAFileACopyKeepsItsPlace(Protocol protocol, @TempDir Path folder) throws Exception {
+    byte[] twice = message(protocol, 7);
+    Path file =
+        Files.write(folder.resolve("raw"), Bytes.concat(twice, twice, message(protocol, 8)));
+    LogFormat format = protocol == Protocol.SFLOW ? LogFormat.SFLOW : LogFormat.NETFLOW;
+    try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
+      new Importer(format, new LocalSite(store), _ -> {}).read(file, Findings.OPTIONS);
+      try (Snapshot snapshot = store.pin();
+          Statement statement = snapshot.connection().createStatement();
+          ResultSet numbers =
+              statement.executeQuery(
+                  "SELECT list(number ORDER BY number)::TEXT FROM record_hashes")) {
+        assertThat(numbers.next()).isTrue();
+        assertThat(numbers.getString(1)).isEqualTo("[0, 2]");
+      }
+    }
   }
 
   private void deliver(Protocol protocol, String sender, long now, int... numbers) {
