@@ -1,6 +1,6 @@
 # A clock that had been ahead left a gap that ran into tomorrow
 
-**Partly fixed.** A wrong gap. An independent model tester suspected it.
+**Fixed.** A wrong gap. An independent model tester suspected it.
 
 **How it showed.** A peer was stopped under a clock that was a day ahead, and started under the right one. Every answer of the next day had a `not_listening` gap. If no record had come meanwhile, the stop itself had none.
 
@@ -14,4 +14,6 @@
 
 **Attempt to break it**, by an independent model tester of the fixes. A peer that starts under a clock that is a day ahead stores a gap that ends tomorrow, and it stays once the clock is right.
 
-**Still open.** `UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` is expected to fail. Cutting stored gaps at a later start was considered and not built. The peer cannot tell which of the two clocks was wrong, so one that is behind would erase true gaps, which is worse than a needless one.
+The peer cannot tell which of the two clocks was wrong, and one that is behind would erase true gaps. So it asks: once a minute, a stop's gap is cut to the present if both its end and its batch
+lie over a minute ahead, by the peer's clock and by those of most linked sites. A site that hears nobody keeps the gap, and so does one whose senders were over a minute further ahead.
+See `UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` and `HealthReportTest.noClockThatIsBehindOrAloneEndsAGap`.

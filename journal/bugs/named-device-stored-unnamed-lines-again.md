@@ -12,4 +12,4 @@
 
 **Cost.** One more search for each batch of a named device. If only the second of two devices has a name, their equal lines need `muster held store`.
 
-**Attempt to break it**, by an independent model tester of the fixes. Dropped repeats still counted as stored once their originals were withdrawn, so their hashes now move to the originals' batch. And a name hid a withdrawn line from its bar, which is now looked up both ways. Only the tester's script shows the second.
+**Attempt to break it**, by an independent model tester of the fixes. Dropped repeats still counted as stored once their originals were withdrawn, so their hashes now move to the originals' batch. And a name hid a withdrawn line from its bar, which is now looked up both ways. `RemovalHistoriesTest.withdrawnLinesStayOutOnceTheirDeviceHasAName` shows the second.

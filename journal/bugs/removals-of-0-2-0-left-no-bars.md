@@ -1,6 +1,6 @@
 # Removals that 0.2.0 made did not keep their rows out after the upgrade
 
-**Partly fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
+**Fixed.** Lost data and wrong answer. An independent model tester of the fixes found it, at 91940b120.
 
 **How it showed.** With 0.2.0, import a file and erase an address. Upgrade, undo the import, and import again: all 30 erased rows were back.
 After a restore, a followed file brought back what 0.2.0 had withdrawn, and lost an erased address's later lines.
@@ -18,4 +18,6 @@ If the store is lost before the upgrade's first start, the journal's last change
 line numbers that each batch had. It holds for a file with the same first line, up to the stretch's newest time, if the source or the stretch's last line is the same too. See `aWithdrawalOfTheLastReleaseOutlastsARestore`.
 If the store is lost before that start, nothing is left that names those lines.
 
-**Attempt to break it**, by an independent model tester of the fixes. A backup that has those lines in another batch still brings them back, since nothing is left of their rows to compare. That takes two restores. `andReachesItsLinesInAnotherBackupsBatch` is expected to fail.
+**Attempt to break it**, by an independent model tester of the fixes. A backup that had those lines in another batch brought them back, since nothing was left of their rows to compare.
+`StretchRows` now finds the stretch among the backup's own hashes, which have each line's second and 16 bits of a digest of its rows. A second with no other lines loses all its rows, and in any other the digests decide.
+If two different lines of such a second share one, both stay. See `andReachesItsLinesInAnotherBackupsBatch` and `andTellsThemFromOtherConnectionsOfTheirSecond`.

@@ -113,10 +113,11 @@ final class Contributions {
     }
   }
 
-  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
+  Contribution.Rows ofEarlier(Query query, CoveredSite earlier, Computation computation)
       throws SQLException, IOException {
+    boolean readsBlocklist = ScanPeriods.of(query.getPlan()).containsKey(Table.BLOCKLIST);
     try (Snapshot snapshot =
-        store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
+        store.pin(earlier, readsBlocklist).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
       if (earlier.getMasked() && !profile.pseudonyms().masks()) {
         throw new QueryException(NO_LONGER_MASKED);
       }

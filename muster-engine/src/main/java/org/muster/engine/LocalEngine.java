@@ -101,7 +101,8 @@ public final class LocalEngine implements Engine {
 
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
-    var _ = submit(query, computation -> contributions.ofEarlier(earlier, computation), done);
+    var _ =
+        submit(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
   }
 
   @Override

@@ -216,6 +216,22 @@ class SharedWorkTest {
   }
 
   @Test
+  void aReplayNeedsNoBlocklistThatItDoesNotRead(@TempDir Path directory) throws IOException {
+    try (LocalPact pact = new LocalPact(directory, 1)) {
+      Query query = Query.newBuilder().setPlan(buckets(0)).build();
+      pact.store(0).append(LogBatch.of(Table.BLOCKLIST, List.of()));
+      append(List.of(pact), flows(START, 10 * MINUTE, 500));
+      Contribution.Rows sent = pact.contribute(0, query).getRows();
+      pact.store(0).withdraw(Withdrawal.ofBatches(List.of(1L)));
+
+      Contribution.Rows replayed =
+          LocalPact.value(done -> pact.engine(0).replay(query, sent.getSnapshot(), done));
+      assertThat(replayed.getBundle()).isEqualTo(sent.getBundle());
+      assertThat(pact.store(0).pin(sent.getSnapshot(), true)).isEmpty();
+    }
+  }
+
+  @Test
   void anEarlierSnapshotOfTheLogsInMemoryLacksTheLaterBatches(@TempDir Path directory)
       throws IOException {
     try (LocalPact pact = new LocalPact(directory, 1)) {

@@ -35,6 +35,9 @@ public final class ErasedRows {
   /** Another zone or year moves a time by a multiple of this. */
   private static final long QUARTER_HOUR_MILLIS = 900_000;
 
+  /** A sender's clock may be so far ahead, though its zone is right. */
+  private static final long FAST_CLOCK_MILLIS = 300_000;
+
   /** From the westernmost zone to the easternmost. */
   static final long ALL_ZONES_MILLIS = 26 * 3_600_000L;
 
@@ -76,6 +79,11 @@ public final class ErasedRows {
       return 65_536L * requireNonNullElse(source, 0) + requireNonNullElse(destination, 0);
     }
 
+    @SuppressWarnings("ArgumentSelectionDefectChecker") // A reply goes the other way.
+    Event reversed() {
+      return new Event(millis, destination, source, 65_536 * (ports % 65_536) + ports / 65_536);
+    }
+
     long exactly() {
       return Bars.hash(source, destination, ports, millis);
     }
@@ -84,12 +92,20 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
 
+    /** Names a row that was dated after its erasure. A true record may yet come with that time. */
+    long misdated() {
+      return ~exactly();
+    }
+
     Stream<Long> proofs() {
-      return Stream.of(exactly(), source, destination);
+      boolean isMisdated = millis > System.currentTimeMillis() + QUARTER_HOUR_MILLIS;
+      return isMisdated
+          ? Stream.of(exactly(), source, destination, misdated())
+          : Stream.of(exactly(), source, destination);
     }
 
     Stream<Long> likenesses() {
-      return Stream.of(inAnyZone(), ~source, ~destination);
+      return Stream.of(inAnyZone(), ~source, ~destination, misdated());
     }
   }
 
@@ -184,7 +200,11 @@ public final class ErasedRows {
     }
     bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
     if (!events.isEmpty()) {
-      bars.add(Bars.of(Lists.transform(events, Event::exactly), events.getFirst().millis()));
+      long latest = nowMillis + FAST_CLOCK_MILLIS;
+      List<Long> hashes =
+          Lists.transform(
+              events, each -> each.millis() > latest ? each.misdated() : each.exactly());
+      bars.add(Bars.of(hashes, events.getFirst().millis()));
     }
     return bars;
   }

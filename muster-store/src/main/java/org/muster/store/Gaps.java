@@ -25,6 +25,8 @@ final class Gaps implements SideTable {
    */
   private static final int MOST_SHOWN_APART = 4;
 
+  static final long CLOCKS_AGREE_MILLIS = 60_000;
+
   @Override
   public String name() {
     return "gaps";
@@ -43,6 +45,18 @@ final class Gaps implements SideTable {
   @Override
   public void dropBefore(Connection connection, long millis) throws SQLException {
     Database.execute(connection, "DELETE FROM gaps WHERE to_millis < " + millis);
+  }
+
+  /** Ends the gaps of stops that reach past the present because their batches' clock did. */
+  static void endStopsAt(Connection connection, long nowMillis) throws SQLException {
+    Database.execute(
+        connection,
+        """
+        UPDATE gaps SET to_millis = %d, from_millis = least(from_millis,
+          (SELECT coalesce(max(committed_at), %<d) FROM ledger WHERE sequence < batch AND committed_at <= %<d))
+        FROM ledger WHERE sequence = batch AND cause = '%s'
+          AND least(to_millis, committed_at) > %1$d + %d AND to_millis <= committed_at + %<d"""
+            .formatted(nowMillis, GapCause.NOT_LISTENING, CLOCKS_AGREE_MILLIS));
   }
 
   /** Those of a source that name no table. */

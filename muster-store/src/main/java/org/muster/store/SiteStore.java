@@ -159,6 +159,16 @@ public final class SiteStore implements Closeable {
     }
   }
 
+  /**
+   * Ends the gap of a stop that a clock which was ahead has dated. A wrong time would erase a true
+   * gap, so other members must bear this one out.
+   */
+  public void endStopsAt(long nowMillis) throws StoreException {
+    if (head().doubts().lastGapMillis() > nowMillis + Gaps.CLOCKS_AGREE_MILLIS) {
+      commit(null, false, transaction -> Gaps.endStopsAt(transaction.connection(), nowMillis));
+    }
+  }
+
   /** Commits all of a change or nothing. A repeat under its key gives the first receipt. */
   public Receipt transact(@Nullable RequestKey key, Transaction.Change change)
       throws StoreException {
@@ -297,9 +307,9 @@ public final class SiteStore implements Closeable {
 
   /**
    * Opens a snapshot that a manifest lists, less whatever has been dropped or withdrawn since.
-   * Empty if this store never had it, or has forgotten it or its blocklist.
+   * Empty if this store never had it, or has forgotten it or a blocklist that is to be read.
    */
-  public Optional<Snapshot> pin(CoveredSite listed) throws StoreException {
+  public Optional<Snapshot> pin(CoveredSite listed, boolean readsBlocklist) throws StoreException {
     Optional<Head> pinned =
         storage.exclusively(
             open -> {
@@ -309,9 +319,10 @@ public final class SiteStore implements Closeable {
                       ? List.of(Head.empty(site))
                       : ledger.headsAt(listed.getSequence());
               for (Head head : heads) {
+                long list = head.blocklistSequence();
                 if (head.snapshot().equals(listed.getSnapshot())
-                    && ledger.keepsBlocklist(head.blocklistSequence())
-                    && !ledger.isWithdrawn(head.blocklistSequence())) {
+                    && (!readsBlocklist
+                        || (ledger.keepsBlocklist(list) && !ledger.isWithdrawn(list)))) {
                   return Optional.of(pins.pin(head.with(head().cuts())));
                 }
               }

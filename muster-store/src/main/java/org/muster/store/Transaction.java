@@ -130,7 +130,7 @@ public final class Transaction {
 
   /** Carries out a withdrawal that another copy of this store has made. */
   void repeat(SavedWithdrawal saved) throws SQLException, StoreException {
-    WithdrawnRows found = new WithdrawnRows(this, saved);
+    WithdrawnRows found = new WithdrawnRows(this, StretchRows.addedTo(saved, this));
     new Withdrawing(open.ledger(), connection(), head)
         .repeat(saved, found.wholeBatches())
         .ifPresent(this::add);

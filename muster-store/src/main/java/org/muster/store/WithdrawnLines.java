@@ -128,7 +128,7 @@ public final class WithdrawnLines {
     return line -> barred.contains(byPlace(line)) || barred.contains(byValues(line));
   }
 
-  private static long byPlace(RecordHash line) {
+  static long byPlace(RecordHash line) {
     return Bars.hash(line.hash(), line.number());
   }
 

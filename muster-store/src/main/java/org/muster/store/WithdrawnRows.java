@@ -45,7 +45,7 @@ final class WithdrawnRows {
         "SELECT DISTINCT batch FROM record_hashes WHERE source <> 0 AND seconds BETWEEN %d AND %d ORDER BY 1"
             .formatted(saved.getFirstSecond(), saved.getLastSecond());
     for (long batch : Sql.list(connection, near, row -> row.getLong(1))) {
-      List<RecordHash> lines = linesOf(batch);
+      List<RecordHash> lines = linesOf(connection, batch);
       if (lines.stream().anyMatch(isBarred)) {
         (lines.stream().allMatch(isBarred) ? wholeBatches : mixedBatches).add(batch);
       }
@@ -82,7 +82,8 @@ final class WithdrawnRows {
   /** Takes the lines out of the batches that have others too, whose rows move to new batches. */
   void takeFromMixedBatches() throws SQLException, StoreException {
     for (long batch : mixedBatches) {
-      List<Long> barred = linesOf(batch).stream().filter(isBarred).map(RecordHash::number).toList();
+      List<Long> barred =
+          linesOf(connection, batch).stream().filter(isBarred).map(RecordHash::number).toList();
       if (!barred.isEmpty()) {
         List<Row> rest =
             new ArrayList<>(
@@ -120,7 +121,7 @@ final class WithdrawnRows {
             .from(Origin.source(source)));
   }
 
-  private List<RecordHash> linesOf(long batch) throws SQLException {
+  static List<RecordHash> linesOf(Connection connection, long batch) throws SQLException {
     return Sql.list(
         connection,
         "FROM record_hashes WHERE batch = %d AND fate <> %d"
@@ -129,7 +130,7 @@ final class WithdrawnRows {
   }
 
   /** It is stored, so it must never change. The direction depends on the site's settings. */
-  private static long digest(Row row) {
+  static long digest(Row row) {
     List<String> values = new ArrayList<>(RowText.format(row));
     values.remove(RowText.header(row.table()).indexOf("direction"));
     return Hashing.farmHashFingerprint64().hashString(values.toString(), UTF_8).asLong();

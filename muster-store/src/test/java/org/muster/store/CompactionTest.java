@@ -66,7 +66,7 @@ class CompactionTest {
       }
       assertThat(number(store, "SELECT count(*) FROM flows")).isEqualTo(ROWS);
       for (int i = 0; i < snapshots.size(); i++) {
-        try (Snapshot earlier = store.pin(snapshots.get(i)).orElseThrow()) {
+        try (Snapshot earlier = store.pin(snapshots.get(i), true).orElseThrow()) {
           assertThat(content(earlier)).isEqualTo(contents.get(i));
         }
       }

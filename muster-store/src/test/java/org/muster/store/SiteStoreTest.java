@@ -210,16 +210,16 @@ class SiteStoreTest {
     store.append(blocklist());
     store.append(flows(10, 10));
 
-    try (Snapshot again = store.pin(listed).orElseThrow()) {
+    try (Snapshot again = store.pin(listed, true).orElseThrow()) {
       assertThat(again.covered()).isEqualTo(listed);
       assertThat(count(again, Table.FLOWS)).isEqualTo(10);
       assertThat(count(again, Table.BLOCKLIST)).isEqualTo(1);
     }
-    assertThat(store.pin(listed.toBuilder().setSequence(1).build())).isEmpty();
+    assertThat(store.pin(listed.toBuilder().setSequence(1).build(), true)).isEmpty();
     for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
       store.append(blocklist());
     }
-    assertThat(store.pin(listed)).isEmpty();
+    assertThat(store.pin(listed, true)).isEmpty();
   }
 
   @Test

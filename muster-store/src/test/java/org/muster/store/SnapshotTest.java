@@ -59,7 +59,7 @@ class SnapshotTest {
       store.append(SampleRows.flows(FLOWS, FLOWS));
       try (Snapshot query = store.pin()) {
         store.retainFrom(FLOWS / 2);
-        try (Snapshot replay = store.pin(earlier).orElseThrow()) {
+        try (Snapshot replay = store.pin(earlier, true).orElseThrow()) {
           store.reorganiser().deleteHiddenRecords();
 
           assertThat(SampleRows.count(query, Table.FLOWS)).isEqualTo(2 * FLOWS);

@@ -134,7 +134,7 @@ class WithdrawalTest {
     CoveredSite listed = store.head().describe("site");
     withdraw(1);
 
-    try (Snapshot replay = store.pin(listed).orElseThrow()) {
+    try (Snapshot replay = store.pin(listed, true).orElseThrow()) {
       assertThat(count(replay, Table.FLOWS)).isEqualTo(4);
       assertThat(replay.covered().getSnapshot()).isNotEqualTo(listed.getSnapshot());
     }
@@ -395,6 +395,23 @@ class WithdrawalTest {
       assertThat(store.head().sequence()).isEqualTo(4);
       assertThat(store.withdrawals().includes(digest)).isTrue();
     }
+  }
+
+  @Test
+  void aRecordFromAfterAnErasureIsHeldIfAMisdatedOneLookedLikeIt() throws Exception {
+    IpAddress erased = IpAddress.parse("::7");
+    long soon = System.currentTimeMillis() + 600_000;
+    List<Flow> rows =
+        LongStream.of(0, soon, soon + 3_600_000)
+            .mapToObj(time -> new Flow(time, 5, erased, erased, null, null, 1, 1, 1, null))
+            .toList();
+    LogBatch batch = LogBatch.of(Table.FLOWS, rows);
+    store.append(batch);
+    store.withdraw(Withdrawal.ofAddress(erased));
+
+    store.transact(null, reading -> reading.append(ErasedRows.leftOutOf(batch, reading)));
+    assertThat(count(store, Table.FLOWS)).isZero();
+    assertThat(store.head().heldRecords()).isOne();
   }
 
   @Test

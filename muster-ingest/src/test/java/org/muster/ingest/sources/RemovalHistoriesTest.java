@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,10 +28,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -77,6 +78,7 @@ class RemovalHistoriesTest {
   private Path backup;
   private SiteStore store;
   private int lines;
+  private String device = "";
 
   /** A removal and any {@code -Dsteps} more, and some longer histories. */
   static Stream<List<Step>> histories() {
@@ -140,7 +142,6 @@ class RemovalHistoriesTest {
   }
 
   @Test
-  @ExpectedFailure("removals-of-0-2-0-left-no-bars")
   void andReachesItsLinesInAnotherBackupsBatch() throws Exception {
     take(Step.LOSE_DISK);
     Path withOneBatch = copy(folder);
@@ -153,6 +154,38 @@ class RemovalHistoriesTest {
     assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
   }
 
+  @ParameterizedTest(name = "the backup has {0} lines")
+  @ValueSource(ints = {3, 6})
+  void andTellsThemFromOtherConnectionsOfTheirSecond(int inBackup) throws Exception {
+    live = top.resolve("conn.log");
+    Path before = copy(folder);
+    followConnections(inBackup);
+    Path withOneBatch = copy(folder);
+    goBackTo(before, Set.of());
+    followConnections(2);
+    followConnections(4);
+    store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
+    forgetWhatTheLastReleaseDidNotSave();
+    goBackTo(copy(folder), Set.of());
+
+    goBackTo(withOneBatch, Set.of());
+    followConnections(6);
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "least(src_port, dst_port)", Table.FLOWS))
+          .containsExactlyInAnyOrder("0", "0", "1", "1", "4", "4", "5", "5");
+    }
+  }
+
+  private void followConnections(int count) throws Exception {
+    String line =
+        """
+        {"ts":1799000000.%d,"id.orig_h":"::1","id.orig_p":%<d,"id.resp_h":"::2","id.resp_p":22,"proto":"tcp",\
+        "orig_pkts":1,"orig_ip_bytes":60,"resp_pkts":2,"resp_ip_bytes":90}
+        """;
+    Files.writeString(live, IntStream.range(0, count).mapToObj(line::formatted).collect(joining()));
+    follow(LogFormat.ZEEK);
+  }
+
   private void restoreAfterAFormer(Step removal) throws Exception {
     takeAsTheLastRelease(removal);
     removedLinesStayOutAndOthersStayIn(
@@ -161,6 +194,10 @@ class RemovalHistoriesTest {
 
   private void takeAsTheLastRelease(Step removal) throws Exception {
     take(removal);
+    forgetWhatTheLastReleaseDidNotSave();
+  }
+
+  private void forgetWhatTheLastReleaseDidNotSave() throws IOException {
     Path journal = top.resolve("marks/withdrawals");
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
     saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearRows();
@@ -180,6 +217,14 @@ class RemovalHistoriesTest {
     Files.write(journal, whole);
 
     removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH));
+  }
+
+  @Test
+  void withdrawnLinesStayOutOnceTheirDeviceHasAName() throws Exception {
+    take(Step.WITHDRAW);
+    device = "east";
+    removedLinesStayOutAndOthersStayIn(
+        List.of(Step.RESTORE, Step.WRITE, Step.WITHDRAW, Step.LOSE_DISK));
   }
 
   @Test
@@ -318,15 +363,20 @@ class RemovalHistoriesTest {
         Files.move(away, top.resolve("marks"));
       }
     }
+    follow(LogFormat.NETFILTER);
+  }
+
+  private void follow(LogFormat format) throws Exception {
     try (FileFollower follower =
         new FileFollower(
             live,
             List.of(),
-            LogFormat.NETFILTER,
+            format,
             Findings.OPTIONS,
             store,
             new SourceStatus("follower"),
             Duration.ZERO)) {
+      follower.nameDevice(device);
       ChangedFilesTest.drain(follower);
     }
   }

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Statement;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +35,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -162,15 +162,22 @@ class UnstoredRecordsTest {
   }
 
   @Test
-  @ExpectedFailure("gap-of-a-stop-ran-into-tomorrow")
   void aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture() throws Exception {
     Gap ofThatStart = Gap.notListening(1_000L * now, 1_000L * (now + 86_400));
     store.append(SampleRows.flows(0, 1).withRemarks(List.of(ofThatStart)));
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement()) {
+      statement.execute("UPDATE ledger SET committed_at = " + ofThatStart.toMillis());
+    }
     store.unstoredGaps().note(Outage.since(ofThatStart.toMillis(), 0));
     stop();
     open(logs, StoreLimits.DEFAULT);
     listen(LogFormat.NETFILTER);
+    store.endStopsAt(ofThatStart.toMillis());
+    assertThat(causesAt(1_000L * (now + 10_800))).containsExactly("not_listening");
+    store.endStopsAt(System.currentTimeMillis());
     assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
+    assertThat(causesAt(1_000L * now)).containsExactly("not_listening");
   }
 
   @Test

@@ -109,6 +109,12 @@ public final class HealthMonitor {
         loop::execute);
   }
 
+  /** A time that has not passed by this site's clock, nor by most others, if any can be heard. */
+  public CompletableFuture<OptionalLong> latestTime() {
+    return CompletableFuture.supplyAsync(
+        () -> network().latestTime(loop.wallClock()), loop::execute);
+  }
+
   /** Returns the time as most of the linked members have it. Call it on the loop. */
   public long medianTime() {
     return network().medianTime(loop.wallClock());

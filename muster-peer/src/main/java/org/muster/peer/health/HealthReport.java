@@ -83,6 +83,14 @@ record HealthReport(
           : OptionalLong.of(ownMillis + sorted.get((sorted.size() - 1) / 2));
     }
 
+    /** A time that has not passed by this clock, nor by those of most linked sites. */
+    OptionalLong latestTime(long ownMillis) {
+      List<Long> sorted = clocksAheadMillis.stream().sorted().toList();
+      return sorted.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(ownMillis + Math.max(0, sorted.get(sorted.size() / 2)));
+    }
+
     /** A time that has come by this clock, and by those of three quarters of the linked sites. */
     OptionalLong confirmedTime(long ownMillis) {
       List<Long> sorted = clocksAheadMillis.stream().sorted().toList();

@@ -167,7 +167,7 @@ final class Peer implements Closeable {
         loop.execute(stack.membership()::openPact);
       }
       loop.execute(monitor::start);
-      logs.keepTidy(monitor::confirmedTime);
+      logs.keepTidy(monitor::confirmedTime, monitor::latestTime);
 
       SiteParts parts =
           new SiteParts(

@@ -92,11 +92,14 @@ final class PeerLogs implements Closeable {
    * Starts applying retention at intervals. It uses a time that other members confirm, so that a
    * clock that is wrong for a minute cannot cost the site its logs.
    */
-  void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
+  void keepTidy(
+      Supplier<CompletableFuture<OptionalLong>> confirmedTime,
+      Supplier<CompletableFuture<OptionalLong>> latestTime) {
     Future<?> regularly =
         logKeeping.scheduleWithFixedDelay(
             () -> {
-              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, logKeeping);
+              var _ =
+                  confirmedTime.get().thenAcceptBothAsync(latestTime.get(), this::tidy, logKeeping);
             },
             ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
             TIDY_EVERY_SECONDS,
@@ -155,7 +158,7 @@ final class PeerLogs implements Closeable {
     return gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9));
   }
 
-  private void tidy(OptionalLong confirmedTime) {
+  private void tidy(OptionalLong confirmedTime, OptionalLong latestTime) {
     try {
       if (confirmedTime.isPresent()) {
         long now = clock.believe(confirmedTime.getAsLong());
@@ -168,6 +171,10 @@ final class PeerLogs implements Closeable {
         freeRoom();
       }
       store.releaseMemory();
+      if (latestTime.isPresent()) {
+        // This thread may have been busy since that time was taken.
+        store.endStopsAt(Math.max(latestTime.getAsLong(), System.currentTimeMillis()));
+      }
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());
       freeingFailure = e.getMessage();

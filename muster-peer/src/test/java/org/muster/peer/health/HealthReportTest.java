@@ -150,6 +150,13 @@ class HealthReportTest {
   }
 
   @Test
+  void noClockThatIsBehindOrAloneEndsAGap() {
+    assertThat(new Network(List.of(0L, 500L), false).latestTime(1_000)).hasValue(1_500);
+    assertThat(new Network(List.of(-500L), false).latestTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(), false).latestTime(1_000)).isEmpty();
+  }
+
+  @Test
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())
