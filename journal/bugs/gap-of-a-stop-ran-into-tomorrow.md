@@ -1,6 +1,6 @@
 # A clock that had been ahead left a gap that ran into tomorrow
 
-**Fixed.** A wrong gap. An independent model tester suspected it.
+**Partly fixed.** A wrong gap. An independent model tester suspected it.
 
 **How it showed.** A peer was stopped under a clock that was a day ahead, and started under the right one. Every answer of the next day had a `not_listening` gap. If no record had come meanwhile, the stop itself had none.
 
@@ -15,5 +15,8 @@
 **Attempt to break it**, by an independent model tester of the fixes. A peer that starts under a clock that is a day ahead stores a gap that ends tomorrow, and it stays once the clock is right.
 
 The peer cannot tell which of the two clocks was wrong, and one that is behind would erase true gaps. So it asks: once a minute, a stop's gap is cut to the present if both its end and its batch
-lie over a minute ahead, by the peer's clock and by those of most linked sites. A site that hears nobody keeps the gap, and so does one whose senders were over a minute further ahead.
-See `UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` and `HealthReportTest.noClockThatIsBehindOrAloneEndsAGap`.
+lie over a minute ahead, by the peer's clock and by those of most linked sites.
+See `UnstoredRecordsTest.suchAGapEndsOnceOtherMembersBearTheClockOut` and `HealthReportTest.noClockThatIsBehindOrAloneEndsAGap`.
+
+**Still open** for a site that hears no other. Its disk is the same after a true stop of a day and then a clock that is a day behind, where the gap must stay.
+`UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` is expected to fail. The gap also stays if a sender's clock was over a minute further ahead.

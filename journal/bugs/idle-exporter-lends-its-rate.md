@@ -30,3 +30,6 @@ history's for ever. Muster reads the first history, until port 1 sends a templat
 
 **What was tried.** IPFIX ports were kept from lending at all. The first history's flows then had no rate, which is wrong for the far commoner case, so that was undone.
 A setting that says whether an address is one device would settle it, and has not been built. `ExporterOptionsTest.anExporterLendsNoRateBeforeItsOwnFirstFlow` is expected to fail.
+
+Holding the flows until port 1 has repeated its options was considered, and not built. It would pass that test, but an exporter that stays idle for one round would still lend its rate,
+and every device with two ports would be a round late, which can be half an hour.

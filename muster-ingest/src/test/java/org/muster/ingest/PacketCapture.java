@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Writes a pcap file of TCP and UDP conversations, a tenth of them in IPv6, with headers only. */
@@ -25,10 +26,11 @@ final class PacketCapture {
   private PacketCapture() {}
 
   /** Returns the bytes that each client in 10.0.N.0/24 sends. */
-  static Collection<Long> bytesOfClientsIn(int network) {
+  static Collection<Long> bytesOfClientsIn(int network, Set<Integer> apartFrom) {
     return packets().stream()
         .filter(packet -> !packet.reply() && !isIpv6(packet.conversation()))
         .filter(packet -> packet.conversation() / 256 == network)
+        .filter(packet -> !apartFrom.contains(packet.conversation()))
         .collect(groupingBy(Packet::conversation, summingLong(Packet::length)))
         .values();
   }

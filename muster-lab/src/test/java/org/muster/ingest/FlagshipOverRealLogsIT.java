@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.muster.ingest.RealLogsIT.run;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
@@ -45,24 +47,14 @@ class FlagshipOverRealLogsIT {
   private final Instant start = Instant.now().minusSeconds(60);
 
   private List<String> expectedGaps = List.of();
+  private Set<Integer> erasedClients = Set.of();
 
   @TempDir Path folder;
 
   @Test
   void theAnswersAreExactBeforeAndAfterImportsAreUndone() throws Exception {
-    Path capture = PacketCapture.write(folder.resolve("traffic.pcap"));
     try (TestPact pact = TestPact.found(folder.resolve("pact"), PactDesign.of(SITES))) {
-      List<String> collectors =
-          List.of(
-              addSources(pact.site(0), "10.0.0.0/23"),
-              addSources(pact.site(1), "10.0.0.0/24"),
-              addSources(pact.site(2), "203.0.113.0/24"));
-      pact.start();
-      for (int site = 0; site < SITES; site++) {
-        run(PacketCapture.exporter(capture, NETFLOW_VERSIONS.get(site), collectors.get(site)));
-        Files.writeString(logOf(pact.site(site)), drops("gate", 0, 21), APPEND);
-      }
-      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertAnswers(pact, 0, 63, 11));
+      startAndFeed(pact);
 
       pact.site(0).process().kill();
       expectedGaps = List.of(pact.site(0).site() + " not_listening");
@@ -79,12 +71,7 @@ class FlagshipOverRealLogsIT {
           .untilAsserted(() -> assertAnswers(pact, 0, 243, 41));
 
       PactSite site = pact.site(1);
-      String flows =
-          load(
-              site,
-              "csv",
-              "ts,src_ip,dst_ip,proto,packets,bytes\n%s,10.0.0.1,192.0.2.1,6,1,70000\n"
-                  .formatted(Instant.ofEpochSecond(start.getEpochSecond())));
+      String flows = loadAFlow(site);
       String drops = load(site, "ufw", drops("annex", 0, 90));
       assertAnswers(pact, 70_000, 333, 45);
       muster(site, "imports", "undo", flows);
@@ -92,6 +79,88 @@ class FlagshipOverRealLogsIT {
       muster(site, "imports", "undo", drops);
       assertAnswers(pact, 0, 243, 41);
     }
+  }
+
+  @Test
+  void andAfterAnErasureAWithdrawalALostDiskAndARestore() throws Exception {
+    try (TestPact pact = TestPact.found(folder.resolve("pact"), PactDesign.of(SITES))) {
+      startAndFeed(pact);
+      PactSite site = pact.site(1);
+      Path configuration = Path.of(site.pidFile()).resolveSibling(site.site() + ".toml");
+      Path archive = folder.resolve("site.zip");
+      String flows = loadAFlow(site);
+      log(
+          pact,
+          drops("gate", 21, 41) + drops("gate", 41, 43).replace("10.0.0.1", "10.0.0.2"),
+          85,
+          22);
+      muster(site, "backup", configuration, archive);
+      long mistake = log(pact, drops("gate", 44, 64), 105, 32);
+      log(
+          pact,
+          drops("gate", 64, 66).replace("10.0.0.1", "10.0.0.2") + drops("gate", 66, 86),
+          127,
+          43);
+
+      muster(site, "erase", "10.0.0.2");
+      erasedClients = Set.of(2);
+      muster(site, "batches", "withdraw", mistake);
+      muster(site, "imports", "undo", flows);
+      assertAnswers(pact, 0, 103, 31);
+
+      site.process().kill();
+      run("rm", "-r", site.stateDir());
+      rotate(logOf(site), ROTATIONS.getFirst());
+      Files.writeString(logOf(site), drops("gate", 86, 96), APPEND);
+      muster(site, "restore", configuration, archive);
+      pact.start(List.of(site));
+      muster(site, "site", "accept-loss");
+      expectedGaps = List.of(site.site() + " lost_logs", site.site() + " not_listening");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(() -> assertAnswers(pact, 0, 113, 36));
+      assertThat(ask(pact, "SELECT count(*) FROM firewall")).containsExactly("[113]");
+    }
+  }
+
+  private void startAndFeed(TestPact pact) throws Exception {
+    Path capture = PacketCapture.write(folder.resolve("traffic.pcap"));
+    List<String> collectors =
+        List.of(
+            addSources(pact.site(0), "10.0.0.0/23"),
+            addSources(pact.site(1), "10.0.0.0/24"),
+            addSources(pact.site(2), "203.0.113.0/24"));
+    pact.start();
+    for (int site = 0; site < SITES; site++) {
+      run(PacketCapture.exporter(capture, NETFLOW_VERSIONS.get(site), collectors.get(site)));
+      Files.writeString(logOf(pact.site(site)), drops("gate", 0, 21), APPEND);
+    }
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertAnswers(pact, 0, 63, 11));
+  }
+
+  /** Gives the second site's log new lines after a rotation, and returns their batch. */
+  private long log(TestPact pact, String lines, int drops, int seconds) throws Exception {
+    PactSite site = pact.site(1);
+    rotate(logOf(site), ROTATIONS.getFirst());
+    Files.writeString(logOf(site), lines, APPEND);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertAnswers(pact, 70_000, drops, seconds));
+    return Streams.stream(site.client().get("/v1/batches").path("batches"))
+        .filter(batch -> batch.path("rows").asLong() == lines.lines().count())
+        .findFirst()
+        .orElseThrow()
+        .path("sequence")
+        .asLong();
+  }
+
+  private String loadAFlow(PactSite site) throws Exception {
+    return load(
+        site,
+        "csv",
+        "ts,src_ip,dst_ip,proto,packets,bytes\n%s,10.0.0.1,192.0.2.1,6,1,70000\n"
+            .formatted(Instant.ofEpochSecond(start.getEpochSecond())));
   }
 
   /** Returns the address of the site's collector. */
@@ -163,8 +232,8 @@ class FlagshipOverRealLogsIT {
         .containsExactly(List.of(drops, seconds).toString());
   }
 
-  private static String row(int network, int sitesThatBlockIt, long importedBytes) {
-    Collection<Long> clients = PacketCapture.bytesOfClientsIn(network);
+  private String row(int network, int sitesThatBlockIt, long importedBytes) {
+    Collection<Long> clients = PacketCapture.bytesOfClientsIn(network, erasedClients);
     long bytes = clients.stream().mapToLong(Long::longValue).sum();
     return "[\"10.0.%d.0/24\", %d, %d]"
         .formatted(network, clients.size(), sitesThatBlockIt * bytes + importedBytes);

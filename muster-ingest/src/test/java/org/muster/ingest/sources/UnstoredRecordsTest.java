@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -162,7 +163,23 @@ class UnstoredRecordsTest {
   }
 
   @Test
+  @ExpectedFailure("gap-of-a-stop-ran-into-tomorrow")
   void aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture() throws Exception {
+    restartAfterAStartThatWasADayAhead();
+    assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
+  }
+
+  @Test
+  void suchAGapEndsOnceOtherMembersBearTheClockOut() throws Exception {
+    restartAfterAStartThatWasADayAhead();
+    store.endStopsAt(1_000L * (now + 86_400));
+    assertThat(causesAt(1_000L * (now + 10_800))).containsExactly("not_listening");
+    store.endStopsAt(System.currentTimeMillis());
+    assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
+    assertThat(causesAt(1_000L * now)).containsExactly("not_listening");
+  }
+
+  private void restartAfterAStartThatWasADayAhead() throws Exception {
     Gap ofThatStart = Gap.notListening(1_000L * now, 1_000L * (now + 86_400));
     store.append(SampleRows.flows(0, 1).withRemarks(List.of(ofThatStart)));
     try (Snapshot snapshot = store.pin();
@@ -173,11 +190,6 @@ class UnstoredRecordsTest {
     stop();
     open(logs, StoreLimits.DEFAULT);
     listen(LogFormat.NETFILTER);
-    store.endStopsAt(ofThatStart.toMillis());
-    assertThat(causesAt(1_000L * (now + 10_800))).containsExactly("not_listening");
-    store.endStopsAt(System.currentTimeMillis());
-    assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
-    assertThat(causesAt(1_000L * now)).containsExactly("not_listening");
   }
 
   @Test
