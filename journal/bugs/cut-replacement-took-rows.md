@@ -10,4 +10,4 @@
 
 **Test.** `CorrectedImportsTest.aReplacementThatIsCutShortTakesNoRows`.
 
-**Cost.** One more copy of a part, of at most 17 MB, while it is parsed.
+**Cost.** None.

@@ -3,6 +3,8 @@ package org.muster.ingest.progress;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.ByteSource;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import com.google.protobuf.CodedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -177,9 +179,9 @@ public final class ReplacementIntake {
       }
       int size = CodedInputStream.readRawVarint32(first, in);
       checkArgument(0 <= size && size <= LARGEST_PART_BYTES, "a part is too long");
-      byte[] bytes = in.readNBytes(size);
-      checkArgument(bytes.length == size, CUT_SHORT);
+      CountingInputStream bytes = new CountingInputStream(ByteStreams.limit(in, size));
       ReplacementPart sent = ReplacementPart.parseFrom(bytes);
+      checkArgument(bytes.getCount() == size, CUT_SHORT);
       boolean wanted = wantsLines ? sent.hasRecords() : !sent.getRecords().getTotals().isEmpty();
       return new Part(sent, wanted ? ImportedRecords.of(sent.getRecords()) : null);
     } catch (IOException | IllegalArgumentException e) {
