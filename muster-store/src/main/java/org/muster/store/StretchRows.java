@@ -34,8 +34,6 @@ import org.muster.store.WithdrawalMessages.Stretch;
 final class StretchRows {
   private record Log(String name, String source, ReadingEnd end) {}
 
-  private record Key(long seconds, short digest) {}
-
   private final TableReader reader;
   private final Connection connection;
   private final SavedWithdrawal.Builder described;
