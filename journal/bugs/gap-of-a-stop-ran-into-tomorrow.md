@@ -14,4 +14,9 @@
 
 **Attempt to break it**, by an independent model tester of the fixes. A peer that starts under a clock that is a day ahead stores a gap that ends tomorrow, and it stays once the clock is right.
 
-**Still open.** `UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` is expected to fail. Cutting stored gaps at a later start was considered and not built. The peer cannot tell which of the two clocks was wrong, so one that is behind would erase true gaps, which is worse than a needless one.
+The peer cannot tell which of the two clocks was wrong, and one that is behind would erase true gaps. So it asks: once a minute, a stop's gap is cut to the present if both its end and its batch
+lie over a minute ahead, by the peer's clock and by those of most linked sites.
+See `UnstoredRecordsTest.suchAGapEndsOnceOtherMembersBearTheClockOut` and `HealthReportTest.noClockThatIsBehindOrAloneEndsAGap`.
+
+**Still open** for a site that hears no other. Its disk is the same after a true stop of a day and then a clock that is a day behind, where the gap must stay.
+`UnstoredRecordsTest.aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture` is expected to fail. The gap also stays if a sender's clock was over a minute further ahead.

@@ -134,7 +134,7 @@ class WithdrawalTest {
     CoveredSite listed = store.head().describe("site");
     withdraw(1);
 
-    try (Snapshot replay = store.pin(listed).orElseThrow()) {
+    try (Snapshot replay = store.pin(listed, true).orElseThrow()) {
       assertThat(count(replay, Table.FLOWS)).isEqualTo(4);
       assertThat(replay.covered().getSnapshot()).isNotEqualTo(listed.getSnapshot());
     }
@@ -370,6 +370,48 @@ class WithdrawalTest {
         assertThat(count(each, Table.FLOWS)).isOne();
       }
     }
+  }
+
+  @Test
+  void andTakesTheMappedFormThatItLeft(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress mapped = IpAddress.parse("::ffff:203.0.113.7");
+    LogBatch flow =
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, mapped, mapped, 1, 2, 6, 1, 1, null)));
+    store.append(flow);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("203.0.113.7")));
+    String earlier = "UPDATE ledger SET committed_at = committed_at - 1000";
+    store.transact(null, old -> Database.execute(old.connection(), earlier));
+    store.append(flow);
+    var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    Files.write(journal, saved.build().toByteArray());
+    long digest = store.withdrawals().digest();
+
+    for (int start = 0; start < 2; start++) {
+      store.withdrawals().open(journal);
+      assertThat(count(store, Table.FLOWS)).isOne();
+      assertThat(store.head().sequence()).isEqualTo(4);
+      assertThat(store.withdrawals().includes(digest)).isTrue();
+    }
+  }
+
+  @Test
+  void aRecordFromAfterAnErasureIsHeldIfAMisdatedOneLookedLikeIt() throws Exception {
+    IpAddress erased = IpAddress.parse("::7");
+    long soon = System.currentTimeMillis() + 600_000;
+    List<Flow> rows =
+        LongStream.of(0, soon, soon + 3_600_000)
+            .mapToObj(time -> new Flow(time, 5, erased, erased, null, null, 1, 1, 1, null))
+            .toList();
+    LogBatch batch = LogBatch.of(Table.FLOWS, rows);
+    store.append(batch);
+    store.withdraw(Withdrawal.ofAddress(erased));
+
+    store.transact(null, reading -> reading.append(ErasedRows.leftOutOf(batch, reading)));
+    assertThat(count(store, Table.FLOWS)).isZero();
+    assertThat(store.head().heldRecords()).isOne();
   }
 
   @Test
