@@ -18,4 +18,4 @@ Reaching itself gains a run nothing, since a clone may resolve the site's name t
 **Cost.** One dial for each run in a contest, which lasts up to 2.5 s longer if the address drops packets. A copy on which a move is signed now stops the running site, so sign none in a drill.
 [Two cases are left](two-peers-with-one-key.md).
 
-**Attempt to break it**, by an independent model tester of the fixes. It held under load, both ways. An old machine or a drill that still runs 0.2.0 can [stop the upgraded site](two-peers-with-one-key.md), since it knows neither rule.
+**Attempt to break it**, by an independent model tester of the fixes. It held under load, both ways. An old machine or a drill that still runs 0.2.0 could [stop the upgraded site](twin-of-0-2-0-stopped-the-site.md), since it knows neither rule.

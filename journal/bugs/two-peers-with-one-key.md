@@ -27,6 +27,8 @@ The second makes every restart after a crash wait for the old lease, and stops t
 **What is left.** Two peers with one key are told apart only once a member reaches both. Until then each acts as the site, takes batches, and can be counted without the other's by the members on its side. Members that run 3acf31bf fence nobody.
 So a machine that holds the site's latest move stands in while the site is down. If it takes a batch, the site is then `recovering`. Running `muster site move` on the new machine, after the copy, prevents that.
 Without it, an old machine that cannot dial the new one at the site's address also stops it, since those are just the steps of a restore drill.
+[Between releases](twin-of-0-2-0-stopped-the-site.md), the neighbours still decide in two cases: a stand-in of 0.2.0 has every noted batch, and the member that reaches both runs 0.2.0 too; or the site runs 0.2.0, and its upgraded stand-in cannot dial it.
+They also decide if the upgraded site has itself been restored since its last move. In each, the peer of 0.2.0 says just what it would if it were the other machine.
 
 **Rejected for the stand-in**, by reasoning. A copy that members can dial could sign a move by itself. But a second restore from the same backup would then lack that move, and exit.
 Or a copy that cannot be dialled could wait for `muster site move`. But a site behind NAT is restored without one today, and would stay down.
@@ -40,3 +42,9 @@ site was then left out as recovering. That happened in four of six finished runs
 **Another attempt**, by an independent tester of the witnesses. A copy by `cp -a` that could not dial the site ran beside it for 25 s while the real site took
 batches; none of 32 answers was wrong, though 31 left the site out, and it was counted again once the copy was gone. Sites that could not dial themselves
 answered in about 0.2 s with one of three paused.
+
+**Verdict of an independent model reader.** The two histories hold, so no rule keeps a copy from taking batches before it hears a member. One more rule was weighed, and not built: a copy could exit where `PortCheck` would declare it outbound-only.
+That check takes six seconds, in which the copy has already read its sources, and it would stop a site that is restored behind a new firewall. Withholding the copy's notes would only hide the loss of its batches.
+
+**Unexplained.** In one earlier trial a twin had not exited after 40 s. No log of it was found. In 15 contests of real peers on busy cores, one exited within 13 s of the later start 14 times, and once after 27 s.
+By reading, a twin stays while the other is paused or leaving, or while each claim takes over five seconds to arrive. It is fenced meanwhile.

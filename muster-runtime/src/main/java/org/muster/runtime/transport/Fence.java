@@ -99,7 +99,10 @@ final class Fence {
     Contest passed =
         message.hasClaim()
             ? Contest.newBuilder().setTwinsClaim(message.getClaim()).build()
-            : Contest.newBuilder().setTwinsChallenge(message.getChallenge()).build();
+            : Contest.newBuilder()
+                .setTwinsChallenge(message.getChallenge())
+                .setSiteAddress(from.authenticated().member().address())
+                .build();
     if (holds(from)) {
       first.say(passed);
     } else if (message.hasChallenge()) {

@@ -1,5 +1,7 @@
 package org.muster.runtime.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
@@ -35,8 +37,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** Enough for an amendment that keeps 30,000 records. */
   private static final int MOST_RECORD_BYTES = 1 << 20;
 
-  /** Whom this peer dialled, if it knows, and how long an emulated handshake takes. */
-  record Dialled(@Nullable String site, long delayMillis) {}
+  /**
+   * Whom this peer dialled, if it knows, how long an emulated handshake takes, and who hears of a
+   * refusal.
+   */
+  record Dialled(@Nullable String site, long delayMillis, Consumer<String> refused) {}
 
   private final Handshaker handshaker;
   private final @Nullable Dialled dialled;
@@ -104,6 +109,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       handshaker.warn(
           channel.remoteAddress() + " turned this peer away: " + printable(part.getRefusal()));
       handshaker.credentials().directory().introduced(recordsOfRefusal);
+      requireNonNull(dialled).refused().accept(part.getRefusal());
       channel.close();
     }
   }

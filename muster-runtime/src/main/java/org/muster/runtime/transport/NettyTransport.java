@@ -60,7 +60,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
-    run = new Run(loop, credentials, this::position);
+    run = new Run(loop, credentials, this::position, this::legacyTwinHasAddress);
     handshaker = new Handshaker(loop, tls, credentials, run.number(), settings.handshakeMillis());
     ownAddress = new OwnAddress(loop, names, handshaker, settings, run.number());
     uplink = new Uplink(loop, settings.uplinkMegabits(), HeapAccounts.OF_THIS_PROCESS);
@@ -124,6 +124,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .setGeneration(credentials.roster().generationOf(credentials.site()))
         .setPlacement(credentials.roster().placementOf(credentials.site()))
         .setAddressLeadsToTwin(ownAddress.leadsToTwin());
+  }
+
+  private boolean legacyTwinHasAddress() {
+    return ownAddress.seemsToLeadToLegacyTwin();
   }
 
   private int linkedNeighbours() {
@@ -374,7 +378,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return;
       }
       if (message.hasTwinsChallenge() && !isLeaving) {
-        member.say(run.claim(message.getTwinsChallenge()));
+        member.say(run.claim(message));
       } else if (message.hasTwinsClaim() && run.mustYieldTo(message.getTwinsClaim(), site)) {
         close();
         yielded.accept(site);

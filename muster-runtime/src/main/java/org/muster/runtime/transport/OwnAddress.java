@@ -28,6 +28,7 @@ final class OwnAddress {
   private final long run;
   private final ListMultimap<String, Runnable> waiting = LinkedListMultimap.create();
   private @Nullable Scope look;
+  private @Nullable Dial dial;
   private boolean leadsToTwin;
 
   OwnAddress(
@@ -44,11 +45,19 @@ final class OwnAddress {
     return leadsToTwin;
   }
 
+  /**
+   * A peer of 0.2.0 turns its own site away, and so proves nothing. Only such a twin gains by it.
+   */
+  boolean seemsToLeadToLegacyTwin() {
+    return dial != null
+        && dial.refusal().equals("both ends are " + handshaker.credentials().site());
+  }
+
   /** Dials the address, unless that is under way. */
   void look() {
     if (look == null) {
       Credentials own = handshaker.credentials();
-      Dial dial = new Dial(loop, names, handshaker, settings, own.site(), this::found);
+      dial = new Dial(loop, names, handshaker, settings, own.site(), this::found);
       look = new Scope();
       look.add(dial);
       look.add(loop.schedule(LONGEST_LOOK_MILLIS, () -> found(Optional.empty())));

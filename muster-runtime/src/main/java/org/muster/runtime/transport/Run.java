@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
@@ -46,6 +48,7 @@ final class Run {
   private final Loop loop;
   private final Credentials credentials;
   private final Supplier<Claim.Builder> position;
+  private final BooleanSupplier legacyTwinHasAddress;
   private final long number = RANDOM.nextLong(UNNUMBERED + 1, Long.MAX_VALUE);
   private final long startedMillis;
   private final Map<String, Challenge> challengesByMember = new HashMap<>();
@@ -56,10 +59,15 @@ final class Run {
   /**
    * @param position gives the present neighbours and logs of a claim
    */
-  Run(Loop loop, Credentials credentials, Supplier<Claim.Builder> position) {
+  Run(
+      Loop loop,
+      Credentials credentials,
+      Supplier<Claim.Builder> position,
+      BooleanSupplier legacyTwinHasAddress) {
     this.loop = loop;
     this.credentials = credentials;
     this.position = position;
+    this.legacyTwinHasAddress = legacyTwinHasAddress;
     startedMillis = loop.wallClock();
   }
 
@@ -75,10 +83,12 @@ final class Run {
   }
 
   /** Answers a twin's challenge. */
-  Contest claim(long nonce) {
-    Claim own = presentClaim();
+  Contest claim(Contest challenge) {
+    Claim own =
+        presentClaim(
+            ownRecord().map(Member::address).equals(Optional.of(challenge.getSiteAddress())));
     claimedAt.put(own, loop.now());
-    Claim.Builder claim = own.toBuilder().setChallenge(nonce);
+    Claim.Builder claim = own.toBuilder().setChallenge(challenge.getTwinsChallenge());
     claim.setSignature(credentials.notary().sign(PURPOSE, content(claim.build())));
     return Contest.newBuilder().setClaim(claim).build();
   }
@@ -95,12 +105,12 @@ final class Run {
     if (!isOfATwin) {
       return false;
     }
-    Claim own = presentClaim();
+    Claim own = presentClaim(false);
     LOG.warn(
         "{} has reached a second peer with the key of {}. {} neighbours keep to that one, and {} to this.",
         member,
         credentials.site(),
-        claim.getNeighbours(),
+        isLegacy(claim) ? claim.getLegacyNeighbours() : claim.getNeighbours(),
         own.getNeighbours());
     return beats(claim, own) && beatsRecentClaims(claim);
   }
@@ -116,16 +126,18 @@ final class Run {
   }
 
   private static boolean beats(Claim one, Claim other) {
-    // A run of 0.2.0 counts no copies, and knows neither of the first two rules.
-    boolean bothKnowThem = one.hasTimesCopied() && other.hasTimesCopied();
-    if (bothKnowThem
-        && one.getGeneration() == other.getGeneration()
+    if (isLegacy(one) || isLegacy(other)) {
+      return isBetterEstablished(asLegacy(one), asLegacy(other));
+    }
+    if (one.getGeneration() == other.getGeneration()
         && one.getPlacement() != other.getPlacement()) {
       return one.getPlacement() > other.getPlacement();
     }
-    if (bothKnowThem && REMOTENESS.compare(one, other) != 0) {
-      return REMOTENESS.compare(one, other) < 0;
-    }
+    int further = REMOTENESS.compare(one, other);
+    return further == 0 ? isBetterEstablished(one, other) : further < 0;
+  }
+
+  private static boolean isBetterEstablished(Claim one, Claim other) {
     if (EnumSet.of(one.getLogs(), other.getLogs())
         .equals(EnumSet.of(Claim.Logs.LOGS_WHOLE, Claim.Logs.LOGS_LACKING))) {
       return one.getLogs() == Claim.Logs.LOGS_WHOLE;
@@ -133,17 +145,42 @@ final class Run {
     return STRENGTH.compare(one, other) > 0;
   }
 
-  private Claim presentClaim() {
-    return position.get().setRun(number).setStartedMillis(startedMillis).build();
+  /** Whether it is from a run of 0.2.0, which counts no copies and does not dial the address. */
+  private static boolean isLegacy(Claim claim) {
+    return !claim.hasTimesCopied();
+  }
+
+  private static Claim asLegacy(Claim claim) {
+    return claim.toBuilder()
+        .setNeighbours(claim.getLegacyNeighbours())
+        .setLogs(claim.getLegacyLogs())
+        .build();
+  }
+
+  /**
+   * A twin of 0.2.0 compares only logs and neighbours, so the rules before those are put in its
+   * terms.
+   *
+   * @param holdsLatestMove whether a member has shown that this machine was not left behind
+   */
+  private Claim presentClaim(boolean holdsLatestMove) {
+    Claim.Builder own = position.get().setRun(number).setStartedMillis(startedMillis);
+    own.setLegacyNeighbours(own.getNeighbours()).setLegacyLogs(own.getLogs());
+    if (legacyTwinHasAddress.getAsBoolean()) {
+      own.setLegacyNeighbours(-1).setLegacyLogs(Claim.Logs.LOGS_LACKING);
+    } else if (own.hasTimesCopied() && own.getTimesCopied() == 0) {
+      own.setLegacyNeighbours(holdsLatestMove ? Integer.MAX_VALUE : own.getNeighbours())
+          .setLegacyLogs(Claim.Logs.LOGS_WHOLE);
+    }
+    return own.build();
+  }
+
+  private Optional<Member> ownRecord() {
+    return credentials.roster().find(credentials.site());
   }
 
   private boolean isSignedByThisSite(Claim claim) {
-    ByteString key =
-        credentials
-            .roster()
-            .find(credentials.site())
-            .map(Member::publicKey)
-            .orElse(ByteString.EMPTY);
+    ByteString key = ownRecord().map(Member::publicKey).orElse(ByteString.EMPTY);
     return credentials.notary().verify(key, PURPOSE, content(claim), claim.getSignature());
   }
 

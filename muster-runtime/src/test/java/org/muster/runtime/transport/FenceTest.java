@@ -9,6 +9,7 @@ import static org.muster.runtime.transport.Loopback.name;
 
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -110,6 +111,50 @@ class FenceTest {
     assertThat(next(yielded)).isSameAs(copy);
     assertThat(member.receive().number()).isEqualTo(1);
     assertThat(yielded).isEmpty();
+  }
+
+  @Test
+  void aCopyOfTheLastReleaseYieldsToItsUpgradedOriginal() throws Exception {
+    Endpoint member = network.start(1);
+    Endpoint copy = startLegacyRun();
+    link(copy, member);
+
+    startRun().send(member.site(), frame(1, 10), 0);
+
+    assertThat(next(yielded)).isSameAs(copy);
+    assertThat(member.receive().number()).isEqualTo(1);
+    assertThat(yielded).isEmpty();
+  }
+
+  @Test
+  void anUpgradedCopyYieldsToARunOfTheLastReleaseAtTheSitesAddress() throws Exception {
+    Endpoint member = network.start(1);
+    Endpoint copy = startRun();
+    link(copy, member);
+
+    try (ServerSocket port = RawPeer.listen(network.address(0))) {
+      startLegacyRun().send(member.site(), frame(1, 10), 0);
+      try (RawPeer look = new RawPeer(port)) {
+        look.refuse("both ends are " + name(0));
+        assertThat(next(yielded)).isSameAs(copy);
+      }
+    }
+    assertThat(member.receive().number()).isEqualTo(1);
+    assertThat(yielded).isEmpty();
+  }
+
+  @Test
+  void anUpgradeGainsACopyNothingBehindNat() throws Exception {
+    Endpoint member = network.start(1);
+    Endpoint real = startLegacyRun();
+    link(real, member);
+    Endpoint copy = startRun();
+    timesCopied.put(copy, 1);
+
+    copy.send(member.site(), frame(1, 10), 0);
+
+    assertThat(next(yielded)).isSameAs(copy);
+    link(real, member);
   }
 
   @Test
@@ -272,6 +317,18 @@ class FenceTest {
       show(toReal, claim(toCopy, challenge(toReal)));
       assertGoesOn(real, toReal);
     }
+  }
+
+  /** Like a run of 0.2.0, it does not say how often it was copied. */
+  private Endpoint startLegacyRun() throws IOException {
+    Endpoint run = startRun();
+    run.run(
+        () ->
+            run.transport.yieldToTwin(
+                () -> List.of(name(1)),
+                () -> Claim.newBuilder().setLogs(Claim.Logs.LOGS_WHOLE),
+                _ -> yielded.add(run)));
+    return run;
   }
 
   private Endpoint startRun() throws IOException {

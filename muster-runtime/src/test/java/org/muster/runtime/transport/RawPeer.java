@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -30,9 +31,7 @@ public final class RawPeer implements AutoCloseable {
 
   /** Connects without any key of the pact, since anyone can get as far as TLS. */
   public RawPeer(InetSocketAddress target) throws IOException, GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(256);
-    KeyPair key = generator.generateKeyPair();
+    KeyPair key = newKey();
     X509Certificate own = BareCertificate.of(key);
     certificate = ByteString.copyFrom(own.getEncoded());
     var tls =
@@ -44,6 +43,39 @@ public final class RawPeer implements AutoCloseable {
                 .build();
     socket = tls.context().getSocketFactory().createSocket(target.getAddress(), target.getPort());
     socket.setSoTimeout(PATIENCE_MILLIS);
+  }
+
+  /** Takes the next peer that dials this port. */
+  RawPeer(ServerSocket port) throws IOException {
+    certificate = ByteString.EMPTY;
+    port.setSoTimeout(PATIENCE_MILLIS);
+    socket = port.accept();
+    socket.setSoTimeout(PATIENCE_MILLIS);
+  }
+
+  static ServerSocket listen(InetSocketAddress address)
+      throws IOException, GeneralSecurityException {
+    KeyPair key = newKey();
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forServer(key.getPrivate(), BareCertificate.of(key))
+                .sslProvider(SslProvider.JDK)
+                .build();
+    return tls.context()
+        .getServerSocketFactory()
+        .createServerSocket(address.getPort(), 1, address.getAddress());
+  }
+
+  private static KeyPair newKey() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    return generator.generateKeyPair();
+  }
+
+  /** Answers the dialler's hello. */
+  void refuse(String reason) throws IOException {
+    readChunk();
+    write(Chunks.HELLO, Hello.newBuilder().setRefusal(reason).build().toByteArray());
   }
 
   /** What a peer with this name and key would say on this connection. */
