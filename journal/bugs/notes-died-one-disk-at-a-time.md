@@ -13,15 +13,18 @@ A witness records which sites it knew once it had caught up after its loss, and 
 while a newcomer is not. The same holds for a disk of f9e5d496, which does not record that it has been noted. A note that is passed on carries its witness's doubt, and newcomers do not dilute the witnesses that have forgotten.
 A site records that it has been noted, and is `recovering` if every member replies and none has a note. An older note clears no site whose disk is known to have gone back, or whose mark shows that the note's witness has missed a batch.
 A site whose [anchor](older-disk-counted-without-its-batches.md) shows that its machine was put back is `recovering` if even one witness has lost its disk.
+A witness that is a quorum by itself, as in a pact of three, also keeps the note beside its key (`SoleNotes`). That copy can show a loss, and clears nobody.
 
 **Test.** `RecoveryTest.aWitnessThatLosesItsDiskIsGivenTheNotesOfAbsentSitesAgain`, `aSiteIsNotClearedByWitnessesThatHaveAllLostItsNote` and `aSiteStillKnowsOfItsLostDiskWhenItsAnswersAreBackBeforeItsWitnesses`, which fail without the fix. So do `norWhenItHasLostItsWholeMachine`, `norWhenItWentBackToBeforeItsUpgrade`,
 `butNotByThatNoteIfTheSiteHasReasonToDoubtIt`, `norByNewcomersThatJoinedAfterItsWitnessesLostTheirDisks`, `norByNewcomersWhenItHasLostItsWholeMachine` and `norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks`.
-`anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch` is expected to fail.
+`theOnlyHolderOfANoteStillHasItAfterLosingItsStateFolder` fails without the copy. `anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch` is expected to fail.
 
 **Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply and a passed note each have a new field.
 A founder that first starts after most of its witnesses have lost their disks needs that command too. A witness that has lost a disk keeps eight bytes for each site of the pact in its notebook.
+Where a site has one or two witnesses, each makes one more small synced write for a batch. Nothing waits for it.
 
 **What is left.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md), and then doubts the old note. But if its whole machine is set back to an image of its file system and rebooted, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
+If the site had one or two witnesses, the holder must have lost its marks too, or not yet have written the copy.
 A site that loses its whole machine, while every member that holds its note loses its disk, takes itself for a new one if those members do not know of their loss either.
 
 **Why the rest stays.** Take a pact of S, A and B. In one history all three lose power, and A's disk dies. In the other B loses power, S takes a batch that A notes, A's disk dies, and S is set back to an image of the moment at which B stopped.
@@ -46,3 +49,7 @@ passed their old note.
 
 **Another attempt**, by an independent tester, on 57565583. Only false alarms were tried on real peers. Neither an idle site that was upgraded, nor a newcomer
 that was killed as soon as it was ready, nor the last sites of a pact that had shrunk from five to one were taken for having lost their notes.
+
+**Verdict of an independent model reader.** The proof overlooked that A's marks usually outlive its state folder, and then the two histories need not leave the same bytes. That gave the copy above.
+It holds if A loses its whole machine. Holding S is then possible, but the same rule holds every sound site of a pact of three that was down while one disk died, and each acceptance marks that site's whole history as a gap.
+With more witnesses the copy was not made: it would double the syncs of the largest pacts, against a history of at least five faults.

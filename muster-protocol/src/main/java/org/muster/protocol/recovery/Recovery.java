@@ -109,7 +109,7 @@ public final class Recovery {
     this.history = history;
     this.rosterCaughtUp = rosterCaughtUp;
     loop = overlay.loop();
-    witness = new Witness(overlay, disk, this::heardStartOf);
+    witness = new Witness(overlay, disk, marks, this::heardStartOf);
     edition = new Edition(loop, disk);
     anchor = new Anchor(loop, marks);
     markedNote = new MarkedNote(loop, marks);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -44,6 +45,7 @@ final class Witness {
 
   private final Overlay overlay;
   private final NotebookWriter writer;
+  private final SoleNotes soleNotes;
   private final BiConsumer<String, Boolean> starts;
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
@@ -66,7 +68,8 @@ final class Witness {
   /**
    * @param starts hears of each site that says that it has just started, and whether it went back
    */
-  Witness(Overlay overlay, Disk disk, BiConsumer<String, Boolean> starts) throws IOException {
+  Witness(Overlay overlay, Disk disk, Disk marks, BiConsumer<String, Boolean> starts)
+      throws IOException {
     this.overlay = overlay;
     this.starts = starts;
     SavedFile file = new SavedFile(overlay.loop(), disk, "notebook");
@@ -80,6 +83,15 @@ final class Witness {
     dubious = new TreeSet<>(notebook.getDubiousList());
     incomplete = notebook.getIncomplete();
     beganWithoutNotebook = saved.isEmpty();
+    soleNotes = new SoleNotes(overlay.loop(), marks);
+    soleNotes.bySite().forEach(this::recall);
+  }
+
+  /** A note that the notebook has lost may not be the last, so it serves as a provisional one. */
+  private void recall(String site, Note note) {
+    if (Notes.SUBSTANCE.compare(note, notes.getOrDefault(site, Note.getDefaultInstance())) > 0) {
+      provisional.merge(site, note, BinaryOperator.maxBy(Notes.PROGRESS));
+    }
   }
 
   void start() {
@@ -191,6 +203,7 @@ final class Witness {
       if (earlier == null || Notes.SUBSTANCE.compare(note, earlier) > 0) {
         writer.countNews();
       }
+      soleNotes.offer(site, note);
       passedTo.remove(site);
       provisional.computeIfPresent(
           site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);

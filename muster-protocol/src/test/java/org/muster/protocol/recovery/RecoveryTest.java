@@ -784,19 +784,35 @@ class RecoveryTest {
   @Test
   @ExpectedFailure("five-neighbours-lost-their-disks")
   void aSiteWithAllItsBatchesIsCountedAfterItAndFourWitnessesLostTheirState() {
+    assertThat(afterItAndFourWitnessesLostTheirState(false)).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aLossThatOnlyThoseFourKnewOfIsNotOverlooked() {
+    assertThat(afterItAndFourWitnessesLostTheirState(true)).isEqualTo(RECOVERING);
+  }
+
+  private Standing afterItAndFourWitnessesLostTheirState(boolean losesABatch) {
     Site site = startPact();
     site.ingest();
     world.runFor(1_000);
     List<Site> struck = new ArrayList<>(site.witnesses().subList(0, 4));
     struck.add(site);
+    Cancellable cut = world.network().partition(names(struck));
+    if (losesABatch) {
+      Backup image = site.backUp();
+      assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+      site.restore(image);
+    }
     for (Site each : struck) {
       each.host.crash();
       each.host.disk().wipe();
       each.missesItsRoster = true;
     }
+    mendOnceItsFramesAreLost(cut);
     struck.forEach(Site::boot);
     world.runFor(60_000);
-    assertThat(site.standing()).isEqualTo(INTACT);
+    return site.standing();
   }
 
   private List<Standing> whileTwoAreSilentAndAfter(boolean losesABatch) {
@@ -1079,6 +1095,31 @@ class RecoveryTest {
     absent.boot();
     world.runFor(10_000);
     assertThat(site.restart()).isNotEqualTo(INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyHolderOfANoteStillHasItAfterLosingItsStateFolder(boolean losesABatch) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    site.ingest();
+    Site absent = site.witnesses().getFirst();
+    Site holder = site.witnesses().getLast();
+    Backup image = site.backUp();
+    absent.host.crash();
+    if (losesABatch) {
+      site.ingest();
+    }
+    world.runFor(100);
+    site.restore(image);
+    holder.host.crash();
+    holder.host.disk().wipe();
+    holder.missesItsRoster = true;
+    world.runFor(30_000);
+    holder.boot();
+    absent.boot();
+    world.runFor(10_000);
+    assertThat(site.restart()).isEqualTo(losesABatch ? RECOVERING : INTACT);
   }
 
   /** Something shows the site that it has gone back, or that this witness has missed a batch. */
