@@ -21,7 +21,7 @@ The rule is the same in 3c3d73b1. It is a guess that later changes only shifted 
 
 **Test.** `RecoveryTest.aSiteWithAllItsBatchesIsCountedAfterItAndFourWitnessesLostTheirState` is expected to fail.
 The simulator's operator now accepts just there: `LostNotes` sees from the delivered notes and the struck disks that the site and half of the witnesses that its note names were lost with no note in between. That is narrower than four of 16 possible witnesses harmed at any time.
-With this operator on the protocol of 3acf31bf, seed 578 is the same up to the first acceptance, only sites 17 and 24 get one, and every promise holds. `./muster simulate lost-witnesses` replaces the seed: it demands the wait with four witnesses, and no operator with three.
+With this operator on the protocol of 3acf31bf, seed 578 is the same up to the first acceptance, only sites 17 and 24 get one, and every promise holds. `./muster simulate lost-witnesses` replaces the seed: it allows an operator with four witnesses, and none with three. `RecoveryTest.aLossThatOnlyThoseFourKnewOfIsNotOverlooked` demands the wait where a batch is really lost.
 `DeliberateBugsTest` plants a site that gives up after one lost witness, and `Progress` catches it.
 An independent tester found that the excuse never lapsed, so that it also covered any later, needless wait of that site. It now ends with the site's next note as an intact one (`LostNotesTest`).
 

@@ -15,6 +15,6 @@ A check as strict as the present one would act only where twelve disks were harm
 
 **Test.** `CatchingUpOnAnswersTest.someOfNineWipedSitesGetReadyThoughThreeMembersAreGone` is expected to fail, and the same with eight passes.
 An independent reader agreed, and counted 13 lost disks in seed 282 and 12 in seed 593. `Operators` now accepts at a wiped site that waits for answers only if a member is destroyed, and as many disks as an answer has copies are destroyed, or lost and not ready since.
-With it, both seeds pass on the protocol of 3acf31bf. `./muster simulate lost-replicas` replaces them: it demands the wait with twelve disks, and no operator with eleven. `DeliberateBugsTest` plants a read quorum that is one too large, and `Progress` catches it.
+With it, both seeds pass on the protocol of 3acf31bf. `./muster simulate lost-replicas` replaces them: it allows an operator with twelve disks, and none with eleven. `wipedReplicasDoNotVouchForEachOther` demands the wait where the three really hold the last copies. `DeliberateBugsTest` plants a read quorum that is one too large, and `Progress` catches it.
 
 **What is left.** If twelve or more members of a small pact have lost their disks or are away at one time, and even one of them is gone for good, those that lost their disks are not ready, even after they have fetched all that the live members hold. Have the dead members expelled, or run `muster site accept-loss` at the waiting sites once they have waited for half a minute.

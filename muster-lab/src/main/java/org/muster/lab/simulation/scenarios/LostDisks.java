@@ -5,14 +5,13 @@ import java.util.List;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Site;
-import org.muster.lab.simulation.promises.BrokenPromise;
 import org.muster.lab.simulation.promises.SameAnswerForever;
 import org.muster.testkit.world.SimulatedDisk;
 
 /**
  * Disks that are lost together. With an even seed they are just enough to have held every trace of
- * something, so a site must wait for its operator. With an odd seed they are one fewer, and the
- * pact must mend itself.
+ * something, so an operator accepts the loss at any site that waits. With an odd seed they are one
+ * fewer, and the pact must mend itself.
  */
 final class LostDisks {
   private static final int SITES = 32;
@@ -30,7 +29,6 @@ final class LostDisks {
     List<Site> losers = new ArrayList<>(site.nearestOthers(WITNESS_QUORUM - spared(run)));
     losers.add(site);
     wipe(trial, losers);
-    demandWait(run, site, site.isRecovering());
     return trial.healAndFinish();
   }
 
@@ -41,7 +39,6 @@ final class LostDisks {
     int lost = SameAnswerForever.promisedCopies(sites.size()) - spared(run);
     trial.faults.destroy(sites.getFirst());
     wipe(trial, sites.subList(1, lost));
-    demandWait(run, sites.get(1), sites.get(1).hasUnmendedDisk());
     return trial.healAndFinish();
   }
 
@@ -63,11 +60,5 @@ final class LostDisks {
             .toList();
     outages.forEach(Cancellable::cancel);
     trial.world.runFor(UNAIDED_MILLIS);
-  }
-
-  /** A needless wait is left to the check of progress, so that these runs test that check too. */
-  private static void demandWait(Run run, Site site, boolean waits) {
-    BrokenPromise.unless(
-        waits || spared(run) > 0, "lost disks", "%s goes on, and cannot know what it lacks", site);
   }
 }

@@ -25,7 +25,7 @@ class ScenariosTest {
   @ParameterizedTest
   @Execution(CONCURRENT)
   @CsvSource({"LOST_WITNESSES, 1", "LOST_WITNESSES, 2", "LOST_REPLICAS, 1", "LOST_REPLICAS, 2"})
-  void aSiteWaitsForItsOperatorJustWhereItCannotTell(Scenario scenario, long seed) {
+  void aSiteNeedsItsOperatorOnlyWhereItCannotTell(Scenario scenario, long seed) {
     assertThat(scenario.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
