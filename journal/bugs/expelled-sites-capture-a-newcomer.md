@@ -35,3 +35,6 @@ the request was signed. The newcomer stayed unready, also after it had signed a 
 It also kept an empty machine with an admission of 31 days out of the true pact, and so would hold nearly every site that loses its machine. It was removed.
 
 **What stewards can do** is to publish each admission at a member too, with `muster pact publish`. The true members then dial the newcomer, and it learns of the expulsions (`BootstrapTest.aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember`).
+
+**Verdict of an independent model reader.** The proof holds against expelled sites that hide their expulsion. Members could keep dialling the expelled to tell them, which might pass the open test, whose founders have only forgotten. It would stop no attacker, so it was not built.
+The only fresh evidence is a steward's or a true member's, and publishing the admission already brings that.

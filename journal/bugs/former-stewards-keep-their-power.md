@@ -34,3 +34,6 @@ So the vote stops no attacker, and gives former stewards a way to turn peers tha
 | The peer's present roster | That is safe, but frees a peer only from a rival whose authors left the true members a majority |
 
 To release no rows while two rivals are known would let former stewards and one member stop the whole pact.
+
+**Verdict of an independent model reader.** The proof holds, and no rule about rivals could close the bug. To a peer that has missed the amendment, the former stewards are the stewards. They need no rival: they can expel the true members in its roster, and it then takes no link from them.
+So holding its rows once it has seen two amendments would stop only a careless attacker.

@@ -33,3 +33,6 @@ made early in it, and vouched for nothing. The check now counts such a restart a
 An independent reader found that the first form of both rules excused too much, and tightened them. That reader holds the first wait to be unavoidable, but the second only cautious, since images of idle witnesses are believed elsewhere.
 
 **What is left.** Run `muster site accept-loss` at the site that waits.
+
+**Verdict of an independent model reader.** The proof holds, and the wait is what is promised of a site that cannot tell. The open test and `aLossThatOnlyAWipedWitnessKnewOfIsNotOverlooked` cannot both pass.
+A witness's [copy among its marks](notes-died-one-disk-at-a-time.md) must not clear the site: no acknowledgement waits for that copy, and the marks may have gone back.

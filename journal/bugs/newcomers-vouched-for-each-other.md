@@ -31,3 +31,6 @@ All that the newcomer hears is the same, and a site must be able to join while o
 **Another attempt**, by an independent tester of catching up, on adfba3ea. A tester tried joins beside dead, expelled and wiped founders, restarts while
 joining, and a rolling upgrade with joins, and no answer was lost. Two regressions showed: a site that joined with a full disk stayed a newcomer after a holder
 died, which kept a wiped site from getting ready, and a newcomer was not ready while the only members in reach still checked their disks.
+
+**Verdict of an independent model reader.** The proof holds. While every holder is down, no newcomer can have the answer, so the open test can pass only if it is not ready, and a site must be able to join then.
+Telling the seniors each ID would let it know what it lacks, but gives it the same choice. What is left is a refusal, and no loss.

@@ -55,3 +55,6 @@ all restored from backups cleared each other.
 expulsions raised no false alarm on real peers. Moving the folders of three sites in turn raised none with five seconds between the moves, but left a healthy
 site recovering when each move began as soon as the last site was ready. A moved site in a pact of three with one dead member stayed unready after accept-loss,
 until that member was expelled.
+
+**Verdict of an independent model reader.** The proof holds. The one other place to wait is the acknowledgement, which could be held until a quorum has the note. That would close the first open test, but a batch must be acknowledged after a second, and a site that is cut off must take logs.
+It would not close the second, in which a quorum goes back. A copy of the note among the witness's marks does not help, since that witness is away, or is an image itself.

@@ -30,3 +30,7 @@ silent member of five was expelled first, a whole machine that went back still f
 **Another attempt**, by an independent tester, on 57565583. In a pact of three, a site whose files were all copied back to before a join did not answer with the
 member that had missed it, even after both operators had accepted a loss. When its files were put back with rsync, which skips the unchanged anchor, it answered
 without naming the newcomer. The [tripwire](sites-restored-together-were-counted.md) mends that.
+
+**Verdict of an independent model reader.** The proof holds for the roll call, but overstates the harm. The image also needs more than half of its witnesses before it is counted, which in a pact of three is both.
+So it is missing as `recovering`, and no answer covers more than half (`BecomingReadyTest.anImageThatForgotANewcomerIsNotCountedWithOneOfItsTwoWitnesses`).
+By reasoning, a wrong answer also takes `muster site accept-loss`, or witnesses of which most are on its side of the cut. That is just how a bare majority restarts, so no peer can refuse it.

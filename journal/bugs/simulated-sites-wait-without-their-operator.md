@@ -74,3 +74,6 @@ The first form of the third rule excused one of the 28, a newcomer that had been
 `norByNewcomersWhenItHasLostItsWholeMachine` is the second history of the fourth. The fifth has no test of its own. `LostNotesTest` has a near miss for each rule about notes, and `ScenariosTest` runs the four seeds.
 
 **What is left.** Run `muster site accept-loss` at the site that waits.
+
+**Verdict of an independent model reader.** All five proofs hold. In each, the site cannot tell, and asks its operator. The first wait is needed too, since numbered notebooks would count the site in `aLossIsNotOverlookedIfAWipedWitnessGoesBackDuringItsCheck`.
+The third is what is promised of any site that returns with an empty disk. Each open test can pass only if the test of its second history fails.

@@ -43,3 +43,6 @@ was put back with `cp -a` or `rsync -a` was counted with 10 of its 1,010 rows, a
 state's disk, because those waited for the tripwire.
 
 **Attempt to break it**, by an independent model tester of the fixes. A plain rollback of an ext4 image was noticed, but not if nothing had been written since the boot. A file is now also remembered when it is read: `TripwireTest.aRollbackIsNoticedThoughNothingWasWrittenSinceTheReboot`. A container with a fresh `/dev/shm` is like a rebooted machine.
+
+**Verdict of an independent model reader.** The proof holds: no machine of the pact has a byte from after the images. The only way to ask is to hold every pact for its operators after each common loss of power.
+Some hypervisors can tell a guest that it was restored. That would narrow the bug, and was not tried, since no virtual machine was at hand.

@@ -46,5 +46,5 @@ answered in about 0.2 s with one of three paused.
 **Verdict of an independent model reader.** The two histories hold, so no rule keeps a copy from taking batches before it hears a member. One more rule was weighed, and not built: a copy could exit where `PortCheck` would declare it outbound-only.
 That check takes six seconds, in which the copy has already read its sources, and it would stop a site that is restored behind a new firewall. Withholding the copy's notes would only hide the loss of its batches.
 
-**Unexplained.** In one earlier trial a twin had not exited after 40 s. No log of it was found. In 15 contests of real peers on busy cores, one exited within 13 s of the later start 14 times, and once after 27 s.
+**Unexplained.** In one earlier trial a twin had not exited after 40 s. No log of it was found. In 15 contests of real peers on busy cores, one exited within 14 s of the later start 14 times, and once after 27 s.
 By reading, a twin stays while the other is paused or leaving, or while each claim takes over five seconds to arrive. It is fenced meanwhile.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.recovery.NoteRequest;
 import org.muster.testkit.world.SimulatedDisk;
@@ -166,6 +167,34 @@ class BecomingReadyTest {
       assertThat(reply).isInstanceOf(Reply.Answered.class);
       assertThat(noted[0]).isGreaterThanOrEqualTo(counted);
     }
+  }
+
+  /** Its roll call takes a tie, but its check needs the witness that knows of the newcomer. */
+  @Test
+  void anImageThatForgotANewcomerIsNotCountedWithOneOfItsTwoWitnesses() {
+    Pact pact = readyPact(3);
+    world.runFor(20_000);
+    Faults faults = new Faults(pact);
+    Site behind = pact.sites().getLast();
+    Site imaged = pact.sites().get(1);
+    SimulatedDisk.Backup state = imaged.host().disk().backUp();
+    SimulatedDisk.Backup marks = imaged.host().keyDisk().backUp();
+    Cancellable cut = faults.cutOff(List.of(behind), true, true);
+    Site newcomer = pact.admit();
+    assertThat(world.runUntil(90_000, newcomer.stack()::isReady)).isTrue();
+
+    Cancellable outage = faults.loseDisk(imaged, state);
+    imaged.host().keyDisk().restore(marks);
+    faults.cutOff(List.of(imaged, behind), true, true);
+    world.runFor(300_000);
+    cut.cancel();
+    outage.cancel();
+    world.runFor(60_000);
+
+    Terms majority = Terms.newBuilder().setMinCoverage(0.6).setDeadlineMillis(20_000).build();
+    SimulatedClients clients = new SimulatedClients(world);
+    Reply reply = world.await(30_000, done -> clients.ask(behind, Shape.HISTOGRAM, majority, done));
+    assertThat(reply).isInstanceOf(Reply.Refused.class);
   }
 
   private static long sequenceIn(ByteString request) {
