@@ -13,4 +13,4 @@ The rest of the time that a cold or starved process needs to accept and read a r
 
 **Cost.** Such a question might still have been answered in the rest. Without epoll, as on macOS, and on the PostgreSQL port, only `PauseDetector` applies, as before.
 
-**Attempt to break it**, by an independent model tester of the fixes. A pause was taken off twice, which is fixed, and shown only by the tester's script. A body that is larger than the socket's buffer gets its last byte after the pause, so its reply can still be late.
+**Attempt to break it**, by an independent model tester of the fixes. A pause was taken off twice, which is fixed, and shown only by the tester's script. A body that is larger than the socket's buffer gets its last byte after the pause, so [its reply was still late](long-lists-got-a-late-reply.md).

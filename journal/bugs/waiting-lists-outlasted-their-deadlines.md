@@ -10,4 +10,4 @@ Of 200 questions with 11 MB of lists each, the last got its reply after 91 s, th
 
 **Test.** `checks/crowds 'POST /v1/queries'`. `LateRepliesIT` has the second rule.
 
-**Cost.** A question with a long deadline is turned away after 10 s too. One with a deadline of under 10 s can still hear late, since its terms are in the unread body.
+**Cost.** The 10 s fitted only the usual deadline, and [have been replaced](long-lists-got-a-late-reply.md).

@@ -39,20 +39,36 @@ public record LargeRequests(Executor threads) {
     }
   }
 
+  /** For a look at the body that needs little memory, and so waits for no turn. */
+  static void skim(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
+    boolean isShort = call.exchange().bodyLength() <= SHORT_BYTES;
+    serveOn(isShort ? Runnable::run : Thread::startVirtualThread, call, endpoint);
+  }
+
   /** For a request whose length does not bound its work. */
   void serveInTurn(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
+    serveOn(
+        threads,
+        call,
+        _ -> {
+          var _ =
+              ReadingRoom.read(
+                  ReadingRoom.BYTES_OF_A_BYTE * call.exchange().bodyLength(),
+                  () -> {
+                    endpoint.serve(call);
+                    return true;
+                  });
+        });
+  }
+
+  private static void serveOn(Executor threads, Routes.Call call, Routes.Endpoint endpoint)
+      throws HttpException {
     Exchange exchange = call.exchange();
     try {
       threads.execute(
           () -> {
             try {
-              var _ =
-                  ReadingRoom.read(
-                      ReadingRoom.BYTES_OF_A_BYTE * exchange.bodyLength(),
-                      () -> {
-                        endpoint.serve(call);
-                        return true;
-                      });
+              endpoint.serve(call);
             } catch (HttpException | NoRoomException error) {
               Replies.report(exchange, error);
             } catch (IOException | RuntimeException bug) {

@@ -5,6 +5,7 @@ import static org.muster.peer.api.Replies.whenDone;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -29,9 +31,6 @@ public final class QueryCalls {
 
   /** A question that is read this soon keeps the very terms that it was asked with. */
   private static final Duration PROMPT = Duration.ofMillis(250);
-
-  /** Half of the usual deadline. A question's own is not known until it has been read. */
-  private static final Duration LONGEST_QUEUE = Duration.ofSeconds(10);
 
   private final Questions questions;
   private final LargeRequests large;
@@ -68,37 +67,58 @@ public final class QueryCalls {
   }
 
   private void ask(Call call) throws HttpException, IOException {
-    long queuedAt = System.nanoTime();
-    long arrivedAt = queuedAt - call.exchange().age().toNanos();
+    long arrivedAt = System.nanoTime() - call.exchange().timeUnread().toNanos();
     if (call.exchange().hasParameters()) {
       throw new HttpException(
           400, "invalid_query", "A question's terms belong in the body, and not in the URL.");
     }
+    LargeRequests.skim(call, _ -> queue(call, arrivedAt));
+  }
+
+  /** Long lists are read in turn, and the deadline may come first. */
+  private void queue(Call call, long arrivedAt) throws HttpException, IOException {
+    Exchange exchange = call.exchange();
+    Duration allowed = QuestionReader.deadlineIn(exchange.body());
+    Future<?> expiry =
+        exchange.replyAfter(PROMPT.plus(allowed).minus(since(arrivedAt)), QueryCalls::unread);
     large.serve(
         call,
         _ -> {
-          Duration waited = Duration.ofNanos(System.nanoTime() - arrivedAt);
-          turnAwayIfOver(Duration.ofNanos(System.nanoTime() - queuedAt), LONGEST_QUEUE);
-          Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
-          if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
-            throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
+          if (since(arrivedAt).compareTo(PROMPT.plus(allowed.dividedBy(2))) > 0) {
+            throw unread();
           }
-          turnAwayIfOver(waited, PROMPT.plusMillis(question.terms().getDeadlineMillis() / 2));
-          // The time that a question waited, and took to read, counts against its deadline.
-          Duration taken =
-              Duration.ofNanos(System.nanoTime() - arrivedAt)
-                  .minusMillis(question.isLocal() ? 0 : presumedWaitMillis.getAsLong());
-          ask(call.exchange(), taken.compareTo(PROMPT) < 0 ? question : question.after(taken));
+          Question question = read(call);
+          if (expiry.cancel(false)) {
+            // The time that a question waited, and took to read, counts against its deadline.
+            Duration taken =
+                since(arrivedAt)
+                    .minusMillis(question.isLocal() ? 0 : presumedWaitMillis.getAsLong());
+            ask(exchange, taken.compareTo(PROMPT) < 0 ? question : question.after(taken));
+          }
         });
   }
 
-  private static void turnAwayIfOver(Duration waited, Duration limit) throws HttpException {
-    if (waited.compareTo(limit) > 0) {
-      throw new HttpException(
-          429,
-          "overloaded",
-          "This peer could not read the question in time. Ask again soon, or ask another.");
+  private static Question read(Call call) throws HttpException, IOException {
+    try {
+      Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
+      if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
+        throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
+      }
+      return question;
+    } catch (ClosedChannelException expired) {
+      throw unread();
     }
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
+  }
+
+  private static HttpException unread() {
+    return new HttpException(
+        429,
+        "overloaded",
+        "This peer could not read the question in time. Ask again soon, or ask another.");
   }
 
   private void ask(Exchange exchange, Question question) {

@@ -6,12 +6,16 @@ import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
 import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +47,14 @@ public final class QuestionReader {
    * indicators with a label each.
    */
   public static final int MAX_QUESTION_BYTES = 1 << 20;
+
+  /** Keeps no names, and no long values. */
+  private static final JsonFactory SKIMMER =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(1 << 16).build())
+          .build();
 
   private final JsonNode body;
 
@@ -82,6 +94,24 @@ public final class QuestionReader {
     } catch (IllegalArgumentException unusable) {
       throw invalid(String.valueOf(unusable.getMessage()));
     }
+  }
+
+  /** Finds a body's deadline without holding its lists. Its faults are left to {@link #read}. */
+  static Duration deadlineIn(InputStream input) throws IOException {
+    long millis = 0;
+    try (JsonParser parser = SKIMMER.createParser(input)) {
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && millis == 0 && parser.nextToken() == JsonToken.FIELD_NAME) {
+        boolean isDeadline = parser.currentName().equals("deadline_ms");
+        parser.nextToken();
+        millis = isDeadline ? parser.getValueAsLong() : 0;
+        parser.skipChildren();
+      }
+    } catch (JacksonException malformed) {
+      millis = 0;
+    }
+    return Duration.ofMillis(
+        millis < 1 || millis > MAX_DEADLINE_MILLIS ? DEFAULT_DEADLINE_MILLIS : millis);
   }
 
   /** Measures the fields before any is read, since a tree takes forty times its text's size. */

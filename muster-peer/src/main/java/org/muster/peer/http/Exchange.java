@@ -1,6 +1,9 @@
 package org.muster.peer.http;
 
+import static com.google.common.collect.Comparators.min;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,6 +27,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.runtime.loop.EventLoops;
@@ -45,7 +51,10 @@ public final class Exchange {
   private final ClientMemory.Account memory;
   private final Runnable whenReplying;
   private final Runnable whenWritten;
+  private final Stopwatch sincePart = Stopwatch.createUnstarted();
+  private volatile Duration unread = Duration.ZERO;
   private boolean replied;
+  private volatile Future<?> laterReply = CompletableFuture.completedFuture(true);
   private final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
   private volatile boolean streaming;
   private volatile int statusOfFailingDisk = HttpException.FAILING_DISK;
@@ -76,9 +85,16 @@ public final class Exchange {
     statusOfFailingDisk = status;
   }
 
-  /** How long ago the request's last byte reached this machine, which may have left it unread. */
-  public Duration age() {
-    return EventLoops.sinceLastReceived(channel);
+  /** Each part of the request is timed, since a full buffer holds the next ones back. */
+  void partWasRead() {
+    Duration waited = EventLoops.sinceLastReceived(channel);
+    unread = unread.plus(sincePart.isRunning() ? min(waited, sincePart.elapsed()) : waited);
+    sincePart.reset().start();
+  }
+
+  /** How long the request lay unread on this machine. A slow client's time is not in it. */
+  public Duration timeUnread() {
+    return unread;
   }
 
   /** Counts the reply towards what this holder of a token has. */
@@ -167,6 +183,15 @@ public final class Exchange {
 
   public void replyJson(ByteString json) {
     reply(200, JSON, json);
+  }
+
+  /** Gives this reply later, unless there has been another, or the result has been cancelled. */
+  public Future<?> replyAfter(Duration delay, Supplier<HttpException> error) {
+    laterReply =
+        channel
+            .eventLoop()
+            .schedule(() -> reply(error.get()), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return laterReply;
   }
 
   public void reply(HttpException error) {
@@ -294,6 +319,7 @@ public final class Exchange {
             return;
           }
           replied = true;
+          laterReply.cancel(false);
           if (start != null) {
             var _ = channel.write(start);
           }

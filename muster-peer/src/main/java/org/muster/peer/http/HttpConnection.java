@@ -89,8 +89,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpRequest head) {
       begin(context, head);
     }
-    if (part instanceof HttpContent content && arriving != null) {
-      receive(arriving, content);
+    if (arriving != null) {
+      arriving.exchange().partWasRead();
+      if (part instanceof HttpContent content) {
+        receive(arriving, content);
+      }
     }
   }
 
