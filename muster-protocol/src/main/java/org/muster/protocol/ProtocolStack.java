@@ -225,8 +225,8 @@ public final class ProtocolStack {
     return dataflow.ask(question, remainingMillis, done);
   }
 
-  public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
-    answers.fetch(id, done);
+  public void fetch(String id, Consumer<Optional<PackedAnswer>> done, Runnable busy) {
+    answers.fetch(id, done, busy);
   }
 
   /** See {@link Dataflow#dateQuestionsFrom}. */

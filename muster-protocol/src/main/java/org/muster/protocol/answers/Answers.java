@@ -263,8 +263,10 @@ public final class Answers implements Archive {
   /**
    * Fetches an answer. It looks on this peer's disk, then at the replicas, and then in every cell.
    * The result is empty if no intact copy can be reached.
+   *
+   * @param busy runs instead if there is a copy, but no room for it
    */
-  public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
+  public void fetch(String id, Consumer<Optional<PackedAnswer>> done, Runnable busy) {
     overlay
         .loop()
         .compute(
@@ -272,7 +274,7 @@ public final class Answers implements Archive {
                 CopyTransfers.requestFor(Copies.locator(id))
                     .setUnsignedLocator(Copies.unsignedLocator(id))
                     .build(),
-            request -> fetch(id, request, done));
+            request -> fetch(id, request, done, busy));
   }
 
   private Cancellable store(
@@ -296,7 +298,8 @@ public final class Answers implements Archive {
     return storing;
   }
 
-  private void fetch(String id, CopyRequest request, Consumer<Optional<PackedAnswer>> done) {
+  private void fetch(
+      String id, CopyRequest request, Consumer<Optional<PackedAnswer>> done, Runnable busy) {
     List<String> sites =
         new ArrayList<>(
             placement.nearest(Placement.rangeOf(request.getLocator()), Placement.RIGHTFUL_RANKS));
@@ -305,7 +308,9 @@ public final class Answers implements Archive {
     }
     Consumer<Fetching.Result> orElseRivals =
         result -> {
-          if (result.answer().isEmpty() && result.metJunk()) {
+          if (result.lackedRoom()) {
+            busy.run();
+          } else if (result.answer().isEmpty() && result.metJunk()) {
             new RivalSearch(overlay, transfers, id, request.getLocator(), done).start(sites);
           } else {
             done.accept(result.answer());

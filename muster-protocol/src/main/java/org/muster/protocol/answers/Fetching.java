@@ -28,8 +28,9 @@ final class Fetching implements Cancellable {
    * How a fetch ended.
    *
    * @param metJunk whether a site has other bytes under that name, signed by one who knows the ID
+   * @param lackedRoom whether a copy was found, but this peer was too busy to take it
    */
-  record Result(Optional<PackedAnswer> answer, boolean metJunk) {}
+  record Result(Optional<PackedAnswer> answer, boolean metJunk, boolean lackedRoom) {}
 
   /** A client waits for it, so it goes after queries and before repair. */
   static final long ORDER = Calls.BACKGROUND - 1;
@@ -111,7 +112,10 @@ final class Fetching implements Cancellable {
   private void awaitRoom(String informant, Copy description) {
     Scope scope = nextStep();
     Cancellable timer =
-        overlay.loop().schedule(LONGEST_WAIT_FOR_ROOM_MILLIS, () -> finish(Optional.empty()));
+        overlay
+            .loop()
+            .schedule(
+                LONGEST_WAIT_FOR_ROOM_MILLIS, () -> end(new Result(Optional.empty(), false, true)));
     scope.add(timer);
     if (procedure.equals(AnswerProcedures.GET)) {
       scope.add(overlay.loop().schedule(SECOND_OPINION_MILLIS, this::lookForWholeCopy));
@@ -209,7 +213,11 @@ final class Fetching implements Cancellable {
                     .setCiphertext(copy.getCiphertext())
                     .setTextBytes(textBytes.get())
                     .build());
-    done.accept(new Result(answer, metJunk.get()));
+    end(new Result(answer, metJunk.get(), false));
+  }
+
+  private void end(Result result) {
+    done.accept(result);
     step.cancel();
   }
 }

@@ -9,6 +9,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.PackedAnswer;
 import org.muster.testkit.SeededPact;
 
 class LargeAnswersTest {
@@ -49,6 +50,24 @@ class LargeAnswersTest {
         .hasValueSatisfying(size -> assertThat(size).isGreaterThan(BYTES));
     assertThat(sent.getSum()).isLessThan(BYTES * 5L / 4);
     assertThat(pact.peer(THIN).heldBytes()).isZero();
+  }
+
+  @Test
+  void aFetchThatGetsNoRoomDoesNotSayThatThereIsNoCopy() {
+    ReplicaPact pact = new ReplicaPact(30, AnswerLimits.DEFAULT, 20);
+    String id = storeWithout(pact, THIN);
+    ByteString filler = ByteString.copyFrom(new byte[(int) ReplicaPact.BUDGET_BYTES]);
+    var _ =
+        pact.peer(THIN)
+            .makeRoomToOpen(PackedAnswer.newBuilder().setCiphertext(filler).build(), () -> {});
+
+    String ending =
+        pact.world.await(
+            130_000,
+            done ->
+                pact.peer(THIN).fetch(id, _ -> done.accept("searched"), () -> done.accept("busy")));
+
+    assertThat(ending).isEqualTo("busy");
   }
 
   @Test

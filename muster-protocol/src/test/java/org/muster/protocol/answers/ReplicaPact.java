@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assertions;
 import org.muster.core.identity.Notary;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.query.PackedAnswer;
@@ -169,7 +170,7 @@ final class ReplicaPact {
 
   Optional<ByteString> fetch(String site, String id) {
     return world
-        .<Optional<PackedAnswer>>await(20_000, done -> peer(site).fetch(id, done))
+        .<Optional<PackedAnswer>>await(20_000, done -> peer(site).fetch(id, done, Assertions::fail))
         .map(AnswerCodec::open);
   }
 

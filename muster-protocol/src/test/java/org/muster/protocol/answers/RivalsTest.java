@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,7 +81,9 @@ class RivalsTest {
     hostile.listWithoutEnd();
 
     Optional<PackedAnswer> found =
-        pact.world.await(2 * RivalSearch.PATIENCE_MILLIS, done -> pact.peer(THIN).fetch(id, done));
+        pact.world.await(
+            2 * RivalSearch.PATIENCE_MILLIS,
+            done -> pact.peer(THIN).fetch(id, done, Assertions::fail));
     assertThat(found).isEmpty();
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -118,7 +119,8 @@ class SlowSendersTest {
     hostile.trickle(PARTS_PER_SECOND);
     hostile.describe(locator, HUGE_BYTES);
     pact.world.runFor(3_000);
-    return givesAnswer(20_000, done -> pact.peer(ranked.getLast()).fetch(id, done));
+    return givesAnswer(
+        20_000, done -> pact.peer(ranked.getLast()).fetch(id, done, Assertions::fail));
   }
 
   private void offerToAll(

@@ -81,7 +81,8 @@ public final class SimulatedClients {
               Optional<ByteString> json = packed.map(AnswerCodec::open);
               auditors.forEach(auditor -> auditor.fetched(id, from, json));
               done.accept(json.isPresent());
-            });
+            },
+            () -> done.accept(false));
   }
 
   public int asked() {
