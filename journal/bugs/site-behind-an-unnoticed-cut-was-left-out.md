@@ -12,4 +12,4 @@
 
 **Cost.** Three more probes for each second look. An asker that is really alone answers up to three seconds later.
 
-**Attempt to break it**, by an independent model tester of the fixes. All 336 questions of the first case covered the site. With a deadline of 3 s, one answer of nine still lacked it, which is not traced.
+**Attempt to break it**, by an independent model tester of the fixes. All 336 questions of the first case covered the site. With a deadline of 3 s, one answer of nine still lacked it, since [both ends had to find the cut](both-ends-had-to-find-a-cut.md).

@@ -294,7 +294,8 @@ public final class FailureDetector {
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
-      loop.schedule(timeouts.millis(contact, loop.now()) / 2, () -> trySeveralRelays(contact));
+      // The dial goes first, since only a direct reply shows that a cut has healed.
+      loop.schedule(timeouts.overdueMillis(contact, loop.now()), () -> trySeveralRelays(contact));
       Cancellable limit =
           loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);
@@ -397,10 +398,22 @@ public final class FailureDetector {
     } else if (route.relay() != null && contact.state.isSuspected()) {
       // The site has found a relay, which may be the only one that works.
       tryRoute(route);
+    } else if (route.relay() != null && !frame.hasProbe() && hasQuietLink(contact)) {
+      // The site has found the link cut. Finding that again would cost its query another timeout.
+      tryRoute(contact.route);
+      contact.triedAt = loop.now();
+      contact.route = route;
+      trust(contact, true);
     } else if (route.relay() == null && contact.isRelayed() && frame.hasProbe()) {
       // A relay is one more peer that can fail, so it is left as soon as the direct link works.
       tryRoute(route);
     }
+  }
+
+  private boolean hasQuietLink(Contact contact) {
+    return contact.hasLink()
+        && !contact.isRelayed()
+        && loop.now() - contact.heardAt > SHORTEST_CUT_MILLIS;
   }
 
   /** The direct link has closed, or a dial has failed. */

@@ -3,11 +3,14 @@ package org.muster.lab.simulation.pact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.testkit.world.World;
 
@@ -70,8 +73,28 @@ class ScopedAnswersTest {
   @ParameterizedTest
   @ValueSource(ints = {4_000, 7_000, 12_000})
   void coverASiteBehindACutWhileOthersReachBoth(int millisAfterTheCut) {
+    assertCoveredBehindACut(millisAfterTheCut, 250, 20_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 3000", "250, 5000"})
+  void evenWithAShortDeadline(int longestRoundTrip, int deadline) {
+    assertCoveredBehindACut(7_000, longestRoundTrip, deadline);
+  }
+
+  @Test
+  @ExpectedFailure("both-ends-had-to-find-a-cut")
+  void evenWithAShortDeadlineAcrossTheWorld() {
+    assertCoveredBehindACut(7_000, 250, 3_000);
+  }
+
+  private static void assertCoveredBehindACut(
+      int millisAfterTheCut, int longestRoundTrip, int deadline) {
+    Terms terms = TERMS.toBuilder().setDeadlineMillis(deadline).build();
     for (int seed = 0; seed < 20; seed++) {
-      Pact pact = new Pact(new World(seed), new PactSize(6, 0.01, 1));
+      World world = new World(seed);
+      world.network().setRoundTrips(Math.min(30, longestRoundTrip / 8), longestRoundTrip);
+      Pact pact = new Pact(world, new PactSize(6, 0.01, 1));
       Site asker = pact.sites().getFirst();
       pact.world().runFor(30_000);
       for (Site other : pact.sites().subList(1, 4)) {
@@ -79,7 +102,7 @@ class ScopedAnswersTest {
       }
       pact.world().runFor(millisAfterTheCut);
 
-      assertThat(ask(pact, asker, named(asker, pact.sites().get(1))).covered())
+      assertThat(ask(pact, asker, named(asker, pact.sites().get(1)), terms).covered())
           .as("seed %d", seed)
           .hasSize(2);
     }
@@ -90,11 +113,15 @@ class ScopedAnswersTest {
   }
 
   private static SeenAnswer ask(Pact pact, Site asker, Audience audience) {
+    return ask(pact, asker, audience, TERMS);
+  }
+
+  private static SeenAnswer ask(Pact pact, Site asker, Audience audience, Terms terms) {
     SimulatedClients clients = new SimulatedClients(pact.world());
     Reply reply =
         pact.world()
             .await(
-                30_000, done -> clients.ask(asker, Shape.HISTOGRAM, audience.address(TERMS), done));
+                30_000, done -> clients.ask(asker, Shape.HISTOGRAM, audience.address(terms), done));
     assertThat(reply).isInstanceOf(Reply.Answered.class);
     return ((Reply.Answered) reply).answer();
   }
