@@ -7,7 +7,7 @@
 **Cause.** The deadline ran from the request's last byte, which a full socket holds back until the pause is over. And the deadline was not known until the lists had been read.
 
 **Fix.** The time that any part of a request lay unread counts. The body is skimmed for `deadline_ms` before it queues, and a question that has not been read by then gets a 429.
-The fixed limit of 10 s is gone, so a question with a long deadline may now wait for half of it.
+The fixed limit of 10 s is gone, so a question with a long deadline may now wait for half of it, up to [a minute](lists-queued-without-end.md).
 
 **Tests.** `LateRepliesIT`, `WaitingListsTest`.
 

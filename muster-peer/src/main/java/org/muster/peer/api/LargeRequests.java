@@ -1,6 +1,8 @@
 package org.muster.peer.api;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.muster.core.memory.HeapAccounts;
@@ -21,6 +23,7 @@ public record LargeRequests(Executor threads) {
   static final long MOST_VALUES = HeapAccounts.OF_THIS_PROCESS.fitted(ListEncoding.MOST_VALUES);
 
   private static final long SHORT_BYTES = 32 << 10;
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   /** The largest list takes about 200 MB while it is read, and the peer's other work goes on. */
   private static final long HEAP_BYTES_FOR_A_THREAD = 320 << 20;
@@ -47,10 +50,14 @@ public record LargeRequests(Executor threads) {
 
   /** For a request whose length does not bound its work. */
   void serveInTurn(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
+    Stopwatch waited = Stopwatch.createStarted();
     serveOn(
         threads,
         call,
         _ -> {
+          if (waited.elapsed().compareTo(LONGEST_WAIT) > 0) {
+            throw tooMany();
+          }
           var _ =
               ReadingRoom.read(
                   ReadingRoom.BYTES_OF_A_BYTE * call.exchange().bodyLength(),
@@ -76,10 +83,14 @@ public record LargeRequests(Executor threads) {
             }
           });
     } catch (RejectedExecutionException full) {
-      throw new HttpException(
-          429,
-          "overloaded",
-          "Too many lists are waiting at this peer. Ask again soon, or ask another.");
+      throw tooMany();
     }
+  }
+
+  private static HttpException tooMany() {
+    return new HttpException(
+        429,
+        "overloaded",
+        "Too many lists are waiting at this peer. Ask again soon, or ask another.");
   }
 }
