@@ -9,14 +9,17 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | A 429 that came 1.07 s late in `checks/run --seed 44` | As the first |
 | The standstill of 3,000 sites | [Slow syncs multiplied](bugs/slow-disk-multiplied-its-own-work.md). That was shown on 50 sites |
 | A peer of 3,000 ran out of heap | A peer now logs its accounts first, and fails its jobs when the heap is nearly full. The load has not been repeated |
-| `chaos overload` failed twice, and `chaos holes` had its first eight questions refused | The first fits [a first burst's late 429s](bugs/first-burst-is-turned-away-late.md). Nothing was tried for the second |
+| `chaos overload` failed twice, and `chaos holes` had its first eight questions refused | The first fits [a first burst's late 429s](bugs/first-burst-is-turned-away-late.md). The second came again on four cores, with 23 refusals among the first 24 questions. Twenty rehearsals had timed out, and a lone question took 18 to 20 s, before the faults and after. So 60 sites need more cores than that |
 | `SlowestSiteTest` covered 99.875% after a harmless change | It has [an open bug](bugs/surge-leaves-healthy-sites-out.md) |
-| Two of eight batches of 63 MB got no reply in `checks/limits` | Nothing was tried |
-| A `count(*)` after a full disk had all three sites `late` | Nothing was tried |
+| Two of eight batches of 63 MB got no reply in `checks/limits` | [Eight take 60 s of CPU in turn](checks-of-the-promises.md), and the check waits 60 s. At 9550106e6 all eight got a reply |
+| A `count(*)` after a full disk had all three sites `late` | That part of `checks/limits` ran again, and did not show it |
 | One site of 3,000 was not ready for two minutes | Nothing was tried |
-| A question took 17.9 s after its root replaced a sound reducer | Nothing was tried |
+| A question took 17.9 s after its root replaced a sound reducer | `checks/run` left no owed question unanswered. `--heavy`, which replaces reducers, was not run again |
 | Loops took twice the CPU beside sites of 0.1.0 | Not profiled |
 | A tester's pact never probed its giants | [Another pact of small sites did](giants.md) |
-| Two of 192 analysts' questions got a needless 429 | Nothing was tried |
+| Two of 192 analysts' questions got a needless 429 | With 192 analysts and 11 answers a second, 72 got a late 429. That queue takes 18 s, so those were not needless. The first run had 43 a second, which four cores cannot repeat |
 | `UpgradeIT` and `OperatingGuideIT` failed in one run | The kernel's log shows that the machine was paused then. That is inferred to be the cause |
 | `GiantIT` failed in one run | That build's [scout skipped slow giants](bugs/scout-used-up-the-time.md). It passed once that was undone |
+| A 429 came 1.01 s late in `checks/run --seed 1`, at 9550106e6 | It was during the fault `starve`, with a build on the same cores. That peer's timer for another question fired 0.7 s late then, so the process stood still. Nothing else broke |
+| `chaos overload` had 241 misses that were no prompt 429, at 9550106e6 | It kept 12.5 of 14.1 answers a second. About 140 fit [a burst's late 429s](bugs/first-burst-is-turned-away-late.md). The others came late in one flood, and were not traced |
+| A followed file had 232,000 of 324,640 lines after 30 s in `checks/limits`, at 9550106e6 | The cores were full, and the machine's disk stalled. The same pact later had each line once |

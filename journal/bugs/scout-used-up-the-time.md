@@ -17,4 +17,9 @@
 **Why it was taken back.** On busy cores, `GiantIT` then failed: the flooded site sent 2.1 MB, and not under 0.2. A giant is just the slow site that such a scout skips, and that needs the hint most.
 That cause is inferred, and was not traced.
 
-**A second attempt**, 91e396f65, waited for giants and skipped other slow sites. That answered the first case. But an independent model tester gave the slow site leaders of its own: the proof failed, the wider scout skipped it again, and five passes were refused three times of three, where 0.2.0 answered twice. It was taken back. Making the retry one pass has not been tried.
+**A second attempt**, 91e396f65, waited for giants and skipped other slow sites. That answered the first case. But an independent model tester gave the slow site leaders of its own: the proof failed, the wider scout skipped it again, and five passes were refused three times of three, where 0.2.0 answered twice. It was taken back.
+
+**A third attempt** added that the plain plan follows a failed proof, if the scout lacked a late site. The tester's case was then answered three times of three, in 13 to 14 s for a scan of 5 s.
+It was not kept. The slowest site is often the largest, and has leaders of its own. So rankings that two passes answer today would take three, and end in the plain plan, which a large pact may not finish. That was reasoned, and not run.
+
+**Still open.** No limit on the wait can tell a scan of 5 s from one of 13 in time. The site could, from its progress, and could then decline the scout. The engine gives no such forecast.
