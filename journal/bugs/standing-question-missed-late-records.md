@@ -1,12 +1,12 @@
 # A standing question never reported a record that came after its window
 
-**Open.** Wrong answer. An independent model tester of the fixes found it.
+**Fixed.** Wrong answer. An independent model tester of the fixes found it.
 
-**How it shows.** A record is held, or arrives late, until the ticks at which it mattered have passed. No tick reports it, and no event says so.
+**How it showed.** A record was held, or arrived late, until the ticks at which it mattered had passed. No tick reported it, and no event said so.
 
-**Cause.** Ticks are asked again only for [a `not_stored` gap](ticks-ran-before-their-records.md). A record that has not arrived leaves no gap.
+**Cause.** Ticks were asked again only for [a `not_stored` gap](ticks-ran-before-their-records.md). A record that has not arrived leaves no gap.
 
-**What was tried.** In 90faeced7, each tick said in a new term how long ago the last one began. Each site replied with the span of the ticks that would have read what it had stored since, before the window.
+**The first fix.** In 90faeced7, each tick said in a new term how long ago the last one began. Each site replied with the span of the ticks that would have read what it had stored since, before the window.
 Those were asked again, in place of the rule for gaps. Flows are dated by their start, so some site is always late, and going back as for missed ticks would hold up the present and repeat old news.
 So at most four followed each present tick, and they reported only keys that they did not have before. A cheap question was asked up to five times as often, and a slowed one got a quarter slower.
 
@@ -22,8 +22,22 @@ It also still missed three kinds of late record:
 - One whose site is away while its tick is asked again.
 - One in a window of whole minutes, made with `date_trunc`. Sites took every window to slide with `now()`, so the wrong tick was asked.
 
-**What is left to try.** Sites would tell the times of all that they have stored since the last tick, without a new field in the query. The asker would keep the times and values of its ticks,
-and ask those again until the site that told is covered, with each scan ending at the tick's time.
+**Fix.** It answers each of those six:
 
-**Test.** `StandingQuestionsIT.itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow` is expected to fail. Without the change, all three kinds have its cause.
-`StandingQuestionTest.ticksAddNothingToTheSavedTerms` and `aValueThatASiteStoredLateIsReportedAsChanged` guard against the first and the third new bug.
+| the first fix | now |
+| --- | --- |
+| A new term | A tick names an earlier one in the query's field 32, which 0.2.0 knows and ignores. Each site remembers the batch that it read for that tick. After a restart it goes by the ledger's times |
+| Read up to the present | [A past tick's logs end at its time](past-tick-read-up-to-the-present.md) |
+| Compared no values | `PastTicks` keeps each tick's time, keys and values, and the same times are asked again |
+| Sought only before the window | Sites tell of all that is dated before the tick |
+| Forgot sites that were away | Ticks that lacked a site are asked again when it is back, and sites are asked what they have stored since it left |
+| Worked out which ticks had read a record | All ticks from the record's time on are asked. So one mark is all the schedule that there is, and the rule for gaps is gone |
+
+Asking every tick again at growing ages would need no word from the sites. It was not built: it costs a quiet pact seven times the ticks, and says nothing of a record that comes after the last try.
+
+**Test.** `StandingQuestionsIT.itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow`, which was an expected failure. In `StandingQuestionTest`, those from `ticksAreAskedAgainOnceASiteHasStoredTheirRecords`
+to `recordsThatAreAlwaysLateAreAllReportedWithinHalfOfTheBudget`.
+
+**Cost.** Flows are dated by their start, so in a busy pact some are always late. A cheap question is then asked three times as often, and one that its budgets had slowed gets half as fast.
+A count is reported again for each past tick that it changes in. A site that has stored anything runs two more statements for each log of a tick. A question's file can grow by about a megabyte.
+Late records are still missed if their site or the tick's root runs 0.2.0.

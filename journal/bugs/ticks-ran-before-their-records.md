@@ -7,13 +7,8 @@ never reported.
 
 **Cause.** Each tick was asked once, whether or not the sites had stored its records.
 
-**Fix.** For each site with a `not_stored` gap, the question keeps the first tick that had it, and goes back there when the site has caught
-up. Making ticks wait was rejected: one site's unreadable file would hold up the news of all.
+**Fix.** At first the question went back once a site's `not_stored` gap had closed. Making ticks wait was rejected: one site's unreadable file would hold up the news of all.
 
-**Test.** `StandingQuestionTest.ticksAreAskedAgainOnceASiteHasStoredTheirRecords` and
-`aGapThatOnlyAnOldTickSeesHasItAskedOnceMoreAndRepeatsNoNews`.
+**Test.** `StandingQuestionTest.ticksAreAskedAgainOnceASiteHasStoredTheirRecords`.
 
-**Cost.** Up to 30 more ticks, which are not paced, whenever a site catches up. If it was behind for several ticks, rows that came or went
-meanwhile are reported again.
-
-**Attempt to break it**, by an independent model tester of the fixes. [A late record that leaves no gap is still missed](standing-question-missed-late-records.md). A fix for that replaced this rule, and was undone.
+**Attempt to break it**, by an independent model tester of the fixes. A late record that leaves no gap was still missed. [The fix for that](standing-question-missed-late-records.md) replaced this rule, and has the cost.

@@ -46,6 +46,7 @@ final class Contributions {
   private final SiteProfile profile;
   private final Memory memory;
   private final ScanThreads scanThreads;
+  private final LateRecords lateRecords = new LateRecords();
 
   Contributions(SiteStore store, SiteProfile profile, Memory memory, ScanThreads scanThreads) {
     this.scanThreads = scanThreads;
@@ -95,6 +96,8 @@ final class Contributions {
           return absent(MissingSite.Reason.OUTDATED);
         }
         covered = snapshot.covered();
+      } else if (query.getEarlierTickMillis() != 0 && query.getCautions().hasFromMillis()) {
+        covered = covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
       }
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);

@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -199,6 +200,28 @@ public final class TableReader {
     return all.isEmpty()
         ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
         : OptionalLong.of(all.getFirst().firstMicros() / 1000);
+  }
+
+  /** Spans the times, within a period, of a log's records in the batches after that one. */
+  public Optional<Period> timesStoredAfter(long batch, Table table, Period within)
+      throws SQLException {
+    Period period = within.intersect(head.retained());
+    List<Segment> written =
+        candidates(table, period, null).stream().filter(each -> each.lastBatch() > batch).toList();
+    List<String> parts = scans(written, period, null, "ts, batch", "true");
+    parts.add(uncompacted(table, period, "ts, batch"));
+    String sql =
+        "SELECT epoch_us(min(ts)), epoch_us(max(ts)) FROM (%s) WHERE batch > %d HAVING count(*) > 0"
+            .formatted(balancedUnion(parts), batch);
+    return Sql.list(connection, sql, row -> new Period(row.getLong(1), row.getLong(2) + 1)).stream()
+        .findAny();
+  }
+
+  /** The batch before the first that was committed since a moment. */
+  public long batchBefore(long millis) throws SQLException {
+    return Database.number(
+            connection, "SELECT min(sequence) - 1 FROM ledger WHERE committed_at >= " + millis)
+        .orElse(head.sequence());
   }
 
   /** About how many records a log has, including any that are hidden. None is read. */

@@ -43,6 +43,9 @@ public final class Snapshots {
         && isTimestamp(snapshot.getRetainedFromMillis())
         && isTimestamp(snapshot.getOldestRecordMillis())
         && snapshot.getHeldRecords() >= 0
+        && snapshot.getLateRecordsCount() <= MOST_GAPS
+        && snapshot.getLateRecordsList().stream()
+            .allMatch(late -> isTimestamp(late.getFromMillis()) && isTimestamp(late.getToMillis()))
         && snapshot.getGapsCount() <= MOST_GAPS
         && snapshot.getGapsList().stream().allMatch(Snapshots::isWellFormed)
         && !isStale(newest, query);

@@ -146,6 +146,7 @@ class HistoryCheckerTest {
                             false,
                             null,
                             0,
+                            List.of(),
                             List.of()))
                 .toList(),
             missing.stream()

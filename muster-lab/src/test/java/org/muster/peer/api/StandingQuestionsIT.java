@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -112,7 +111,6 @@ class StandingQuestionsIT {
   }
 
   @Test
-  @ExpectedFailure("standing-question-missed-late-records")
   void itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow() throws Exception {
     DescribedApi api = new DescribedApi(pact.site(0));
     api.call(
@@ -139,6 +137,35 @@ class StandingQuestionsIT {
     assertThat(received)
         .map(event -> event.path("appeared").toString())
         .containsExactly("[[\"203.0.113.1\"]]", "[[\"203.0.113.2\"]]");
+  }
+
+  @Test
+  void aPastTickSeesNoLaterRecord() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        """
+        {"question": {"sql": "SELECT src_ip FROM flows WHERE src_ip <<= '198.18.0.0/24' \
+        AND ts > now() - INTERVAL '5 seconds' GROUP BY 1 HAVING count(DISTINCT site) > 1"}}""");
+    api.call(
+        "PUT" + STANDING,
+        "{\"every_ms\": 1000, \"webhook\": \"http://127.0.0.1:%d\"}"
+            .formatted(webhook.getAddress().getPort()));
+    awaitTickAfter(api, Instant.now());
+    Instant first = Instant.now();
+    Instant second = first.plusSeconds(6);
+    awaitTickAfter(api, second.plusSeconds(6));
+    plantScan(2, "198.18.0.1", second);
+    plantScan(1, "198.18.0.1", first);
+    plantScan(1, "198.18.0.2", second);
+    plantScan(2, "198.18.0.2", second);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
+    awaitTickAfter(api, Instant.now().plusSeconds(3));
+    api.call("DELETE /v1/saved-questions/scans", "");
+
+    assertThat(received)
+        .map(event -> event.path("appeared").toString())
+        .containsExactly("[[\"198.18.0.2\"]]");
   }
 
   @Test

@@ -26,6 +26,16 @@ public interface Questions {
   long MAX_DEADLINE_MILLIS = 600_000;
 
   /**
+   * What sets a standing question's tick apart from other questions.
+   *
+   * @param earlierMillis see {@code Query.earlier_tick_millis}
+   * @param isPast whether it is asked after its time, and so must not read later records
+   */
+  record Tick(long earlierMillis, boolean isPast) {
+    static final Tick NONE = new Tick(0, false);
+  }
+
+  /**
    * An analyst's question. The deadline in {@code terms} counts from the call to {@link #ask}, and
    * includes planning.
    *
@@ -39,7 +49,8 @@ public interface Questions {
       Terms terms,
       List<AttachedList> lists,
       boolean isLocal,
-      List<Warning> warnings) {
+      List<Warning> warnings,
+      Tick tick) {
     public Question(
         String analyst,
         String sql,
@@ -47,7 +58,7 @@ public interface Questions {
         Terms terms,
         List<AttachedList> lists,
         boolean isLocal) {
-      this(analyst, sql, asOfMillis, terms, lists, isLocal, List.of());
+      this(analyst, sql, asOfMillis, terms, lists, isLocal, List.of(), Tick.NONE);
     }
 
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
@@ -81,7 +92,11 @@ public interface Questions {
     }
 
     public Question under(Terms others) {
-      return new Question(analyst, sql, asOfMillis, others, lists, isLocal, warnings);
+      return new Question(analyst, sql, asOfMillis, others, lists, isLocal, warnings, tick);
+    }
+
+    public Question as(Tick other) {
+      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other);
     }
 
     public Question reading(AnswerTable table) {
@@ -92,14 +107,15 @@ public interface Questions {
               terms,
               Stream.concat(lists.stream(), Stream.of(table.list())).toList(),
               isLocal,
-              warnings)
+              warnings,
+              tick)
           .warning(table.warnings());
     }
 
     /** The same question, whose answer is to have more warnings. */
     public Question warning(List<Warning> more) {
       List<Warning> all = Stream.concat(warnings.stream(), more.stream()).toList();
-      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, all);
+      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, all, tick);
     }
   }
 

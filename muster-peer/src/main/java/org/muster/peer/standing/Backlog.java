@@ -1,19 +1,14 @@
 package org.muster.peer.standing;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import org.muster.client.Answer;
 
 /**
  * The ticks that a standing question has missed, because its peer was down or stalled, because it
- * was paused or slow, because the pact was overloaded, or because a site had not stored their
- * records yet. They are asked in order, each as of its own time. Those that are too old or too many
- * are reported as skipped. The oldest one is {@link State#unreportedAsOfMillis}, so the backlog
- * outlasts a crash.
+ * was paused or slow, or because the pact was overloaded. They are asked in order, each as of its
+ * own time. Those that are too old or too many are reported as skipped. The oldest one is {@link
+ * State#unreportedAsOfMillis}, so the backlog outlasts a crash.
  */
 final class Backlog {
   static final long OLDEST_MILLIS = Duration.ofHours(1).toMillis();
@@ -24,7 +19,6 @@ final class Backlog {
   private final State state;
   private final LongConsumer reportSkippedSince;
   private int madeUp;
-  private long rewoundFromMillis;
 
   Backlog(State state, LongConsumer reportSkippedSince) {
     this.state = state;
@@ -49,52 +43,6 @@ final class Backlog {
       return OptionalLong.empty();
     }
     return OptionalLong.of(state.unreportedAsOfMillis);
-  }
-
-  /** Returns whether an answer shows that a site has stored what earlier ticks lacked. */
-  boolean hasLateRecords(Answer present) {
-    return !sitesThatCaughtUp(present).isEmpty();
-  }
-
-  /**
-   * Notes the sites that have yet to store records of a missed tick, unless it was asked before.
-   */
-  void noteMadeUp(long asOf, Answer answer) {
-    if (asOf >= rewoundFromMillis) {
-      noteSitesBehind(asOf, answer);
-    }
-  }
-
-  /**
-   * Goes back to the first tick that lacked records which are now stored, if there is one. The
-   * present does not wait for those, since any one site could then hold up the news of all.
-   */
-  void notePresent(long asOf, Answer answer) {
-    noteSitesBehind(asOf, answer);
-    rewoundFromMillis = asOf;
-    state.unreportedAsOfMillis =
-        sitesThatCaughtUp(answer).stream()
-            .mapToLong(site -> requireNonNull(state.behindSinceMillis.remove(site)))
-            .min()
-            .orElse(0);
-  }
-
-  private void noteSitesBehind(long asOf, Answer answer) {
-    answer.manifest().covered().stream()
-        .filter(Backlog::isBehind)
-        .forEach(site -> state.behindSinceMillis.merge(site.site(), asOf, Math::min));
-  }
-
-  private List<String> sitesThatCaughtUp(Answer present) {
-    return present.manifest().covered().stream()
-        .filter(site -> !isBehind(site))
-        .map(Answer.Covered::site)
-        .filter(state.behindSinceMillis::containsKey)
-        .toList();
-  }
-
-  private static boolean isBehind(Answer.Covered site) {
-    return site.gaps().stream().anyMatch(gap -> gap.cause().equals("not_stored"));
   }
 
   /** Notes that the oldest missed tick has been answered. */

@@ -77,7 +77,7 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("message", message);
   }
 
-  /** No tick from that time until the present was asked, or will be. */
+  /** The ticks from that time on were not all asked, or not once their records were there. */
   ObjectNode skipped(long fromMillis) {
     String from = Timestamps.format(fromMillis);
     String until = Timestamps.format(nowMillis);

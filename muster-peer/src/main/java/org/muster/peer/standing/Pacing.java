@@ -21,15 +21,31 @@ final class Pacing {
    */
   private static final long MILLIS_PER_MEMBER = 20;
 
-  /** What one standing question would like. */
-  record Demand(long everyMillis, long costMillis) {
+  /** So many past ticks may be asked again for each present one, in the long run. */
+  private static final int MOST_REVISITS = 2;
+
+  /** So many more may be asked at once. Later intervals pay for them. */
+  static final int MOST_DEBT = 30;
+
+  /**
+   * What one standing question would like.
+   *
+   * @param debt the past ticks that it has asked again, and that no interval has had room for yet
+   */
+  record Demand(long everyMillis, long costMillis, double debt) {
     double load() {
-      return (double) costMillis / everyMillis;
+      return (debt > 0 ? 1.0 + MOST_REVISITS : 1.0) * costMillis / everyMillis;
     }
 
     /** The interval at which it is asked, if no question may have more than this load. */
     long intervalWithin(double mostLoad) {
-      return Math.max(everyMillis, Math.round(costMillis / mostLoad));
+      return Math.max(everyMillis, Math.round((debt >= MOST_DEBT ? 2 : 1) * costMillis / mostLoad));
+    }
+
+    /** What is left of the debt after one such interval. */
+    double debtAfterInterval(double mostLoad) {
+      double room = intervalWithin(mostLoad) * mostLoad / Math.max(1, costMillis) - 1;
+      return Math.max(0, debt - Math.clamp(room, debt >= MOST_DEBT ? 1 : 0, MOST_REVISITS));
     }
   }
 

@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 
@@ -124,6 +124,9 @@ record ReportedRows(
     }
   }
 
+  /** The rows of one answer that have one key. */
+  record Group(List<List<JsonNode>> rows, Values values) {}
+
   /**
    * What is news in an answer.
    *
@@ -141,7 +144,70 @@ record ReportedRows(
    * @param grouped the positions of the columns by which the question groups
    */
   News compare(Answer answer, Set<Integer> grouped, Settings settings, long now) {
-    int mostRows = Math.min(MOST_ROWS, MOST_VALUES / Math.max(1, answer.columns().size()));
+    Map<Long, Group> unknown = groupsOf(answer, grouped, settings, now);
+    Set<String> missing = missingFrom(answer);
+    Basis latest = new Basis(now, missing, new HashMap<>());
+    List<Basis> next = new ArrayList<>(List.of(latest));
+    List<List<JsonNode>> changed = new ArrayList<>();
+    int roomForAbsent = mostRows(answer);
+    for (Basis basis : isAbout(answer, settings) ? bases : List.<Basis>of()) {
+      boolean hasSameSites = missing.equals(basis.missing());
+      boolean hasLostSites = !basis.missing().containsAll(missing);
+      Basis held =
+          now - basis.atMillis() < HOLD_MILLIS
+              ? new Basis(basis.atMillis(), basis.missing(), new HashMap<>())
+              : new Basis(now, missing, new HashMap<>());
+      for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
+        Values reported = known.getValue();
+        Group group = unknown.remove(known.getKey());
+        if (group == null) {
+          if (hasLostSites && now - reported.seenAtMillis() < HOLD_MILLIS && roomForAbsent-- > 0) {
+            held.rows().put(known.getKey(), reported);
+          }
+          continue;
+        }
+        Values values = group.values();
+        if (values.digest() == reported.digest()) {
+          latest.rows().put(known.getKey(), reported.after(values));
+        } else if (settings.onlyNew()) {
+          latest.rows().put(known.getKey(), values);
+        } else if (hasSameSites
+            || values.differsOverTheSameSites(reported)
+            || values.hasClearlyOutgrown(reported)) {
+          latest.rows().put(known.getKey(), values);
+          changed.addAll(group.rows());
+        } else {
+          held.rows().put(known.getKey(), reported.after(values));
+        }
+      }
+      if (!held.rows().isEmpty()) {
+        next.add(held);
+      }
+    }
+    unknown.forEach((key, group) -> latest.rows().put(key, group.values()));
+    Set<List<JsonNode>> changedRows = new HashSet<>(changed);
+    return new News(
+        unknown.values().stream().flatMap(group -> group.rows().stream()).toList(),
+        answer.rows().stream().filter(changedRows::contains).toList(),
+        new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
+  }
+
+  boolean isAbout(Answer answer, Settings settings) {
+    return sql.equals(answer.sql())
+        && columns.equals(answer.columns())
+        && keyColumns.equals(settings.keyColumns());
+  }
+
+  /** The same, and rows that have been reported for a past tick. */
+  ReportedRows and(Basis late) {
+    return new ReportedRows(
+        sql, columns, keyColumns, Stream.concat(bases.stream(), Stream.of(late)).toList());
+  }
+
+  /** An answer's rows, by the hashes of their keys. It throws as {@link #compare} does. */
+  static Map<Long, Group> groupsOf(
+      Answer answer, Set<Integer> grouped, Settings settings, long now) {
+    int mostRows = mostRows(answer);
     if (answer.rows().size() > mostRows) {
       throw new IllegalArgumentException(
           "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
@@ -154,71 +220,34 @@ record ReportedRows(
     }
     IntPredicate isRounded =
         at -> !keys.contains(at) && answer.columns().get(at).type().startsWith("double precision");
-    Map<Long, List<List<JsonNode>>> unknown =
+    Map<Long, List<List<JsonNode>>> byKey =
         answer.rows().stream()
             .collect(
                 Collectors.groupingBy(
                     row -> hash(keys.stream().map(row::get).toList(), _ -> false),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    Set<String> missing =
-        answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
+    Set<String> missing = missingFrom(answer);
     long sites = Hashing.sha256().hashString(new TreeSet<>(missing).toString(), UTF_8).asLong();
-    Function<List<List<JsonNode>>, Values> valuesOf =
-        rows -> {
+    Map<Long, Group> groups = new LinkedHashMap<>();
+    byKey.forEach(
+        (key, rows) -> {
           long digest = rows.stream().mapToLong(row -> hash(row, isRounded)).sum();
           Sighting sighting = new Sighting(digest, sites, missing.size());
-          return new Values(digest, totalsOf(rows), now, sighting, sighting);
-        };
-    boolean isSameQuestion =
-        sql.equals(answer.sql())
-            && columns.equals(answer.columns())
-            && keyColumns.equals(settings.keyColumns());
+          groups.put(
+              key, new Group(rows, new Values(digest, totalsOf(rows), now, sighting, sighting)));
+        });
+    return groups;
+  }
 
-    Basis latest = new Basis(now, missing, new HashMap<>());
-    List<Basis> next = new ArrayList<>(List.of(latest));
-    List<List<JsonNode>> changed = new ArrayList<>();
-    int roomForAbsent = mostRows;
-    for (Basis basis : isSameQuestion ? bases : List.<Basis>of()) {
-      boolean hasSameSites = missing.equals(basis.missing());
-      boolean hasLostSites = !basis.missing().containsAll(missing);
-      Basis held =
-          now - basis.atMillis() < HOLD_MILLIS
-              ? new Basis(basis.atMillis(), basis.missing(), new HashMap<>())
-              : new Basis(now, missing, new HashMap<>());
-      for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
-        Values reported = known.getValue();
-        List<List<JsonNode>> rows = unknown.remove(known.getKey());
-        if (rows == null) {
-          if (hasLostSites && now - reported.seenAtMillis() < HOLD_MILLIS && roomForAbsent-- > 0) {
-            held.rows().put(known.getKey(), reported);
-          }
-          continue;
-        }
-        Values values = valuesOf.apply(rows);
-        if (values.digest() == reported.digest()) {
-          latest.rows().put(known.getKey(), reported.after(values));
-        } else if (settings.onlyNew()) {
-          latest.rows().put(known.getKey(), values);
-        } else if (hasSameSites
-            || values.differsOverTheSameSites(reported)
-            || values.hasClearlyOutgrown(reported)) {
-          latest.rows().put(known.getKey(), values);
-          changed.addAll(rows);
-        } else {
-          held.rows().put(known.getKey(), reported.after(values));
-        }
-      }
-      if (!held.rows().isEmpty()) {
-        next.add(held);
-      }
-    }
-    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf.apply(rows)));
-    Set<List<JsonNode>> changedRows = new HashSet<>(changed);
-    return new News(
-        unknown.values().stream().flatMap(List::stream).toList(),
-        answer.rows().stream().filter(changedRows::contains).toList(),
-        new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
+  static Set<String> missingFrom(Answer answer) {
+    return answer.manifest().missing().stream()
+        .map(Answer.Missing::site)
+        .collect(Collectors.toSet());
+  }
+
+  private static int mostRows(Answer answer) {
+    return Math.min(MOST_ROWS, MOST_VALUES / Math.max(1, answer.columns().size()));
   }
 
   private static List<Integer> keysOf(Answer answer, Set<Integer> grouped, List<String> named) {

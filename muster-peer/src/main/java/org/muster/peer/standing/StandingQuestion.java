@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
+import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Verdict;
@@ -80,6 +82,12 @@ final class StandingQuestion {
   private double allowedLoad = 1;
   private boolean isDeleted;
   private boolean hasReportedOnlySkips;
+
+  /** Whether the latest tick was answered, and left no backlog. */
+  private boolean mayRevisit;
+
+  /** Even if the next tick is always due when one ends, a past one is asked between them. */
+  private boolean hasJustRevisited;
 
   private long lastSaveMillis;
   private @Nullable String webhookProblem;
@@ -170,7 +178,11 @@ final class StandingQuestion {
   synchronized Optional<Pacing.Demand> demand() {
     return state.hasExpired || isDeleted || whyPaused().isPresent()
         ? Optional.empty()
-        : Optional.of(new Pacing.Demand(settings.everyMillis(), state.costMillis));
+        : Optional.of(wish());
+  }
+
+  private Pacing.Demand wish() {
+    return new Pacing.Demand(settings.everyMillis(), state.costMillis, state.debt);
   }
 
   synchronized void tickSoon() {
@@ -183,11 +195,19 @@ final class StandingQuestion {
 
   synchronized boolean isTickDue(double mostLoad) {
     allowedLoad = mostLoad;
-    long interval = intervalMillis(mostLoad);
+    return (isNewTickDue() || isRevisitDue()) && demand().isPresent();
+  }
+
+  private boolean isRevisitDue() {
+    return mayRevisit && state.debt < Pacing.MOST_DEBT && state.past.next().isPresent();
+  }
+
+  private boolean isNewTickDue() {
+    long interval = intervalMillis(allowedLoad);
     if (isBrieflyOverloaded()) {
       interval = Math.min(interval, OVERLOAD_RETRY_MILLIS);
     }
-    return hasElapsed(interval, state.tickedAtMillis) && demand().isPresent();
+    return hasElapsed(interval, state.tickedAtMillis);
   }
 
   synchronized boolean isDeliveryDue() {
@@ -200,7 +220,7 @@ final class StandingQuestion {
   }
 
   private long intervalMillis(double mostLoad) {
-    return new Pacing.Demand(settings.everyMillis(), state.costMillis).intervalWithin(mostLoad);
+    return wish().intervalWithin(mostLoad);
   }
 
   private Optional<String> whyPaused() {
@@ -222,7 +242,7 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = services.saved().askedBy(asker, name, tick.asOf);
+      Question question = services.saved().askedBy(asker, name, tick.asOf).as(tick.asked);
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
     } catch (NoRoomException full) {
       endTick(
@@ -234,10 +254,17 @@ final class StandingQuestion {
   }
 
   private synchronized Tick beginTick() {
+    hasJustRevisited = isRevisitDue() && !(hasJustRevisited && isNewTickDue());
+    mayRevisit = false;
+    if (hasJustRevisited) {
+      state.debt++;
+      return new Tick(state.past.next().orElseThrow(), Kind.REVISIT);
+    }
     OptionalLong missed = backlog.next(now(), intervalMillis(allowedLoad), settings.everyMillis());
     state.tickedAtMillis = now();
+    state.debt = wish().debtAfterInterval(allowedLoad);
     return new Tick(
-        settings, state.reported, missed.orElseGet(this::savedAsOf), missed.isPresent());
+        missed.orElseGet(this::savedAsOf), missed.isPresent() ? Kind.MADE_UP : Kind.PRESENT);
   }
 
   private void reportSkipped(long fromMillis) {
@@ -259,22 +286,31 @@ final class StandingQuestion {
         : state.nextAsOfMillis;
   }
 
+  private enum Kind {
+    PRESENT,
+    MADE_UP,
+    REVISIT
+  }
+
   /** One asking. It compares the answer with the reported rows before the answer is stored. */
   private final class Tick {
-    final Settings terms;
-    final ReportedRows reported;
+    final Settings terms = settings;
+    final ReportedRows reported = state.reported;
     final long asOf;
-    final boolean isRepeat;
+    final Kind kind;
+    final Questions.Tick asked;
     final long beganAtMillis = now();
     volatile @Nullable Answer draft;
     volatile ReportedRows.@Nullable News news;
     volatile String objection = "";
+    volatile Map<Long, ReportedRows.Group> groups = Map.of();
 
-    Tick(Settings terms, ReportedRows reported, long asOf, boolean isRepeat) {
-      this.terms = terms;
-      this.reported = reported;
+    Tick(long asOf, Kind kind) {
       this.asOf = asOf;
-      this.isRepeat = isRepeat;
+      this.kind = kind;
+      asked =
+          new Questions.Tick(
+              kind == Kind.REVISIT ? 0 : state.past.earlierThan(asOf), kind != Kind.PRESENT);
     }
 
     boolean isWorthStoring(Question question, ByteString json) {
@@ -288,15 +324,19 @@ final class StandingQuestion {
         Answer answer =
             ReadingRoom.read(
                 ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
+        if (kind == Kind.REVISIT && !reported.isAbout(answer, terms)) {
+          return false;
+        }
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
+        groups = ReportedRows.groupsOf(answer, grouped, terms, now());
         ReportedRows.News found =
-            !isRepeat && mustGoBackFirst(answer)
-                ? new ReportedRows.News(List.of(), List.of(), reported)
+            kind == Kind.REVISIT
+                ? state.past.compare(asOf, answer, groups, reported, terms.onlyNew())
                 : reported.compare(answer, grouped, terms, now());
         draft = answer;
         news = found;
-        if (!found.isEmpty()) {
+        if (!found.isEmpty() && kind != Kind.REVISIT) {
           noteUnreported(asOf);
         }
         return !found.isEmpty();
@@ -307,16 +347,41 @@ final class StandingQuestion {
     }
   }
 
-  private synchronized boolean mustGoBackFirst(Answer present) {
-    return backlog.hasLateRecords(present);
-  }
-
   private synchronized void noteUnreported(long asOf) {
     state.unreportedAsOfMillis = asOf;
     save();
   }
 
+  /** One without an answer is tried again after the next tick, unless it would fail again. */
+  private void endRevisit(Tick tick, Verdict verdict) {
+    Answer draft = tick.draft;
+    ReportedRows.News news = tick.news;
+    String id =
+        verdict instanceof Verdict.Answered(ByteString json) ? AnswerSummary.of(json).id() : null;
+    if (draft != null && news != null && (id != null || news.isEmpty())) {
+      state.past.replace(tick.asOf, draft, tick.groups);
+      report(id, draft, news);
+    } else if (verdict instanceof Verdict.Failed || !tick.objection.isEmpty()) {
+      state.past.pass(tick.asOf);
+      reportSkipped(tick.asOf);
+    }
+    save();
+  }
+
+  private void report(@Nullable String id, Answer draft, ReportedRows.News news) {
+    if (id != null) {
+      state.outbox.add(events().rows(id, draft, news));
+      state.lastAnswer = id;
+    }
+    state.reported = news.next();
+    mayRevisit = state.unreportedAsOfMillis == 0;
+  }
+
   private synchronized void endTick(Tick tick, Pact.Result result) {
+    if (tick.kind == Kind.REVISIT) {
+      endRevisit(tick, result.verdict());
+      return;
+    }
     state.nextAsOfMillis = tick.beganAtMillis + settings.everyMillis();
     // A tick that was turned away cost nothing, which says nothing about the next one.
     if (result.verdict() instanceof Verdict.Overloaded) {
@@ -355,7 +420,7 @@ final class StandingQuestion {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
     // An answer that is unsuitable would be so again.
-    if (tick.isRepeat) {
+    if (tick.kind == Kind.MADE_UP) {
       backlog.advance(now(), intervalMillis(allowedLoad));
       tickSoon();
     } else {
@@ -365,23 +430,15 @@ final class StandingQuestion {
       fail(tick, events().unanswered("invalid_query", tick.objection));
       return;
     }
-    if (tick.isRepeat) {
-      backlog.noteMadeUp(tick.asOf, draft);
-    } else {
-      backlog.notePresent(tick.asOf, draft);
-    }
-    if (state.unreportedAsOfMillis != 0) {
-      tickSoon();
-    }
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());
     }
-    if (id != null) {
-      state.outbox.add(events().rows(id, draft, news));
-      state.lastAnswer = id;
+    if (!state.reported.isAbout(draft, tick.terms)) {
+      state.past = new PastTicks();
     }
-    state.reported = news.next();
+    report(id, draft, news);
     state.hasReportedOutage = false;
+    state.past.add(tick.asOf, draft, tick.groups, this::reportSkipped);
     state.problem = null;
     state.lastTick =
         new State.Tick(

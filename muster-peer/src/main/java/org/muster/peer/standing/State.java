@@ -6,9 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +39,9 @@ final class State {
   /** What that tick cost. See {@link Pacing}. */
   long costMillis;
 
+  /** See {@link Pacing.Demand}. */
+  double debt;
+
   @Nullable Tick lastTick;
 
   /** Why the latest tick had no answer. */
@@ -64,11 +65,7 @@ final class State {
    */
   long nextAsOfMillis;
 
-  /**
-   * For each site that has yet to store records, the {@code as_of} of the first tick to lack them.
-   */
-  Map<String, Long> behindSinceMillis = new HashMap<>();
-
+  PastTicks past = new PastTicks();
   ReportedRows reported = ReportedRows.NONE;
   @Nullable String lastAnswer;
 

@@ -1162,6 +1162,15 @@ components:
                   retained_from: {type: [string, "null"], format: date-time}
                   masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
                   held_records: {type: integer, minimum: 1, description: "Records of any time that the site holds in doubt, and that are in no answer."}
+                  late_records:
+                    type: array
+                    description: Only in a standing question's answer, and not signed by the site. The times of earlier ticks whose records it has only just stored.
+                    items:
+                      type: object
+                      required: [from, to]
+                      properties:
+                        from: {type: string, format: date-time}
+                        to: {type: string, format: date-time}
                   gaps:
                     type: array
                     description: Spans of which the site knows that it lacks records, if they touch the times that the question reads.

@@ -40,6 +40,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.saved.JsonFiles;
@@ -72,7 +73,9 @@ class StandingQuestionTest {
 
     String rows = "";
     String warnings = "";
-    final Map<String, Boolean> isBehind = new HashMap<>();
+    final List<Questions.Tick> ticks = new ArrayList<>();
+    final List<Long> lateRecords = new ArrayList<>();
+    String[] missing = {};
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -93,30 +96,39 @@ class StandingQuestionTest {
     public Result ask(Question asked, Predicate<ByteString> test) throws InterruptedException {
       asOfs.add(asked.asOfMillis());
       terms.add(asked.terms());
+      ticks.add(asked.tick());
       whileAsked.run();
+      ArrayNode covered = tellOfLateRecords();
       if (failure != null) {
         return new Result(failure, 0, 9);
-      } else if (!test.test(answer("draft"))) {
+      } else if (!test.test(answer("draft", covered))) {
         return new Result(new Verdict.Unstored(), budgetShare, 9);
       } else if (crashesWhileStoring) {
         crashesWhileStoring = false;
         throw new InterruptedException();
       }
       stored++;
-      return new Result(new Verdict.Answered(answer("answer-" + stored)), budgetShare, 9);
+      return new Result(new Verdict.Answered(answer("answer-" + stored, covered)), budgetShare, 9);
     }
 
-    private ByteString answer(String id) {
+    private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
-      isBehind.forEach(
-          (site, behind) -> {
-            ArrayNode gaps = covered.addObject().put("site", site).putArray("gaps");
-            if (behind) {
-              gaps.addObject().put("cause", "not_stored");
-            }
-          });
+      ArrayNode spans = covered.addObject().put("site", "here").putArray("late_records");
+      if (ticks.getLast().earlierMillis() != 0) {
+        lateRecords.forEach(
+            time ->
+                spans
+                    .addObject()
+                    .put("from", Timestamps.format(time))
+                    .put("to", Timestamps.format(time + MINUTE)));
+        lateRecords.clear();
+      }
+      return covered;
+    }
+
+    private ByteString answer(String id, ArrayNode covered) {
       return ByteString.copyFromUtf8(
-          SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows))
+          SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows), missing)
               .replace("\"covered\": []", "\"covered\": " + covered)
               .replaceFirst("}\\s*$", ", \"warnings\": [" + warnings + "]}"));
     }
@@ -276,7 +288,7 @@ class StandingQuestionTest {
     pass(60);
     assertThat(pact.asOfs).hasSize(5);
 
-    Pacing.Demand cheap = new Pacing.Demand(MINUTE, MINUTE / 4);
+    Pacing.Demand cheap = new Pacing.Demand(MINUTE, MINUTE / 4, 0);
     Pacing.Demand costly = question.demand().orElseThrow();
     double mostLoad = Pacing.mostLoad(List.of(costly, cheap));
     assertThat(cheap.intervalWithin(mostLoad)).isEqualTo(MINUTE);
@@ -455,10 +467,9 @@ class StandingQuestionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void ticksAreAskedAgainOnceASiteHasStoredTheirRecords(boolean wereMadeUp) throws Exception {
-    pact.isBehind.put("always", true);
+
     pass(1);
     long scannedAt = now + 2 * MINUTE;
-    pact.isBehind.put("here", true);
     if (wereMadeUp) {
       now += 5 * MINUTE;
       restart();
@@ -469,7 +480,7 @@ class StandingQuestionTest {
     assertThat(pact.asOfs).hasSize(6).endsWith(now);
 
     restart();
-    pact.isBehind.put("here", false);
+    pact.lateRecords.add(scannedAt);
     pact.rowsAsOf.put(scannedAt, SCAN);
     pass(1);
     catchUp();
@@ -484,10 +495,10 @@ class StandingQuestionTest {
   @Test
   void aValueThatASiteStoredLateIsReportedAsChanged() throws Exception {
     pact.rows = SCAN;
-    pact.isBehind.put("here", true);
+
     pass(2);
     pact.rowsAsOf.put(now, "['192.0.2.1', 25, 1]");
-    pact.isBehind.put("here", false);
+    pact.lateRecords.add(now);
     pass(1);
     catchUp();
 
@@ -517,17 +528,88 @@ class StandingQuestionTest {
   }
 
   @Test
-  void aGapThatOnlyAnOldTickSeesHasItAskedOnceMoreAndRepeatsNoNews() throws Exception {
-    long old = now + MINUTE;
-    pact.whileAsked = () -> pact.isBehind.put("there", pact.asOfs.getLast() == old);
+  void ticksThatAreAskedAgainRepeatNoNews() throws Exception {
+    long first = now + MINUTE;
+    pact.rowsAsOf.put(first, SCAN);
+    pass(3);
+    pact.rows = "['192.0.2.2', 5, 1]";
+    pact.lateRecords.add(first);
     pass(1);
-    pact.rowsAsOf.put(old, "");
-    pact.rows = SCAN;
+    catchUp();
     pass(1);
     catchUp();
 
-    assertThat(pact.asOfs).containsExactly(old, now, old, now);
+    assertThat(pact.asOfs)
+        .map(asOf -> (asOf - first) / MINUTE)
+        .containsExactly(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L, 4L);
+    assertThat(pact.ticks).filteredOn(Questions.Tick::isPast).hasSize(4);
+    assertThat(values("type")).containsExactly("rows", "rows");
+  }
+
+  @Test
+  void aRowThatAPastTickFindsFirstIsNoNewsToTheNextTick() throws Exception {
+    pass(2);
+    pact.lateRecords.add(now);
+    pass(1);
+    pact.rows = SCAN;
+    catchUp();
+    pass(1);
+
     assertThat(values("type")).containsExactly("rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ticksThatLackedASiteAreAskedAgainOnceItIsBack(boolean leftAfterTelling) throws Exception {
+    pass(3);
+    long scannedAt = leftAfterTelling ? now - MINUTE : now + 2 * MINUTE;
+    pact.lateRecords.add(now - MINUTE);
+    pass(1);
+    pact.missing = new String[] {"there"};
+    catchUp();
+    pass(3);
+    restart();
+    pact.missing = new String[0];
+    pact.rowsAsOf.put(scannedAt, SCAN);
+    pass(2);
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void recordsThatKeepComingTooLateAreReportedOnceAndOlderLogsNever() throws Exception {
+    long start = now;
+    pass(80);
+    pact.lateRecords.add(start - 100 * MINUTE);
+    pass(1);
+    catchUp();
+    assertThat(pact.asOfs).hasSize(81);
+    assertThat(posted).isEmpty();
+    for (int minute = 5; minute < 15; minute++) {
+      pact.lateRecords.add(start + minute * MINUTE);
+      pass(1);
+      catchUp();
+    }
+
+    assertThat(values("code")).containsExactly("skipped", "");
+    assertThat(values("from")).startsWith(Timestamps.format(start + 5 * MINUTE));
+  }
+
+  @Test
+  void recordsThatAreAlwaysLateAreAllReportedWithinHalfOfTheBudget() throws Exception {
+    pact.budgetShare = 0.5 / 60;
+    for (int minute = 0; minute < 90; minute++) {
+      pact.lateRecords.add(now - 10 * MINUTE);
+      if (minute >= 20 && minute < 80 && minute % 10 < 2) {
+        pact.rowsAsOf.put(now - 10 * MINUTE, "['192.0.2.%d', 5, 1]".formatted(minute / 10));
+      }
+      pass(1);
+      catchUp();
+    }
+
+    assertThat(values("type")).hasSize(6).containsOnly("rows");
+    assertThat(pact.asOfs).hasSizeLessThanOrEqualTo(90 + Pacing.MOST_DEBT + 1);
   }
 
   @Test

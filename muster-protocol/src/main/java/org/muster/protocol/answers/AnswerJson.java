@@ -113,6 +113,21 @@ public final class AnswerJson {
     json.writeEndArray();
   }
 
+  private static void writeLateRecords(List<CoveredSite.LateRecords> spans, JsonGenerator json)
+      throws IOException {
+    if (spans.isEmpty()) {
+      return;
+    }
+    json.writeArrayFieldStart("late_records");
+    for (CoveredSite.LateRecords span : spans) {
+      json.writeStartObject();
+      json.writeStringField("from", Timestamps.format(span.getFromMillis()));
+      json.writeStringField("to", Timestamps.format(span.getToMillis()));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
   private static void writeLists(List<Subject.UsedList> lists, JsonGenerator json)
       throws IOException {
     if (lists.isEmpty()) {
@@ -153,6 +168,7 @@ public final class AnswerJson {
         json.writeNumberField("held_records", site.getHeldRecords());
       }
       writeGaps(site.getGapsList(), json);
+      writeLateRecords(site.getLateRecordsList(), json);
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -22,6 +23,7 @@ import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
+import org.muster.sql.typing.Comparisons;
 
 /** Binds a FROM clause. */
 final class FromBinder {
@@ -110,8 +112,15 @@ final class FromBinder {
           names.size());
       names.add(column.getName());
     }
-    return new BoundQuery(
-        new Node.Scan(table, columns), List.copyOf(columns.keySet()), names, List.of());
+    List<Term> values = List.copyOf(columns.keySet());
+    Node rows = new Node.Scan(table, columns);
+    if (scope.statement().logsEndNow() && Schema.definition(table).isLog()) {
+      Term time = values.get(Schema.definition(table).timePosition().orElseThrow());
+      rows =
+          new Node.Filter(
+              rows, Comparisons.compare(Operator.LESS_OR_EQUAL, time, scope.statement().now()));
+    }
+    return new BoundQuery(rows, values, names, List.of());
   }
 
   /** The query's values must be columns. */

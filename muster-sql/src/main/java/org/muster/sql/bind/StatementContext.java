@@ -19,6 +19,7 @@ final class StatementContext {
   private final ParameterTypes parameters;
   private final boolean typesOnly;
   private final Constant now;
+  private final boolean logsEndNow;
   private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
@@ -39,6 +40,19 @@ final class StatementContext {
         .flatMap(call -> call.children("children").stream())
         .forEach(argument -> countedNames.addAll(argument.texts("column_names")));
     now = new Constant(SqlType.FROM_NOW, Math.multiplyExact(asOf.toEpochMilli(), 1000));
+    logsEndNow = attachments.logsEndNow() && speaksOfNow(statement);
+  }
+
+  private static boolean speaksOfNow(Syntax statement) {
+    return statement.findAll("function_name").stream()
+            .anyMatch(call -> call.is("function_name", "now"))
+        || statement.findAll("column_names").stream()
+            .flatMap(column -> column.texts("column_names").stream())
+            .anyMatch(Set.of("current_timestamp", "localtimestamp", "current_date")::contains);
+  }
+
+  boolean logsEndNow() {
+    return logsEndNow;
   }
 
   Attachments attachments() {

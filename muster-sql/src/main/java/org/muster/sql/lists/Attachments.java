@@ -14,17 +14,23 @@ import org.muster.core.schema.Schema;
 import org.muster.sql.syntax.Rejection;
 
 /**
- * The lists that one question can read. The analyst gives some, and the asking peer makes others
- * when the question calls for networks by their country or owner.
+ * What one question can read. The analyst gives some lists, and the asking peer makes others when
+ * the question calls for networks by their country or owner.
  */
 public final class Attachments {
   private static final Pattern NAME = Pattern.compile("[a-z_][a-z0-9_]{0,62}");
 
   private final List<AttachedList> given;
   private final NetworkDirectory directory;
+  private final boolean logsEndNow;
   private final Map<ListReference, ByteString> contents = new ConcurrentHashMap<>();
 
   public Attachments(List<AttachedList> given, NetworkDirectory directory) {
+    this(given, directory, false);
+  }
+
+  public Attachments(List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow) {
+    this.logsEndNow = logsEndNow;
     this.given = given;
     this.directory = directory;
     given.forEach(list -> contents.put(list.reference(), list.content()));
@@ -61,6 +67,11 @@ public final class Attachments {
 
   public Optional<AttachedList> find(String name) {
     return given.stream().filter(list -> list.name().equals(name)).findFirst();
+  }
+
+  /** Whether a question that speaks of {@code now()} sees no record that is dated after it. */
+  public boolean logsEndNow() {
+    return logsEndNow;
   }
 
   public List<String> names() {

@@ -61,7 +61,8 @@ class ScoutTest {
             "analyst",
             true,
             1,
-            Cautions.getDefaultInstance());
+            Cautions.getDefaultInstance(),
+            0);
     long askedAt = world.now();
     Outcome outcome = world.await(20_000, done -> asker.stack().ask(scout, 12_000, done));
     assertThat(outcome.getKindCase()).isEqualTo(Outcome.KindCase.ANSWER);

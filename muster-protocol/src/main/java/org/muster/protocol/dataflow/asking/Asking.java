@@ -172,6 +172,7 @@ public final class Asking implements Cancellable {
             .setTerms(question.terms())
             .setScout(isScout)
             .setSeries(question.series())
+            .setEarlierTickMillis(question.earlierTickMillis())
             .setCautions(question.cautions())
             .build();
     this.query =

@@ -9,6 +9,7 @@ import org.muster.core.query.Terms;
  *
  * @param isScout whether the answer only guides a later pass. It is then checked, but not stored
  * @param series the same in all passes of a question; 0 if there is only one
+ * @param earlierTickMillis see {@code Query.earlier_tick_millis}
  */
 public record PlannedQuestion(
     String sql,
@@ -18,8 +19,9 @@ public record PlannedQuestion(
     String analyst,
     boolean isScout,
     long series,
-    Cautions cautions) {
+    Cautions cautions,
+    long earlierTickMillis) {
   public PlannedQuestion(String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {
-    this(sql, plan, asOfMillis, terms, analyst, false, 0, Cautions.getDefaultInstance());
+    this(sql, plan, asOfMillis, terms, analyst, false, 0, Cautions.getDefaultInstance(), 0);
   }
 }
