@@ -17,6 +17,7 @@ import org.muster.core.query.Warnings;
 import org.muster.core.roster.Member;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.tree.Apply;
@@ -109,6 +110,10 @@ public final class DoubtfulTests {
       note(
           "An address never equals the network %s. Write <<= to test whether it lies in it."
               .formatted(network));
+    } else if (hasOtherPrefix(origins.definitionOf(subject), constant)) {
+      note(
+          "That subnet never equals %s, whose prefix has another length. Write the subnet's length after a slash."
+              .formatted(constant));
     } else if (constant instanceof String text && !domain.isEmpty() && !domain.contains(text)) {
       note(
           "%s is never '%s' at the sites that were asked. It can be: %s."
@@ -121,6 +126,18 @@ public final class DoubtfulTests {
         && test != Operator.NOT_EQUAL) {
       namedSites.add(site);
     }
+  }
+
+  private static boolean hasOtherPrefix(Term subject, Object constant) {
+    Object value =
+        constant instanceof IpAddress host ? new IpNetwork(host, host.width()) : constant;
+    return subject.is(Operator.SUBNET)
+        && value instanceof IpNetwork network
+        && Comparison.withoutCasts(
+                subject.argumentsOf(Operator.SUBNET).get(network.address().width() == 32 ? 1 : 2))
+            instanceof Constant length
+        && length.value() instanceof Long bits
+        && bits != network.bits();
   }
 
   /** A text that is cast to inet has a prefix by its type, though it seldom has one in fact. */

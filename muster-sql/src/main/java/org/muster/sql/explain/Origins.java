@@ -26,6 +26,7 @@ final class Origins {
   record Origin(String column, List<Node> scans) {}
 
   private final Map<Term, Origin> copies = new HashMap<>();
+  private final Map<Term, Term> definitions = new HashMap<>();
   private final Set<Term> derived = new HashSet<>();
 
   private final Function<Node, Collection<Variable>> traced;
@@ -74,6 +75,11 @@ final class Origins {
     return originOf(term).map(Origin::column).orElse("");
   }
 
+  /** The expression whose value a variable carries, or else the term itself. */
+  Term definitionOf(Term term) {
+    return definitions.getOrDefault(term, term);
+  }
+
   /** Whether a value is made from a traced column. A test's result is no such value. */
   boolean isTraced(Term term) {
     return derived.contains(term)
@@ -88,6 +94,7 @@ final class Origins {
   }
 
   private void define(Variable variable, Term value) {
+    definitions.put(variable, definitionOf(value));
     originOf(value).ifPresent(origin -> copies.put(variable, origin));
     derive(variable, List.of(value));
   }

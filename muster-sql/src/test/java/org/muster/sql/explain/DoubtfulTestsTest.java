@@ -179,6 +179,14 @@ class DoubtfulTestsTest {
       0 | JOIN (VALUES ('203.0.113.1/32'::inet), ('192.0.2.1')) v (ip) ON src_ip = ip
       0 | WHERE src_ip IN (SELECT host FROM iocs)
       0 | WHERE src_ip IN (SELECT note::inet FROM iocs)
+      1 | WHERE subnet(src_ip, 24) = '1.1.1.0'
+      1 | WHERE subnet(src_ip, 24) IN ('1.1.1.0/24', '1.1.0.0/16')
+      1 | WHERE subnet(src_ip, 24) <> '2001:db8::/64'
+      1 | WHERE subnet(src_ip, 24) = '1.1.1.0'::inet
+      1 | , (SELECT subnet(src_ip, 24) AS net FROM firewall GROUP BY 1) n WHERE net = '1.1.1.0'
+      0 | WHERE subnet(src_ip, 24) IN ('1.1.1.0/24', '2001:db8::/48')
+      0 | WHERE subnet(src_ip, 32) = '1.1.1.1'
+      0 | WHERE subnet(src_ip, proto) = '1.1.1.1'
       0 | JOIN iocs ON src_ip <<= mixed
       0 | JOIN iocs ON subnet(src_ip, 24) = net
       """)
