@@ -1,5 +1,6 @@
 package org.muster.peer.access;
 
+import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -14,16 +15,19 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.configuration.SiteConfiguration;
 
@@ -31,7 +35,7 @@ import org.muster.peer.configuration.SiteConfiguration;
 public final class ClientTls {
   private static final String STATELESS_TICKETS = "jdk.tls.server.enableSessionTicketExtension";
   private static final Map<String, String> SIGNATURES =
-      Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+      Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "DSA", "SHA256withDSA");
 
   private ClientTls() {}
 
@@ -81,13 +85,19 @@ public final class ClientTls {
   private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority)
       throws IOException {
     try {
+      List<X509Certificate> chain = new ArrayList<>();
+      for (byte[] block : blocks(certificate, "CERTIFICATE")) {
+        chain.add(
+            (X509Certificate)
+                CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(block)));
+      }
       SslContextBuilder builder =
-          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+          SslContextBuilder.forServer(keyFor(chain.getFirst().getPublicKey(), key), chain)
               .sslProvider(SslProvider.JDK);
-      checkPair(certificate, key);
       return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile()))
           .build();
-    } catch (IllegalArgumentException | SSLException | GeneralSecurityException e) {
+    } catch (IllegalArgumentException | IOException | GeneralSecurityException e) {
       throw new IOException(
           "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
               .formatted(certificate, key, e.getMessage()),
@@ -101,37 +111,30 @@ public final class ClientTls {
   }
 
   /** Amid a renewal the two can be of different pairs, with which every handshake would fail. */
-  private static void checkPair(Path certificate, Path key)
+  private static PrivateKey keyFor(PublicKey certified, Path file)
       throws IOException, GeneralSecurityException {
-    Optional<byte[]> own = firstBlock(certificate, "CERTIFICATE");
-    Optional<byte[]> secret = firstBlock(key, "PRIVATE KEY");
-    if (own.isEmpty() || secret.isEmpty()) {
-      return;
-    }
-    PublicKey certified =
-        CertificateFactory.getInstance("X.509")
-            .generateCertificate(new ByteArrayInputStream(own.get()))
-            .getPublicKey();
-    String scheme = SIGNATURES.get(certified.getAlgorithm());
-    if (scheme == null) {
-      return;
-    }
-    Signature signature = Signature.getInstance(scheme);
-    signature.initSign(
-        KeyFactory.getInstance(certified.getAlgorithm())
-            .generatePrivate(new PKCS8EncodedKeySpec(secret.get())));
+    String algorithm = certified.getAlgorithm();
+    PrivateKey key =
+        KeyFactory.getInstance(algorithm)
+            .generatePrivate(new PKCS8EncodedKeySpec(blocks(file, "PRIVATE KEY").getFirst()));
+    Signature signature = Signature.getInstance(SIGNATURES.getOrDefault(algorithm, algorithm));
+    signature.initSign(key);
     byte[] signed = signature.sign();
     signature.initVerify(certified);
     if (!signature.verify(signed)) {
       throw new InvalidKeyException("the key is not that of the certificate");
     }
+    return key;
   }
 
-  private static Optional<byte[]> firstBlock(Path pem, String label) throws IOException {
-    return Pattern.compile("-----BEGIN " + label + "-----([^-]++)")
-        .matcher(Files.readString(pem, StandardCharsets.ISO_8859_1))
-        .results()
-        .findFirst()
-        .map(block -> Base64.getMimeDecoder().decode(block.group(1)));
+  private static List<byte[]> blocks(Path pem, String label) throws IOException {
+    List<byte[]> blocks =
+        Pattern.compile("-----BEGIN [^-]*" + label + "-----([^-]++)")
+            .matcher(Files.readString(pem, StandardCharsets.ISO_8859_1))
+            .results()
+            .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+            .toList();
+    Preconditions.checkArgument(!blocks.isEmpty(), "%s has no %s", pem, label);
+    return blocks;
   }
 }
