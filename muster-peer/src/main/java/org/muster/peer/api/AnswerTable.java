@@ -2,6 +2,7 @@ package org.muster.peer.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
-import org.muster.sql.tree.SqlType;
 
 /**
  * A stored answer as a table of another question.
@@ -65,8 +65,8 @@ public record AnswerTable(
   private static String typeOf(Answer answer, int column) {
     String type = answer.columns().get(column).type();
     if (type.equals("numeric")
-        && answer.rows().stream()
-            .anyMatch(row -> row.get(column).decimalValue().scale() > SqlType.MAX_SCALE)) {
+        && !AttachedList.fitOneColumn(
+            Lists.transform(answer.rows(), row -> row.get(column).decimalValue()))) {
       return "double precision";
     }
     return type.endsWith("[]") || type.equals("interval") ? "text" : type;

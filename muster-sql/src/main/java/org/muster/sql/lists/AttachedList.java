@@ -2,6 +2,7 @@ package org.muster.sql.lists;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
@@ -70,6 +71,12 @@ public record AttachedList(
         pseudonymous.add(position);
       }
       SqlType type = typeOf(values, declared);
+      checkArgument(
+          fitOneColumn(
+              Iterables.filter(Lists.transform(values, Constant::value), BigDecimal.class)),
+          "In \"%s\", column \"%s\" needs over 38 digits. Give it the type double precision.",
+          name,
+          column.name());
       types.add(type);
       reference.addTypes(type.toPlan(values.stream().anyMatch(Constant::isNull)));
       encoded.add(
@@ -86,6 +93,17 @@ public record AttachedList(
         columns.stream().map(Column::name).toList(),
         List.copyOf(types),
         Set.copyOf(pseudonymous));
+  }
+
+  /** Whether all the numbers are exact numerics at the largest of their scales. */
+  public static boolean fitOneColumn(Iterable<BigDecimal> numbers) {
+    long whole = 0;
+    int scale = 0;
+    for (BigDecimal number : numbers) {
+      whole = Math.max(whole, (long) number.precision() - number.scale());
+      scale = Math.max(scale, number.scale());
+    }
+    return scale <= SqlType.MAX_SCALE && whole + scale <= SqlType.MAX_DIGITS;
   }
 
   String name() {
@@ -152,10 +170,8 @@ public record AttachedList(
         type.equals(SqlType.TIMESTAMP)
             ? ValueText.zonedTimestamp(text)
             : ValueText.parse(text, type);
-    if (value.type().equals(SqlType.QUOTIENT)
-        || (value.value() instanceof BigDecimal number
-            && number.precision() - number.scale() > SqlType.MAX_DIGITS - SqlType.MAX_SCALE)) {
-      throw new Rejection("a numeric may have 20 digits before the point, and 18 after it");
+    if (value.type().equals(SqlType.QUOTIENT)) {
+      throw new Rejection("a numeric may have 18 digits after the point");
     }
     return value;
   }
