@@ -26,11 +26,6 @@ public final class Parameters {
   private static final int LONGEST_WRITTEN_ARRAY = 1_000;
 
   /**
-   * The types that an array without one may turn out to have, in the order in which they are tried.
-   */
-  private static final List<String> GUESSES = List.of("inet", "bigint", "text");
-
-  /**
    * Where an array parameter stands: from one token to just before another.
    *
    * @param cast the type to which its elements are cast there
@@ -52,7 +47,7 @@ public final class Parameters {
   }
 
   /** The statement with subqueries in the place of long arrays. Its other parameters remain. */
-  private SqlText attachLongArrays(SqlText statement) throws SqlError {
+  private SqlText attachLongArrays(SqlText statement, Interpreter interpreter) throws SqlError {
     SqlText.Edit edit = statement.edit();
     try {
       for (int index = 0; index < statement.size(); index++) {
@@ -68,8 +63,10 @@ public final class Parameters {
         if (!lists.containsKey(name)) {
           List<Optional<String>> elements = ArraySyntax.elementsOf(text);
           if (elements.size() > LONGEST_WRITTEN_ARRAY) {
-            lists.put(
-                name, listOf(name, elements, elementType(types.get(number - 1)).or(() -> cast)));
+            Optional<String> stated = elementType(types.get(number - 1)).or(() -> cast);
+            String type =
+                stated.isPresent() ? stated.get() : typeInUse(statement, number, interpreter);
+            lists.put(name, listOf(name, elements, type));
           }
         }
         if (lists.containsKey(name)) {
@@ -86,7 +83,7 @@ public final class Parameters {
 
   /** The statement with a literal or a list in the place of each parameter. */
   public SqlText bind(SqlText statement, Interpreter interpreter) throws SqlError {
-    return new ParameterTyping(attachLongArrays(statement), types, texts)
+    return new ParameterTyping(attachLongArrays(statement, interpreter), types, texts)
         .bind(interpreter, lists());
   }
 
@@ -130,30 +127,35 @@ public final class Parameters {
     return isSearched ? Optional.of(use) : Optional.empty();
   }
 
+  /**
+   * An array that is sent as texts has the type that the question gives it, as a short one does.
+   */
+  private String typeInUse(SqlText statement, int number, Interpreter interpreter) throws SqlError {
+    List<Integer> declared =
+        types.stream()
+            .map(
+                oid ->
+                    ValueType.withOid(oid).flatMap(ParameterLiterals::castTarget).isPresent()
+                        ? oid
+                        : 0)
+            .toList();
+    return elementType(interpreter.describeParameters(statement, declared).get(number - 1))
+        .orElse("text");
+  }
+
   private static Optional<String> elementType(int oid) {
     return ValueType.withOid(oid)
         .flatMap(ValueType::element)
         .flatMap(ParameterLiterals::castTarget);
   }
 
-  private static AttachedList listOf(
-      String name, List<Optional<String>> elements, Optional<String> type) {
-    boolean ignoresOffsets = type.equals(Optional.of("timestamp"));
+  private static AttachedList listOf(String name, List<Optional<String>> elements, String type) {
+    boolean ignoresOffsets = type.equals("timestamp");
     List<List<@Nullable String>> rows =
         elements.stream()
             .map(element -> ignoresOffsets ? element.map(TimeOffsets::withoutOffset) : element)
             .map(element -> Collections.<@Nullable String>singletonList(element.orElse(null)))
             .toList();
-    List<String> candidates = type.map(List::of).orElse(GUESSES);
-    for (int next = 0; ; next++) {
-      try {
-        return AttachedList.of(
-            name, List.of(new AttachedList.Column("value", candidates.get(next))), rows);
-      } catch (IllegalArgumentException unsuitable) {
-        if (next == candidates.size() - 1) {
-          throw unsuitable;
-        }
-      }
-    }
+    return AttachedList.of(name, List.of(new AttachedList.Column("value", type)), rows);
   }
 }
