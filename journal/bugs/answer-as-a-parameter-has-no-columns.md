@@ -6,10 +6,14 @@
 
 **Cause.** The driver asks for the columns and the parameters' types before it sends the ID on which they depend.
 
-**Fix.** Such a statement is described without columns. Its execution gets `0A000` before anything is asked, the driver prepares it again, and it is then described with the ID that it was given.
+**Fix.** Such a statement is bound with a table that has no columns, and NULL for each expression that needs one. That gives all the parameters and columns that do not depend on the answer,
+so the usual `IN (SELECT … FROM muster_answer($1))` works at the first try. If the columns turn out to differ, the execution gets `0A000` before anything is asked, the driver prepares it again,
+and it is then described with the ID that it was given.
 
-**What is left.** asyncpg does not try again in a transaction, or after its own `prepare`, so there the program sees the error. Other parameters are first described as text, unless they are cast. The protocol gives the peer no ID at that time.
+**What is left.** A statement that selects the answer's own columns needs that second try, which asyncpg does not make in a transaction, or after its own `prepare`. A parameter that is compared with such a column needs a cast.
+The protocol gives the peer no ID at that time, and the driver decodes the rows by the description that it has. Both give an error, and no wrong row.
 
-**Test.** `PostgresServerTest.aStatementIsDescribedAgainWithTheAnswerThatItWasGiven`, and asyncpg in `PostgresClientsIT`. `PostgresServerTest.aParameterBesideAnUnknownAnswerHasItsType` is expected to fail.
+**Test.** `PostgresServerTest.aParameterBesideAnUnknownAnswerHasItsType` and `aStatementIsDescribedAgainWithTheAnswerThatItWasGiven`, and asyncpg in `PostgresClientsIT`.
+`PostgresServerTest.theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry` is expected to fail.
 
-**Cost.** A second round trip, and each execution reads the answer once more to check its columns. This was not measured.
+**Cost.** Each execution reads the answer once more to check its columns. This was not measured. A mistake in such a statement shows when it is run, and not when it is prepared.

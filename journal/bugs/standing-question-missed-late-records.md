@@ -40,4 +40,4 @@ to `recordsThatAreAlwaysLateAreAllReportedWithinHalfOfTheBudget`.
 
 **Cost.** Flows are dated by their start, so in a busy pact some are always late. A cheap question is then asked three times as often, and one that its budgets had slowed gets half as fast.
 A count is reported again for each past tick that it changes in. A site that has stored anything runs two more statements for each log of a tick. A question's file can grow by about a megabyte.
-Late records are still missed if their site or the tick's root runs 0.2.0.
+A site of 0.2.0 tells nothing. As the root, it also dropped what the others told, and 16 of 20 late records were missed in a rolling upgrade. Now the sites are asked again once another is the root.

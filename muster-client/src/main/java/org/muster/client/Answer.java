@@ -87,15 +87,11 @@ public record Answer(
       @Nullable String oldestRecord,
       long heldRecords,
       List<Gap> gaps,
-      List<LateRecords> lateRecords) {
+      @Nullable List<Gap> lateRecords) {
     public Covered {
       gaps = Objects.requireNonNullElse(gaps, List.of());
-      lateRecords = Objects.requireNonNullElse(lateRecords, List.of());
     }
   }
-
-  /** The times of a standing question's earlier ticks whose records a site has only just stored. */
-  public record LateRecords(String from, String to) {}
 
   /** A span of time of which a site lacks records, and how many if it knows. */
   public record Gap(String from, String to, String cause, @Nullable Long records) {}

@@ -26,11 +26,11 @@ final class LateRecords {
   private final Map<Long, Long> batches =
       CacheBuilder.newBuilder().maximumSize(MOST_TICKS).<Long, Long>build().asMap();
 
-  List<CoveredSite.LateRecords> of(Snapshot snapshot, Query tick) throws SQLException {
+  List<CoveredSite.Gap> of(Snapshot snapshot, Query tick) throws SQLException {
     long last = snapshot.head().sequence();
     batches.merge(key(tick, tick.getAsOfMillis()), last, Math::min);
     Long read = batches.get(key(tick, tick.getEarlierTickMillis()));
-    List<CoveredSite.LateRecords> spans = new ArrayList<>();
+    List<CoveredSite.Gap> spans = new ArrayList<>();
     if (read == null || read < last) {
       snapshot.read(
           reader ->
@@ -49,13 +49,13 @@ final class LateRecords {
     return System.currentTimeMillis() - age - tick.getTerms().getDeadlineMillis();
   }
 
-  private static List<CoveredSite.LateRecords> after(long batch, TableReader reader, Query tick)
+  private static List<CoveredSite.Gap> after(long batch, TableReader reader, Query tick)
       throws SQLException {
     long asOf = micros(tick.getAsOfMillis());
     long start = Math.min(asOf, micros(tick.getCautions().getFromMillis()));
     // Old logs that are imported beside a live feed say nothing about the times between the two.
     long old = start - Period.HOUR_MICROS;
-    List<CoveredSite.LateRecords> spans = new ArrayList<>();
+    List<CoveredSite.Gap> spans = new ArrayList<>();
     for (Table table : ScanPeriods.of(tick.getPlan()).keySet()) {
       if (table != Table.BLOCKLIST) {
         for (Period part : List.of(new Period(Long.MIN_VALUE, old), new Period(old, asOf))) {
@@ -73,8 +73,9 @@ final class LateRecords {
   }
 
   /** It shows no record's exact time. */
-  private static CoveredSite.LateRecords inWholeSeconds(Period span) {
-    return CoveredSite.LateRecords.newBuilder()
+  private static CoveredSite.Gap inWholeSeconds(Period span) {
+    return CoveredSite.Gap.newBuilder()
+        .setCause("not_stored")
         .setFromMillis(1000 * Math.floorDiv(span.fromMicros(), 1_000_000))
         .setToMillis(
             Math.min(Timestamps.MAX_MILLIS, 1000 * Math.ceilDiv(span.untilMicros(), 1_000_000)))

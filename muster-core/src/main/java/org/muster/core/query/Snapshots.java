@@ -44,8 +44,7 @@ public final class Snapshots {
         && isTimestamp(snapshot.getOldestRecordMillis())
         && snapshot.getHeldRecords() >= 0
         && snapshot.getLateRecordsCount() <= MOST_GAPS
-        && snapshot.getLateRecordsList().stream()
-            .allMatch(late -> isTimestamp(late.getFromMillis()) && isTimestamp(late.getToMillis()))
+        && snapshot.getLateRecordsList().stream().allMatch(Snapshots::isWellFormed)
         && snapshot.getGapsCount() <= MOST_GAPS
         && snapshot.getGapsList().stream().allMatch(Snapshots::isWellFormed)
         && !isStale(newest, query);

@@ -217,7 +217,8 @@ final class QueryProtocol {
         interpreter.byDeadline(() -> Parameters.withNulls(written, prepared.types(), interpreter));
     makeRoom(statement.bytes());
     List<ResultColumn> fields =
-        AnswerParameters.areIn(written) ? List.of() : fieldsOf(statement, List.of());
+        AnswerParameters.ifPossibleWithout(written, () -> fieldsOf(statement, List.of()))
+            .orElse(List.of());
     List<Integer> types =
         interpreter.byDeadline(() -> interpreter.describeParameters(written, prepared.types()));
     memory.awaitClient();

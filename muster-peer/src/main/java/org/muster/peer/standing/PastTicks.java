@@ -3,8 +3,10 @@ package org.muster.peer.standing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.standing.ReportedRows.Basis;
@@ -28,6 +31,9 @@ import org.muster.peer.standing.ReportedRows.Values;
 final class PastTicks {
   /** About a megabyte on the disk: 1,000 empty answers, or 125 with 50 rows. */
   private static final int MOST_WEIGHT = 100_000;
+
+  /** A root of 0.2.0 drops what the sites tell. That is made up for as a site's absence is. */
+  private static final String WORD_OF_SITES = "";
 
   private record Found(boolean hadAllSites, Map<Long, Values> rows) {
     int weight() {
@@ -48,8 +54,12 @@ final class PastTicks {
 
   private long lastForgotten;
 
-  /** Before this time there were no ticks, or they have been reported as skipped. */
-  private long vouchedFrom;
+  private long first;
+
+  /** The first tick that could not be asked again, unless that has been reported. */
+  private long lostFrom = Long.MAX_VALUE;
+
+  private long lossReportedAt;
 
   long earlierThan(long asOf) {
     return toldUntil == 0 ? asOf : toldUntil;
@@ -65,23 +75,34 @@ final class PastTicks {
     // There are later ticks only if the clock has been set back.
     byAsOf.tailMap(asOf).clear();
     lastForgotten = lastForgotten < asOf ? lastForgotten : 0;
-    vouchedFrom = toldUntil == 0 ? asOf : Math.min(asOf, vouchedFrom);
+    first = toldUntil == 0 ? asOf : Math.min(asOf, first);
     long earlier = earlierThan(asOf);
-    doubtedFrom = Math.min(Math.min(doubtedFrom, earlier + 1), firstLackingRecords(answer));
+    doubtedFrom =
+        Math.min(
+            Math.min(doubtedFrom, earlier + 1),
+            firstLackingRecords(answer, Math.max(first, lastForgotten + 1)));
     if (next().isEmpty()) {
       doubtedFrom = Long.MAX_VALUE;
     }
     note(asOf, Math.min(earlier, asOf - 1), answer, groups);
     forgetOldest();
-    Set<String> missing = ReportedRows.missingFrom(answer);
+    Set<String> missing = new HashSet<>(ReportedRows.missingFrom(answer));
+    if (answer.manifest().covered().stream().anyMatch(site -> site.lateRecords() == null)) {
+      missing.add(WORD_OF_SITES);
+      awaySince.merge(WORD_OF_SITES, earlier, Math::min);
+    }
     Map<String, Long> returned = Maps.filterKeys(awaySince, site -> !missing.contains(site));
     long leftAt = returned.values().stream().reduce(asOf, Math::min);
     returned.clear();
     toldUntil = Math.max(leftAt, lastForgotten);
-    long lost = Math.max(vouchedFrom, Math.min(doubtedFrom, leftAt + 1));
-    if (lost <= lastForgotten) {
-      reportSkippedSince.accept(lost);
-      vouchedFrom = asOf;
+    long lacking = Longs.min(doubtedFrom, leftAt + 1, firstLackingRecords(answer, first));
+    if (lacking <= lastForgotten) {
+      lostFrom = Math.min(lostFrom, lacking);
+    }
+    if (lostFrom != Long.MAX_VALUE && Math.abs(asOf - lossReportedAt) >= Backlog.OLDEST_MILLIS) {
+      reportSkippedSince.accept(lostFrom);
+      lostFrom = Long.MAX_VALUE;
+      lossReportedAt = asOf;
     }
     doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
   }
@@ -90,12 +111,12 @@ final class PastTicks {
    * A window that begins at a whole hour, say, may have been longer in an earlier tick than in
    * this.
    */
-  private long firstLackingRecords(Answer answer) {
-    long first = byAsOf.isEmpty() ? vouchedFrom : Math.min(vouchedFrom, byAsOf.firstKey());
+  private static long firstLackingRecords(Answer answer, long from) {
     return answer.manifest().covered().stream()
-        .flatMap(site -> site.lateRecords().stream())
-        .filter(late -> Timestamps.parse(late.to()) + Backlog.OLDEST_MILLIS >= first)
-        .mapToLong(late -> Timestamps.parse(late.from()))
+        .flatMap(site -> Stream.ofNullable(site.lateRecords()))
+        .flatMap(List::stream)
+        .filter(late -> Timestamps.parse(late.to()) + Backlog.OLDEST_MILLIS >= from)
+        .mapToLong(late -> Math.max(from, Timestamps.parse(late.from())))
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -152,10 +173,11 @@ final class PastTicks {
   /** Notes a tick that has been answered again. */
   void replace(long asOf, Answer answer, Map<Long, Group> groups) {
     note(asOf, asOf - 1, answer, groups);
-    pass(asOf);
+    doubtedFrom = asOf + 1;
   }
 
-  void pass(long asOf) {
+  void giveUp(long asOf) {
+    lostFrom = Math.min(lostFrom, asOf);
     doubtedFrom = asOf + 1;
   }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.core.memory.NoRoomException;
@@ -28,6 +29,7 @@ import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 import org.muster.sql.bind.GroupedColumns;
+import org.muster.sql.syntax.Lexeme;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,9 @@ final class StandingQuestion {
   private static final int MOST_ANSWER_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
+  private static final Pattern NOW =
+      Pattern.compile(
+          "(?i)\"?(now|age|(transaction|statement)_timestamp)\"?|current_timestamp|localtimestamp|current_date");
   private static final int DELIVERED_KEPT = 20;
   private static final int OVERLOADS_BEFORE_REPORT = 3;
   private static final long OVERLOAD_RETRY_MILLIS = 10_000;
@@ -242,7 +247,8 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = services.saved().askedBy(asker, name, tick.asOf).as(tick.asked);
+      Question saved = services.saved().askedBy(asker, name, tick.asOf);
+      Question question = usesNow(saved.sql()) ? saved.as(tick.asked) : saved;
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
     } catch (NoRoomException full) {
       endTick(
@@ -251,6 +257,12 @@ final class StandingQuestion {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
     }
+  }
+
+  /** Otherwise the next tick finds all that a past one would. */
+  private static boolean usesNow(String sql) {
+    return Lexeme.split(sql).stream()
+        .anyMatch(word -> NOW.matcher(sql).region(word.start(), word.end()).matches());
   }
 
   private synchronized Tick beginTick() {
@@ -362,8 +374,7 @@ final class StandingQuestion {
       state.past.replace(tick.asOf, draft, tick.groups);
       report(id, draft, news);
     } else if (verdict instanceof Verdict.Failed || !tick.objection.isEmpty()) {
-      state.past.pass(tick.asOf);
-      reportSkipped(tick.asOf);
+      state.past.giveUp(tick.asOf);
     }
     save();
   }
@@ -433,7 +444,7 @@ final class StandingQuestion {
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());
     }
-    if (!state.reported.isAbout(draft, tick.terms)) {
+    if (!state.reported.isAbout(draft, tick.terms) || !usesNow(draft.sql())) {
       state.past = new PastTicks();
     }
     report(id, draft, news);

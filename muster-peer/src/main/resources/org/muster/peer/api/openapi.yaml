@@ -1171,6 +1171,7 @@ components:
                       properties:
                         from: {type: string, format: date-time}
                         to: {type: string, format: date-time}
+                        cause: {const: not_stored}
                   gaps:
                     type: array
                     description: Spans of which the site knows that it lacks records, if they touch the times that the question reads.

@@ -765,26 +765,44 @@ class PostgresServerTest {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       for (String outcome : List.of("RevalidateCachedQuery", "9007199254740993")) {
         assertThat(pact.asked).isEmpty();
-        client.send('P', "\0SELECT * FROM muster_answer($1) WHERE yes\0\0\0");
-        client.send('D', "S\0");
-        client.send('B', "\0\0\0\0\0\1\0\0\0\16answer_as_list\0\0");
-        client.send('E', "\0\0\0\0\0");
-        client.send('S', "");
-        assertThat(client.readUntil('C')).contains(outcome);
+        assertThat(describeAndReadAnAnswer(client)).contains(outcome);
       }
     }
     assertThat(pact.asked).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE bytes > ? AND src_ip IN (SELECT ip FROM muster_answer(?))",
+        "WHERE src_ip IN (SELECT * FROM muster_answer(?)) AND bytes > ?",
+        "JOIN muster_answer(?) a ON a.ip = src_ip WHERE a.n + 1 > 2 AND bytes > ?",
+        "JOIN muster_answer(?) a USING (src_ip) WHERE bytes > ?::bigint"
+      })
+  void aParameterBesideAnUnknownAnswerHasItsType(String rest) throws SQLException {
+    try (var connection = connect("secret", "");
+        PreparedStatement statement = connection.prepareStatement("SELECT 1 FROM flows " + rest)) {
+      var types = statement.getParameterMetaData();
+      assertThat(List.of(types.getParameterTypeName(1), types.getParameterTypeName(2)))
+          .containsExactlyInAnyOrder("int8", "text");
+    }
+  }
+
   @Test
   @ExpectedFailure("answer-as-a-parameter-has-no-columns")
-  void aParameterBesideAnUnknownAnswerHasItsType() throws SQLException {
-    String sql =
-        "SELECT 1 FROM flows WHERE bytes > ? AND src_ip IN (SELECT ip FROM muster_answer(?))";
-    try (var connection = connect("secret", "");
-        PreparedStatement statement = connection.prepareStatement(sql)) {
-      assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int8");
+  void theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      assertThat(describeAndReadAnAnswer(client)).contains("9007199254740993");
     }
+  }
+
+  private static String describeAndReadAnAnswer(RawClient client) throws IOException {
+    client.send('P', "\0SELECT * FROM muster_answer($1) WHERE yes\0\0\0");
+    client.send('D', "S\0");
+    client.send('B', "\0\0\0\0\0\1\0\0\0\16answer_as_list\0\0");
+    client.send('E', "\0\0\0\0\0");
+    client.send('S', "");
+    return client.readUntil('C');
   }
 
   @ParameterizedTest
@@ -1184,13 +1202,15 @@ class PostgresServerTest {
     }
   }
 
-  @Test
-  void withACertificateNoTokenIsTakenInTheClear(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"rsa:2048", "ec -pkeyopt ec_paramgen_curve:P-256", "ed25519"})
+  void withACertificateNoTokenIsTakenInTheClear(String kind, @TempDir Path folder)
+      throws Exception {
     Path certificate = folder.resolve("certificate.pem");
     Path key = folder.resolve("key.pem");
     String openssl =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -addext subjectAltName=IP:127.0.0.1 -out %s -keyout %s"
-            .formatted(certificate, key);
+        "openssl req -x509 -newkey %s -nodes -subj /CN=peer -addext subjectAltName=IP:127.0.0.1 -out %s -keyout %s"
+            .formatted(kind, certificate, key);
     assertThat(new ProcessBuilder("sh", "-c", openssl).start().waitFor()).isZero();
     HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
     server.close();

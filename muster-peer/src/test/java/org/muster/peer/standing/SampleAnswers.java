@@ -11,7 +11,7 @@ final class SampleAnswers {
 
   static String json(String id, String rows, String... missing) {
     return """
-        {"id": "%s", "sql": "SELECT", "as_of": "2027-01-04T13:00:00.000Z", "rows": [%s],
+        {"id": "%s", "sql": "SELECT now()", "as_of": "2027-01-04T13:00:00.000Z", "rows": [%s],
          "columns": [{"name": "src_ip", "type": "inet"}, {"name": "sites", "type": "bigint"},
                      {"name": "mean", "type": "double precision"}],
          "manifest": {"members": 9, "covered": [], "missing": %s}}"""

@@ -76,6 +76,7 @@ class StandingQuestionTest {
     final List<Questions.Tick> ticks = new ArrayList<>();
     final List<Long> lateRecords = new ArrayList<>();
     String[] missing = {};
+    boolean hasOldRoot;
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -113,7 +114,8 @@ class StandingQuestionTest {
 
     private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
-      ArrayNode spans = covered.addObject().put("site", "here").putArray("late_records");
+      ArrayNode spans =
+          covered.addObject().put("site", "here").putArray(hasOldRoot ? "dropped" : "late_records");
       if (ticks.getLast().earlierMillis() != 0) {
         lateRecords.forEach(
             time ->
@@ -153,7 +155,7 @@ class StandingQuestionTest {
     String url = "http://127.0.0.1:" + webhook.getAddress().getPort() + "/hook";
 
     FileDisk savedDisk = new FileDisk(folder.resolve("saved"));
-    ObjectNode body = JSON.createObjectNode().put("sql", "SELECT");
+    ObjectNode body = JSON.createObjectNode().put("sql", "SELECT now()");
     new JsonFiles<>(savedDisk, SavedQuestion.class)
         .write("scans", new SavedQuestion("scans", "", "alice", "", body));
     services =
@@ -547,6 +549,18 @@ class StandingQuestionTest {
   }
 
   @Test
+  void whatAnOldRootHasDroppedIsAskedForAgain() throws Exception {
+    pass(1);
+    long told = now;
+    pact.hasOldRoot = true;
+    pass(3);
+    pact.hasOldRoot = false;
+    pass(2);
+
+    assertThat(pact.ticks.getLast().earlierMillis()).isEqualTo(told);
+  }
+
+  @Test
   void aRowThatAPastTickFindsFirstIsNoNewsToTheNextTick() throws Exception {
     pass(2);
     pact.lateRecords.add(now);
@@ -578,7 +592,7 @@ class StandingQuestionTest {
   }
 
   @Test
-  void recordsThatKeepComingTooLateAreReportedOnceAndOlderLogsNever() throws Exception {
+  void recordsThatKeepComingTooLateAreReportedHourlyAndOlderLogsNever() throws Exception {
     long start = now;
     pass(80);
     pact.lateRecords.add(start - 100 * MINUTE);
@@ -594,6 +608,9 @@ class StandingQuestionTest {
 
     assertThat(values("code")).containsExactly("skipped", "");
     assertThat(values("from")).startsWith(Timestamps.format(start + 5 * MINUTE));
+    question.renew(question.settings());
+    pass(60);
+    assertThat(values("from")).hasSize(4).contains(Timestamps.format(start + 6 * MINUTE));
   }
 
   @Test

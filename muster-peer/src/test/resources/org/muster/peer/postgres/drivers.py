@@ -76,7 +76,17 @@ async def use_asyncpg() -> None:
             answer = await pool.fetchval(f"SELECT {column} AS x, muster_answer_id() FROM sites", column=1)
             assert await pool.fetchval("SELECT * FROM muster_answer($1)", answer) == value
             assert await pool.fetchval("SELECT x FROM muster_answer($1) LIMIT $2::bigint", answer, 1) == value
+        for number in [10**20 + 1, 10**37 + 1]:
+            answer = await pool.fetchval(f"SELECT {number} AS x, muster_answer_id() FROM sites LIMIT 1", column=1)
+            assert await pool.fetchval(f"SELECT x + 1 FROM muster_answer('{answer}')") == number + 1
+        for text, others in [("host(src_ip)", "2001:db8::{}"), ("proto::text", "1000{}")]:
+            value = await pool.fetchval(f"SELECT min({text}) FROM flows")
+            wanted = [value, *map(others.format, range(1_500))]
+            assert await pool.fetchval(f"SELECT max({text}) FROM flows WHERE {text} = ANY($1)", wanted) == value
         async with pool.acquire() as connection, connection.transaction():
+            answer = await connection.fetchval("SELECT site AS x, muster_answer_id() FROM sites", column=1)
+            among = "SELECT count(*) FROM sites WHERE site IN (SELECT x FROM muster_answer($1)) AND length(site) > $2"
+            assert await connection.fetchval(among, answer, 1) == len(SITES)
             cursor = await connection.cursor(ALL_SITES)
             assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]
 

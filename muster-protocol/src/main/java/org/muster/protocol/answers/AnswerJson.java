@@ -70,7 +70,7 @@ public final class AnswerJson {
       }
       json.writeEndArray();
       json.writeObjectFieldStart("manifest");
-      writeSites(manifest, json);
+      writeSites(manifest, query.getFullManifest() && query.getEarlierTickMillis() != 0, json);
       if (isSigned) {
         writeSignatures(manifest, json);
       }
@@ -95,11 +95,10 @@ public final class AnswerJson {
     json.writeEndObject();
   }
 
-  private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
-    if (gaps.isEmpty()) {
-      return;
-    }
-    json.writeArrayFieldStart("gaps");
+  private static void writeGaps(String name, List<CoveredSite.Gap> gaps, JsonGenerator json)
+      throws IOException {
+
+    json.writeArrayFieldStart(name);
     for (CoveredSite.Gap gap : gaps) {
       json.writeStartObject();
       json.writeStringField("from", Timestamps.format(gap.getFromMillis()));
@@ -108,21 +107,6 @@ public final class AnswerJson {
       if (gap.hasRecords()) {
         json.writeNumberField("records", gap.getRecords());
       }
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-  }
-
-  private static void writeLateRecords(List<CoveredSite.LateRecords> spans, JsonGenerator json)
-      throws IOException {
-    if (spans.isEmpty()) {
-      return;
-    }
-    json.writeArrayFieldStart("late_records");
-    for (CoveredSite.LateRecords span : spans) {
-      json.writeStartObject();
-      json.writeStringField("from", Timestamps.format(span.getFromMillis()));
-      json.writeStringField("to", Timestamps.format(span.getToMillis()));
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -144,7 +128,8 @@ public final class AnswerJson {
     json.writeEndArray();
   }
 
-  private static void writeSites(Manifest manifest, JsonGenerator json) throws IOException {
+  private static void writeSites(Manifest manifest, boolean isTick, JsonGenerator json)
+      throws IOException {
     json.writeNumberField("members", manifest.getCoveredCount() + manifest.getMissingCount());
     json.writeArrayFieldStart("covered");
     for (CoveredSite site : manifest.getCoveredList()) {
@@ -167,8 +152,12 @@ public final class AnswerJson {
       if (site.getHeldRecords() != 0) {
         json.writeNumberField("held_records", site.getHeldRecords());
       }
-      writeGaps(site.getGapsList(), json);
-      writeLateRecords(site.getLateRecordsList(), json);
+      if (site.getGapsCount() > 0) {
+        writeGaps("gaps", site.getGapsList(), json);
+      }
+      if (isTick) {
+        writeGaps("late_records", site.getLateRecordsList(), json);
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

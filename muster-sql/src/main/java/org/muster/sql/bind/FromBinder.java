@@ -114,7 +114,7 @@ final class FromBinder {
     }
     List<Term> values = List.copyOf(columns.keySet());
     Node rows = new Node.Scan(table, columns);
-    if (scope.statement().logsEndNow() && Schema.definition(table).isLog()) {
+    if (scope.statement().attachments().logsEndNow() && Schema.definition(table).isLog()) {
       Term time = values.get(Schema.definition(table).timePosition().orElseThrow());
       rows =
           new Node.Filter(

@@ -41,6 +41,9 @@ final class ListTables {
         arguments.size() == 1
             ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value()
             : null;
+    if (id == null && scope.statement().lacksAnAnswer()) {
+      return new QueryTree(Node.Values.ONE_ROW, List.of(), List.of());
+    }
     return scan(
         scope
             .statement()

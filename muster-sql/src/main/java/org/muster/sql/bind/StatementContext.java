@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
@@ -19,7 +20,8 @@ final class StatementContext {
   private final ParameterTypes parameters;
   private final boolean typesOnly;
   private final Constant now;
-  private final boolean logsEndNow;
+
+  private final boolean lacksAnAnswer;
   private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
@@ -40,19 +42,18 @@ final class StatementContext {
         .flatMap(call -> call.children("children").stream())
         .forEach(argument -> countedNames.addAll(argument.texts("column_names")));
     now = new Constant(SqlType.FROM_NOW, Math.multiplyExact(asOf.toEpochMilli(), 1000));
-    logsEndNow = attachments.logsEndNow() && speaksOfNow(statement);
+
+    lacksAnAnswer =
+        typesOnly
+            && statement.findAll("function_name").stream()
+                .filter(call -> call.is("function_name", AnswerReferences.FUNCTION))
+                .flatMap(call -> call.children("children").stream())
+                .anyMatch(StatementContext::isYetToCome);
   }
 
-  private static boolean speaksOfNow(Syntax statement) {
-    return statement.findAll("function_name").stream()
-            .anyMatch(call -> call.is("function_name", "now"))
-        || statement.findAll("column_names").stream()
-            .flatMap(column -> column.texts("column_names").stream())
-            .anyMatch(Set.of("current_timestamp", "localtimestamp", "current_date")::contains);
-  }
-
-  boolean logsEndNow() {
-    return logsEndNow;
+  private static boolean isYetToCome(Syntax value) {
+    return value.is("class", "PARAMETER")
+        || (value.is("class", "CONSTANT") && LiteralBinder.read(value).isNull());
   }
 
   Attachments attachments() {
@@ -66,6 +67,11 @@ final class StatementContext {
   /** Whether the statement will not be run, so that NULL may stand for a value yet to come. */
   boolean typesOnly() {
     return typesOnly;
+  }
+
+  /** Whether types are sought before an answer's ID is known. What rests on its columns is NULL. */
+  boolean lacksAnAnswer() {
+    return lacksAnAnswer;
   }
 
   Constant now() {

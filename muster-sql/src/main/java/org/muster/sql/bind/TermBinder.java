@@ -114,6 +114,10 @@ final class TermBinder {
         default -> throw new Rejection("this kind of expression is not supported");
       };
     } catch (Rejection rejection) {
+      if (scope.statement().lacksAnAnswer()) {
+        syntax.markRead();
+        return Constant.nullOf(SqlType.UNKNOWN);
+      }
       throw rejection.at(syntax);
     }
   }

@@ -69,7 +69,7 @@ public final class Attachments {
     return given.stream().filter(list -> list.name().equals(name)).findFirst();
   }
 
-  /** Whether a question that speaks of {@code now()} sees no record that is dated after it. */
+  /** Whether the question sees no record that is dated after {@code now()}. */
   public boolean logsEndNow() {
     return logsEndNow;
   }

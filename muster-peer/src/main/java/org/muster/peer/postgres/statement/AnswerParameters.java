@@ -4,17 +4,20 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.SqlError;
 import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.syntax.Lexeme;
 
 /**
  * The IDs that one execution of a statement gave to {@code muster_answer($1)}.
  *
- * <p>Without them the statement's columns cannot be known, so it is described as having none. Its
- * execution then tells the driver to prepare it again, and it is described with these IDs.
+ * <p>Without them the answers' columns cannot be known. If the statement's own then turn out to
+ * differ from what was described, its execution tells the driver to prepare it again, and it is
+ * described with these IDs.
  */
 public final class AnswerParameters {
   public static final AnswerParameters NONE = new AnswerParameters(HashCode.fromInt(0), Map.of());
@@ -36,7 +39,20 @@ public final class AnswerParameters {
     return literals.isEmpty() ? NONE : new AnswerParameters(digestOf(statement), literals);
   }
 
-  public static boolean areIn(SqlText statement) {
+  /** What is found out about a statement, unless that fails and the statement lacks an ID. */
+  public static <T> Optional<T> ifPossibleWithout(
+      SqlText statement, ScopedValue.CallableOp<T, SqlError> finding) throws SqlError {
+    try {
+      return Optional.of(finding.call());
+    } catch (SqlError error) {
+      if (areIn(statement)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
+  static boolean areIn(SqlText statement) {
     return placesIn(statement).length > 0;
   }
 

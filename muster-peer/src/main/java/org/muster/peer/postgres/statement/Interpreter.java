@@ -117,8 +117,11 @@ public final class Interpreter {
     Map<Integer, ValueType> found = new HashMap<>();
     if (Catalogue.covers(statement) || AnswerParameters.areIn(statement)) {
       found.putAll(Catalogue.parameterTypes(statement));
-    } else if (!open.isEmpty()) {
-      parameterTypes(statement.bind(literals), List.of(), open)
+    }
+    if (!open.isEmpty()) {
+      AnswerParameters.ifPossibleWithout(
+              statement, () -> parameterTypes(statement.bind(literals), List.of(), open))
+          .orElse(Map.of())
           .forEach((number, type) -> found.put(number, onTheWire(type)));
     }
     List<Integer> types = new ArrayList<>(declared);
