@@ -2,7 +2,6 @@ package org.muster.sql.lists;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
@@ -73,7 +72,9 @@ public record AttachedList(
       SqlType type = typeOf(values, declared);
       checkArgument(
           fitOneColumn(
-              Iterables.filter(Lists.transform(values, Constant::value), BigDecimal.class)),
+              Lists.transform(
+                  values,
+                  each -> each.value() instanceof BigDecimal number ? number : BigDecimal.ZERO)),
           "In \"%s\", column \"%s\" needs over 38 digits. Give it the type double precision.",
           name,
           column.name());
