@@ -86,7 +86,8 @@ public record Answer(
       boolean masked,
       @Nullable String oldestRecord,
       long heldRecords,
-      List<Gap> gaps) {
+      List<Gap> gaps,
+      @Nullable List<Gap> lateRecords) {
     public Covered {
       gaps = Objects.requireNonNullElse(gaps, List.of());
     }

@@ -70,7 +70,7 @@ public final class AnswerJson {
       }
       json.writeEndArray();
       json.writeObjectFieldStart("manifest");
-      writeSites(manifest, json);
+      writeSites(manifest, query.getFullManifest() && query.getEarlierTickMillis() != 0, json);
       if (isSigned) {
         writeSignatures(manifest, json);
       }
@@ -95,11 +95,10 @@ public final class AnswerJson {
     json.writeEndObject();
   }
 
-  private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
-    if (gaps.isEmpty()) {
-      return;
-    }
-    json.writeArrayFieldStart("gaps");
+  private static void writeGaps(String name, List<CoveredSite.Gap> gaps, JsonGenerator json)
+      throws IOException {
+
+    json.writeArrayFieldStart(name);
     for (CoveredSite.Gap gap : gaps) {
       json.writeStartObject();
       json.writeStringField("from", Timestamps.format(gap.getFromMillis()));
@@ -129,7 +128,8 @@ public final class AnswerJson {
     json.writeEndArray();
   }
 
-  private static void writeSites(Manifest manifest, JsonGenerator json) throws IOException {
+  private static void writeSites(Manifest manifest, boolean isTick, JsonGenerator json)
+      throws IOException {
     json.writeNumberField("members", manifest.getCoveredCount() + manifest.getMissingCount());
     json.writeArrayFieldStart("covered");
     for (CoveredSite site : manifest.getCoveredList()) {
@@ -152,7 +152,12 @@ public final class AnswerJson {
       if (site.getHeldRecords() != 0) {
         json.writeNumberField("held_records", site.getHeldRecords());
       }
-      writeGaps(site.getGapsList(), json);
+      if (site.getGapsCount() > 0) {
+        writeGaps("gaps", site.getGapsList(), json);
+      }
+      if (isTick) {
+        writeGaps("late_records", site.getLateRecordsList(), json);
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

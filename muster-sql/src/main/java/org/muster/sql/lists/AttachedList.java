@@ -70,6 +70,14 @@ public record AttachedList(
         pseudonymous.add(position);
       }
       SqlType type = typeOf(values, declared);
+      checkArgument(
+          fitOneColumn(
+              Lists.transform(
+                  values,
+                  each -> each.value() instanceof BigDecimal number ? number : BigDecimal.ZERO)),
+          "In \"%s\", column \"%s\" needs over 38 digits. Give it the type double precision.",
+          name,
+          column.name());
       types.add(type);
       reference.addTypes(type.toPlan(values.stream().anyMatch(Constant::isNull)));
       encoded.add(
@@ -86,6 +94,17 @@ public record AttachedList(
         columns.stream().map(Column::name).toList(),
         List.copyOf(types),
         Set.copyOf(pseudonymous));
+  }
+
+  /** Whether all the numbers are exact numerics at the largest of their scales. */
+  public static boolean fitOneColumn(Iterable<BigDecimal> numbers) {
+    long whole = 0;
+    int scale = 0;
+    for (BigDecimal number : numbers) {
+      whole = Math.max(whole, (long) number.precision() - number.scale());
+      scale = Math.max(scale, number.scale());
+    }
+    return scale <= SqlType.MAX_SCALE && whole + scale <= SqlType.MAX_DIGITS;
   }
 
   String name() {
@@ -152,10 +171,8 @@ public record AttachedList(
         type.equals(SqlType.TIMESTAMP)
             ? ValueText.zonedTimestamp(text)
             : ValueText.parse(text, type);
-    if (value.type().equals(SqlType.QUOTIENT)
-        || (value.value() instanceof BigDecimal number
-            && number.precision() - number.scale() > SqlType.MAX_DIGITS - SqlType.MAX_SCALE)) {
-      throw new Rejection("a numeric may have 20 digits before the point, and 18 after it");
+    if (value.type().equals(SqlType.QUOTIENT)) {
+      throw new Rejection("a numeric may have 18 digits after the point");
     }
     return value;
   }

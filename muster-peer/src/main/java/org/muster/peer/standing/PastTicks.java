@@ -1,0 +1,193 @@
+package org.muster.peer.standing;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.muster.client.Answer;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.standing.ReportedRows.Basis;
+import org.muster.peer.standing.ReportedRows.Group;
+import org.muster.peer.standing.ReportedRows.News;
+import org.muster.peer.standing.ReportedRows.Values;
+
+/**
+ * What a standing question's latest ticks have found, and which of them lacked records that are
+ * there now: those that a site has stored since, and those of a site that has come back. They are
+ * asked again, oldest first. If one is no longer remembered, it is reported as skipped.
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class PastTicks {
+  /** About a megabyte on the disk: 1,000 empty answers, or 125 with 50 rows. */
+  private static final int MOST_WEIGHT = 100_000;
+
+  /** A root of 0.2.0 drops what the sites tell. That is made up for as a site's absence is. */
+  private static final String WORD_OF_SITES = "";
+
+  private record Found(boolean hadAllSites, Map<Long, Values> rows) {
+    int weight() {
+      return 100 + rows.values().stream().mapToInt(each -> 10 + each.totals().size()).sum();
+    }
+  }
+
+  private final TreeMap<Long, Found> byAsOf = new TreeMap<>();
+
+  /** For each site that a tick has lacked, a time before the first such tick. */
+  private final Map<String, Long> awaySince = new HashMap<>();
+
+  /** The next tick asks the sites what they have stored since this one; 0 if it is the first. */
+  private long toldUntil;
+
+  /** The ticks from this time on are to be asked again. */
+  private long doubtedFrom = Long.MAX_VALUE;
+
+  private long lastForgotten;
+
+  private long first;
+
+  /** The first tick that could not be asked again, unless that has been reported. */
+  private long lostFrom = Long.MAX_VALUE;
+
+  private long lossReportedAt;
+
+  long earlierThan(long asOf) {
+    return toldUntil == 0 ? asOf : toldUntil;
+  }
+
+  OptionalLong next() {
+    Long asOf = byAsOf.ceilingKey(doubtedFrom);
+    return asOf == null ? OptionalLong.empty() : OptionalLong.of(asOf);
+  }
+
+  /** Notes a tick that has been answered for the first time. */
+  void add(long asOf, Answer answer, Map<Long, Group> groups, LongConsumer reportSkippedSince) {
+    // There are later ticks only if the clock has been set back.
+    byAsOf.tailMap(asOf).clear();
+    lastForgotten = lastForgotten < asOf ? lastForgotten : 0;
+    first = toldUntil == 0 ? asOf : Math.min(asOf, first);
+    long earlier = earlierThan(asOf);
+    doubtedFrom =
+        Math.min(
+            Math.min(doubtedFrom, earlier + 1),
+            firstLackingRecords(answer, Math.max(first, lastForgotten + 1)));
+    if (next().isEmpty()) {
+      doubtedFrom = Long.MAX_VALUE;
+    }
+    note(asOf, Math.min(earlier, asOf - 1), answer, groups);
+    forgetOldest();
+    Set<String> missing = new HashSet<>(ReportedRows.missingFrom(answer));
+    if (answer.manifest().covered().stream().anyMatch(site -> site.lateRecords() == null)) {
+      missing.add(WORD_OF_SITES);
+      awaySince.merge(WORD_OF_SITES, earlier, Math::min);
+    }
+    Map<String, Long> returned = Maps.filterKeys(awaySince, site -> !missing.contains(site));
+    long leftAt = returned.values().stream().reduce(asOf, Math::min);
+    returned.clear();
+    toldUntil = Math.max(leftAt, lastForgotten);
+    long lacking = Longs.min(doubtedFrom, leftAt + 1, firstLackingRecords(answer, first));
+    if (lacking <= lastForgotten) {
+      lostFrom = Math.min(lostFrom, lacking);
+    }
+    if (lostFrom != Long.MAX_VALUE && Math.abs(asOf - lossReportedAt) >= Backlog.OLDEST_MILLIS) {
+      reportSkippedSince.accept(lostFrom);
+      lostFrom = Long.MAX_VALUE;
+      lossReportedAt = asOf;
+    }
+    doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
+  }
+
+  /**
+   * A window that begins at a whole hour, say, may have been longer in an earlier tick than in
+   * this.
+   */
+  private static long firstLackingRecords(Answer answer, long from) {
+    return answer.manifest().covered().stream()
+        .flatMap(site -> Stream.ofNullable(site.lateRecords()))
+        .flatMap(List::stream)
+        .filter(late -> Timestamps.parse(late.to()) + Backlog.OLDEST_MILLIS >= from)
+        .mapToLong(late -> Math.max(from, Timestamps.parse(late.from())))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void forgetOldest() {
+    int weight = byAsOf.values().stream().mapToInt(Found::weight).sum();
+    while (byAsOf.size() > 2
+        && (weight > MOST_WEIGHT
+            || byAsOf.higherKey(byAsOf.firstKey()) < byAsOf.lastKey() - Backlog.OLDEST_MILLIS)) {
+      lastForgotten = byAsOf.firstKey();
+      weight -= byAsOf.pollFirstEntry().getValue().weight();
+    }
+  }
+
+  /**
+   * What is news in a tick that has been asked again. Whatever a later tick had is not, and nor is
+   * what one had since the last earlier tick that covered all sites.
+   */
+  News compare(
+      long asOf, Answer answer, Map<Long, Group> groups, ReportedRows reported, boolean onlyNew) {
+    long from =
+        byAsOf.headMap(asOf, false).reversed().entrySet().stream()
+            .filter(tick -> tick.getValue().hadAllSites())
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(0L);
+    Basis fresh = new Basis(asOf, ReportedRows.missingFrom(answer), new HashMap<>());
+    List<List<JsonNode>> appeared = new ArrayList<>();
+    List<List<JsonNode>> changed = new ArrayList<>();
+    groups.forEach(
+        (key, group) -> {
+          List<Values> known = valuesOf(key, from, Long.MAX_VALUE);
+          Values values = group.values();
+          if (known.isEmpty()) {
+            fresh.rows().put(key, values);
+            appeared.addAll(group.rows());
+          } else if (!onlyNew
+              && known.stream().noneMatch(each -> each.digest() == values.digest())
+              && (valuesOf(key, asOf, asOf).stream().anyMatch(values::differsOverTheSameSites)
+                  || valuesOf(key, from, asOf).stream().allMatch(values::hasClearlyOutgrown))) {
+            changed.addAll(group.rows());
+          }
+        });
+    return new News(appeared, changed, appeared.isEmpty() ? reported : reported.and(fresh));
+  }
+
+  private List<Values> valuesOf(long key, long from, long to) {
+    return byAsOf.subMap(from, true, to, true).values().stream()
+        .map(tick -> tick.rows().get(key))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Notes a tick that has been answered again. */
+  void replace(long asOf, Answer answer, Map<Long, Group> groups) {
+    note(asOf, asOf - 1, answer, groups);
+    doubtedFrom = asOf + 1;
+  }
+
+  void giveUp(long asOf) {
+    lostFrom = Math.min(lostFrom, asOf);
+    doubtedFrom = asOf + 1;
+  }
+
+  private void note(long asOf, long before, Answer answer, Map<Long, Group> groups) {
+    Set<String> missing = ReportedRows.missingFrom(answer);
+    missing.forEach(site -> awaySince.merge(site, before, Math::min));
+    Map<Long, Values> rows = new HashMap<>(Maps.transformValues(groups, Group::values));
+    Found first = byAsOf.put(asOf, new Found(missing.isEmpty(), rows));
+    if (first != null) {
+      first.rows().forEach(rows::putIfAbsent);
+    }
+  }
+}
