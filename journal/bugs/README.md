@@ -10,6 +10,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A twin of the other release stopped the real site](twin-of-0-2-0-stopped-the-site.md)
+- [Erased rows with wrong times kept true records of those times out](misdated-erased-rows-barred-true-ones.md)
+- [A replacement that was cut short was carried out](cut-replacement-took-rows.md)
 - [A pattern that had no file under 0.2.0 lost what was rotated during the upgrade](pattern-without-a-file-missed-the-upgrade.md)
 - [Lines that were added to a rotated file were not read](late-lines-of-a-rotated-file-were-lost.md)
 - [A folder that was renamed twice during a stop lost a file in silence](folder-renamed-twice-left-no-gap.md)
@@ -130,6 +133,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
+- [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
 - [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
 - [Masking changed numbers and counts without its warning](masking-changed-computed-values-unwarned.md)
 - [Lines that were shipped to 0.2.0 were stored twice if they were read again after the upgrade](lines-shipped-before-the-upgrade-doubled.md)
@@ -481,6 +486,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A subnet was compared with another length without a warning](subnet-of-another-length-got-no-warning.md)
+- [A replay was refused for a blocklist that it never read](replay-needed-a-blocklist-that-it-never-read.md)
+- [A question with long lists got its reply late](long-lists-got-a-late-reply.md)
+- [A long array of texts was taken for addresses or numbers](long-array-of-texts-was-guessed-at.md)
+- [A crowd of lists held a peer's readers for many minutes](lists-queued-without-end.md)
+- [A log that is a link to today's file left a false gap](link-to-todays-file-left-a-false-gap.md)
+- [An answer with a numeric of 21 digits could not be read as a table](large-numeric-made-an-answer-unreadable.md)
+- [A certificate with an Ed25519 key was rejected](ed25519-certificate-was-rejected.md)
+- [A busy peer said that no copy of an answer could be reached](busy-peer-said-there-was-no-copy.md)
+- [Both ends of a cut had to find it, one after the other](both-ends-had-to-find-a-cut.md)
 - [A capture with a repeated datagram that 0.2.0 imported is held when it is imported again](old-capture-with-a-copied-datagram-is-held.md)
 - [Questions with long lists waited past their deadlines](waiting-lists-outlasted-their-deadlines.md)
 - [A scoped question left out a site behind a cut that nobody had noticed](site-behind-an-unnoticed-cut-was-left-out.md)
