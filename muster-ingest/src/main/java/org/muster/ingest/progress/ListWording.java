@@ -90,7 +90,7 @@ public final class ListWording {
   }
 
   /** Returns whether the next version of such a list may well read like an error. */
-  public boolean isInformal() {
+  boolean isInformal() {
     return entries == 0 || (entries <= MOST_ADDRESSES_OF_AN_ERROR && isAmidWords());
   }
 

@@ -41,7 +41,7 @@ record OtherSources(
     for (Map.Entry<Path, Position> other : positions().entrySet()) {
       Path path = other.getKey();
       if (!(Files.exists(path) && Files.exists(live) && Files.isSameFile(path, live))
-          && logsOf(file.start(), file.inode(), path, other.getValue()).isEmpty()) {
+          && logsOf(file.path(), file.start(), file.inode(), path, other.getValue()).isEmpty()) {
         names.add(nameOf(path));
       }
     }
@@ -53,7 +53,7 @@ record OtherSources(
     long inode = OpenLog.inodeOf(file);
     List<NamedFile> logs = new ArrayList<>();
     for (Map.Entry<Path, Position> other : positions().entrySet()) {
-      logs.addAll(logsOf(start, inode, other.getKey(), other.getValue()));
+      logs.addAll(logsOf(file, start, inode, other.getKey(), other.getValue()));
     }
     return logs;
   }
@@ -83,15 +83,22 @@ record OtherSources(
     return false;
   }
 
-  private List<NamedFile> logsOf(FileStart start, long inode, Path other, Position theirs)
-      throws IOException {
+  private List<NamedFile> logsOf(
+      Path file, FileStart start, long inode, Path other, Position theirs) throws IOException {
     List<NamedFile> logs = new ArrayList<>();
     for (NamedFile named : new FileHistory(theirs).logsOf(start)) {
-      if (named.getInode() == inode || (isSibling.test(other) && hasLeft(other, named.getFile()))) {
+      if (named.getInode() == inode
+          || isRotationOf(other, file)
+          || (isSibling.test(other) && hasLeft(other, named.getFile()))) {
         logs.add(named);
       }
     }
     return logs;
+  }
+
+  /** A file that had two names may have been read as one, and compressed as the other. */
+  private boolean isRotationOf(Path source, Path file) {
+    return Rotations.isRotationOf(source, file) && new Rotations(source, followed).isRotation(file);
   }
 
   /** A file that is compressed or copied to another name has a new inode there. */

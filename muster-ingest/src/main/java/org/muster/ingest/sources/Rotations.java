@@ -47,7 +47,7 @@ final class Rotations {
   private static final Duration BROKEN_FILES_REST = Duration.ofHours(1);
 
   private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
-  private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d+");
+  private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d[^.]*");
   private static final Pattern PACKED = Pattern.compile("\\.(gz|bz2|xz|zst)$");
   private static final int DATED_FOLDERS_READ = 31;
   private static final int STARTS_CACHED = 4_096;
@@ -425,7 +425,7 @@ final class Rotations {
   }
 
   /** The rotations of fw-2 look like those of fw too, and belong to the longer name. */
-  private boolean isRotation(Path file) {
+  boolean isRotation(Path file) {
     String name = nameOf(file);
     return (names.matcher(name).matches() || isOfAnotherDay(file))
         && otherLogs()
@@ -483,7 +483,7 @@ final class Rotations {
             + "(\\.(gz|bz2|xz|zst))?)");
   }
 
-  /** Digits are no extension, since a log may be named after an address. */
+  /** No extension begins with a digit, or two days or addresses were rotations of each other. */
   static String stemOf(Path log) {
     return NUMBERED.matcher(nameOf(log)).matches()
         ? nameOf(log)

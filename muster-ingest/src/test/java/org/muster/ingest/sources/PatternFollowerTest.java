@@ -194,6 +194,63 @@ class PatternFollowerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fw.log.2027-01-0#", "fw.2027-01-09_0#", "fw.0#-01-2027", "10.0.0.#-fw"})
+  void namesThatDifferAfterTheirLastDotAreLogsOfTheirOwn(String name) throws Exception {
+    pattern = "*";
+    for (String day : List.of("5", "6", "7", "4")) {
+      Files.setLastModifiedTime(write(name.replace("#", day)), FileTime.fromMillis(1_000));
+      if (written > 6) {
+        assertComplete();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fw.log.2027-01-0#, none, ''",
+    "fw.log.2027-01-0#, symbolic, fw.log",
+    "fw.log.2027-01-0#, symbolic, fw.log.current",
+    "fw-2027-01-0#.log, symbolic, fw-current.log",
+    "fw-2027-01-0#.log, symbolic, current.log",
+    "fw-2027-01-0#.log, hard, fw.log",
+    "fw-2027-01-0#.log, hard, fw-current.log",
+    "fw-2027-01-0#.log, hard, current.log"
+  })
+  void aDayIsNotStoredAgainWhenItIsCompressed(String name, String kind, String link)
+      throws Exception {
+    pattern = "*";
+    for (int round = 0; round < 6; round++) {
+      folder = Files.createDirectories(top.resolve(round + "/logs"));
+      int lag = 1 + round % 2;
+      int daysStopped = round / 2;
+      for (int day = 1; day <= 5; day++) {
+        Path today = write(name.replace("#", "" + day));
+        if (!kind.equals("none")) {
+          Files.deleteIfExists(folder.resolve(link));
+          if (kind.equals("hard")) {
+            Files.createLink(folder.resolve(link), today);
+          } else {
+            Files.createSymbolicLink(folder.resolve(link), today);
+          }
+        }
+        if (day > lag) {
+          String old = name.replace("#", "" + (day - lag));
+          compress(old, old + ".gz");
+        }
+        if (daysStopped < 2 || day % 2 == 1) {
+          assertComplete();
+          write(name.replace("#", "" + day));
+          assertComplete();
+        }
+        if (daysStopped > 0) {
+          stop();
+        }
+      }
+      stop();
+    }
+  }
+
   @Test
   void archivesFromBeforeThePatternAreLeftAlone() throws Exception {
     for (String name : List.of("fw.log.1", "gone.log.1")) {
