@@ -214,9 +214,10 @@ record HeldArea(DuckDBConnection connection, String table) {
    */
   static String asGaps(Head snapshot) {
     return """
-        SELECT if(of_blocklist, 'blocklist', NULL), greatest(dated - doubt, %3$d),
+        SELECT if(of_blocklist, 'blocklist', NULL), if(is_undated, %3$d, greatest(dated - doubt, %3$d)),
           least(dated + doubt, %4$d), '%5$s', count(*)
-        FROM (SELECT of_blocklist, dated, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt
+        FROM (SELECT of_blocklist, dated, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt,
+            cause = '%9$s' AS is_undated
           FROM held WHERE batch <= %1$d)
         GROUP BY 1, 2, 3
         UNION ALL
@@ -230,7 +231,8 @@ record HeldArea(DuckDBConnection connection, String table) {
             GapCause.HELD,
             HoldCause.REPEATED_HOUR,
             HoldCause.MISSING_OPTIONS,
-            Gap.LONGEST_LAG.toMillis());
+            Gap.LONGEST_LAG.toMillis(),
+            HoldCause.UNKNOWN_TIME);
   }
 
   static List<HeldGroup> groups(Connection connection) throws SQLException {

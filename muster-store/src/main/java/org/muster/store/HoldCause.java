@@ -13,7 +13,7 @@ public enum HoldCause {
       "Their local time occurred twice, as the clocks went back. Stored, they get the first."),
 
   UNKNOWN_TIME(
-      "Each line has no time, and its shipper's was not found: set time_field. Stored, it gets that of its arrival."),
+      "Each line's time is in an unknown form, or it has none and its shipper's was not found: set time_field. Stored, it gets the time that it seems to state, or else that of its arrival."),
 
   TWO_HEADERS("Each line has two syslog headers, so it was either relayed or joined to a cut one."),
 

@@ -3,6 +3,7 @@ package org.muster.ingest.lines;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -117,25 +118,24 @@ public final class AsaParser extends LineParser {
     }
     String number = tag.group(1);
     String text = line.substring(tag.end());
+    LongSupplier time = () -> times.millis(line, tag.start(), parsed);
     switch (number) {
       case "302013", "302015" -> {
         Fields built = match(BUILT, number, text, parsed);
         memory().connections.built(built, built.text("way").equals("in"));
         parsed.skipped();
       }
-      case "302014", "302016" ->
-          parsed.row(flow(line, parsed, match(TEARDOWN, number, text, parsed)));
+      case "302014", "302016" -> parsed.row(flow(time, match(TEARDOWN, number, text, parsed)));
       case "106100", "106102", "106103" -> {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
-        parsed.row(
-            event(line, parsed, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));
+        parsed.row(event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));
       }
       default -> {
         Pattern denial = DENIALS.get(number);
         if (denial == null) {
           parsed.skipped();
         } else {
-          parsed.row(event(line, parsed, match(denial, number, text, parsed), "deny"));
+          parsed.row(event(time, match(denial, number, text, parsed), "deny"));
         }
       }
     }
@@ -151,14 +151,14 @@ public final class AsaParser extends LineParser {
             .anyMatch(message -> message.lookingAt() && message.hitEnd());
   }
 
-  private Flow flow(String line, ParsedRecord parsed, Fields teardown) {
+  private Flow flow(LongSupplier time, Fields teardown) {
     int protocol = Protocols.number(teardown.text("protocol"));
     long minutes = 60 * teardown.number("hours") + teardown.number("minutes");
     long millis = 1000 * (60 * minutes + teardown.number("seconds"));
     Boolean firstBegan = memory().connections.tornDown(teardown);
     boolean swap = Boolean.FALSE.equals(firstBegan);
     return new Flow(
-        times.millis(line, parsed) - millis,
+        time.getAsLong() - millis,
         Flow.duration(millis),
         teardown.address(swap ? "destination" : "source"),
         teardown.address(swap ? "source" : "destination"),
@@ -173,10 +173,10 @@ public final class AsaParser extends LineParser {
         null);
   }
 
-  private FirewallEvent event(String line, ParsedRecord parsed, Fields message, String action) {
+  private FirewallEvent event(LongSupplier time, Fields message, String action) {
     int protocol = Protocols.number(message.text("protocol"));
     return new FirewallEvent(
-        times.millis(line, parsed),
+        time.getAsLong(),
         message.address("source"),
         message.address("destination"),
         message.port("from", protocol),

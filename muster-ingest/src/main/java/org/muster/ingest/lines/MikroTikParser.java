@@ -70,7 +70,7 @@ public final class MikroTikParser extends LineParser {
     int protocol = Protocols.number(fields.text("protocol"));
     parsed.row(
         new FirewallEvent(
-            times.millis(line, parsed),
+            times.millis(line, chain.start(), parsed),
             fields.address("source"),
             fields.address("destination"),
             fields.port("from", protocol),

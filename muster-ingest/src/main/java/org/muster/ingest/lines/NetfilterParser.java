@@ -65,7 +65,11 @@ public final class NetfilterParser extends LineParser {
           "the first word may be a host or a prefix; end the rule's prefix with a colon");
     }
     parsed.row(
-        event(times.millis(line, parsed), line.substring(start.start()), action, prefix.rule()));
+        event(
+            times.millis(line, start.start(), parsed),
+            line.substring(start.start()),
+            action,
+            prefix.rule()));
   }
 
   @Override

@@ -62,7 +62,7 @@ public final class PfParser extends LineParser {
     String rule = values.get(TRACKER).isEmpty() ? values.getFirst() : values.get(TRACKER);
     parsed.row(
         new FirewallEvent(
-            times.millis(line, parsed),
+            times.millis(line, tag, parsed),
             fields.address("source"),
             fields.address("destination"),
             fields.port("from", protocol),

@@ -62,7 +62,7 @@ public final class StatedTimes {
       }
       return LongStream.of(
           SyslogTime.end(time) > 0
-              ? times.millis(time, ParsedRecord.unused())
+              ? times.millis(time, 0, ParsedRecord.unused())
               : times.ofField(time, null, ParsedRecord.unused()));
     } catch (MalformedException | IllegalArgumentException | ArithmeticException noTime) {
       return LongStream.empty();

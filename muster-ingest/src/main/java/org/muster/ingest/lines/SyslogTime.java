@@ -50,6 +50,17 @@ final class SyslogTime {
               + ZONE
               + "(?: (?<lastYear>(?:19|20)\\d\\d)(?= |:(?![\\p{XDigit}:]*:)))?");
 
+  /** A time of day that is no part of an address, or a Unix time that is no part of a name. */
+  private static final Pattern ANY_TIME =
+      Pattern.compile(
+          "(?:(?<![\\p{XDigit}:])|(?<=/\\d{4}:))\\d\\d?:\\d\\d:\\d\\d(?!:[\\p{XDigit}:])"
+              + "|(?:^"
+              + PRIORITY
+              + "\\[?|\": ?\"?)1\\d{9}|\\b1\\d{9}\\.\\d");
+
+  /** A line that is sent at once is no further than this from the time that it states. */
+  private static final long PROMPT_MILLIS = 60_000;
+
   private static final List<String> MONTHS =
       List.of("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec");
 
@@ -65,7 +76,10 @@ final class SyslogTime {
     localTimes = new LocalTimes(options);
   }
 
-  long millis(String line, ParsedRecord parsed) {
+  /**
+   * @param message where the header ends. A duration or a number after that is no time
+   */
+  long millis(String line, int message, ParsedRecord parsed) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
       return ofField(iso.group("time").replace(',', '.'), iso.group("zone"), parsed);
@@ -73,7 +87,7 @@ final class SyslogTime {
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
       if (options.live()) {
-        return ofUndatedLine(parsed);
+        return ofOtherHeader(line.startsWith("{") ? line : line.substring(0, message), parsed);
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
@@ -91,6 +105,22 @@ final class SyslogTime {
       throw new MalformedException(
           DropReason.BAD_VALUE, "'" + traditional.group() + "' is no time");
     }
+  }
+
+  /**
+   * The reading of a time in an unknown form is a guess, so the line's delivery must confirm it.
+   */
+  private long ofOtherHeader(String header, ParsedRecord parsed) {
+    long delivered = ofUndatedLine(parsed);
+    if (!ANY_TIME.matcher(header).find()) {
+      return delivered;
+    }
+    OptionalLong stated = new StatedTimes(options).of(header.replaceFirst(PRIORITY, ""));
+    if (stated.isPresent() && Math.abs(stated.getAsLong() - delivered) <= PROMPT_MILLIS) {
+      return delivered;
+    }
+    parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    return stated.orElse(delivered);
   }
 
   private long ofUndatedLine(ParsedRecord parsed) {

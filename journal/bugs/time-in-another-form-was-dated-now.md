@@ -1,0 +1,15 @@
+# A line whose time was in another form was dated now
+
+**Fixed.** Wrong times. Found by an independent model tester of the connectors.
+
+**How it showed.** Shipped lines of two hours ago, in the forms of `journalctl -o short-full` or `dmesg -T`, or with the host before the time, were stored at their arrival. Nothing was held or reported.
+
+**Cause.** Any line that did not start with one of two forms counted as having no time. Syslog listeners had the same fault.
+
+**Fix.** `SyslogTime` looks for a time of day or a Unix time in the header. If there is one, the line gets the time of its wrapper or arrival only if `StatedTimes` reads it as within a minute of that.
+Otherwise it is held as `unknown_time`, with the time that it seems to state. The message itself is not searched, since pf's trackers and an ASA's durations look like times.
+The gap of such a record reaches back over all earlier times. Before, it covered only the arrival.
+
+**Test.** `OtherTimeFormsTest`.
+
+**Cost.** A live sender with such a header used to be stored, and is now held if its clock or the source's zone is wrong, or if its form cannot be read at all, as `janv. 09 10:45:43` cannot.

@@ -1,0 +1,90 @@
+package org.muster.ingest.sources;
+
+import static java.time.ZoneOffset.UTC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.HeldRecord;
+import org.muster.store.HoldCause;
+import org.muster.store.Period;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** A line that is shipped or sent by syslog gets no time that its own header contradicts. */
+class OtherTimeFormsTest {
+  private static final Instant NOW = Instant.parse("2027-01-09T12:45:50Z");
+  private static final String PACKET =
+      "kernel: [UFW BLOCK] IN=eth0 OUT= MAC=00:11:22:33:44:55 SRC=::1:22:33 DST=::2 PROTO=TCP SPT=9 DPT=1 SEQ=1799491543 SYN";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Sat 2027-01-09 10:45:43 UTC fw @          | 10:45:43
+          1799491543.000445 fw @                    | 10:45:43
+          [Sat Jan  9 10:45:43 2027] @              | 10:45:43
+          2027/01/09 10:45:43 fw @                  | 10:45:43
+          fw 2027-01-09T10:45:43Z @                 | 10:45:43
+          {"log":"@ ","time":"2027-01-09T10:45:43Z"} | 10:45:43
+          janv. 09 10:45:43 fw @                    | 12:45:50
+          09.01.2027 9:45:43 fw @                   | 12:45:50
+          """)
+  void aBacklogIsHeld(String line, String time) {
+    RowList parsed = parse(LogFormat.NETFILTER, line);
+    assertThat(parsed.rows).isEmpty();
+    HeldRecord held = (HeldRecord) parsed.remarks.getFirst();
+    assertThat(held.cause()).isEqualTo(HoldCause.UNKNOWN_TIME);
+    assertThat(((FirewallEvent) held.rows().getFirst()).timeMillis())
+        .isEqualTo(Instant.parse("2027-01-09T" + time + "Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NETFILTER | @
+          NETFILTER | <4>2001:db8::10:20:30 @
+          NETFILTER | <4>fw 2027-01-09T12:45:43Z @
+          NETFILTER | 2027/01/09 12:45:43 fw @
+          PF        | filterlog[1]: 5,,,1700000000,em0,match,block,in,4,0x0,,64,1,0,DF,17,udp,60,192.0.2.1,192.0.2.2,9,53,40
+          ASA       | %ASA-6-302014: Teardown TCP connection 1799491543 for outside:203.0.113.9/443 to inside:10.0.0.5/9 duration 10:00:05 bytes 4000 TCP FINs
+          """)
+  void aLineWithNoTimeOrThePresentOneIsStored(LogFormat format, String line) {
+    assertThat(parse(format, line).rows).hasSize(1);
+  }
+
+  @Test
+  void aHeldLineMayBeMissingFromAnyEarlierHour(@TempDir Path folder) throws Exception {
+    try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
+      store.append(parse(LogFormat.NETFILTER, "janv. 09 10:45:43 fw @").batches().getFirst());
+      Period earlier = new Period(0, NOW.minusSeconds(7_000).toEpochMilli() * 1_000);
+      try (Snapshot snapshot = store.pin()) {
+        assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, earlier)).getGapsList())
+            .hasSize(1);
+      }
+    }
+  }
+
+  private static RowList parse(LogFormat format, String line) {
+    RowList parsed = new RowList(null);
+    LineOptions options = new LineOptions(Clock.fixed(NOW, UTC), null).asLive();
+    format
+        .newParser("", options.datedBy(() -> OptionalLong.of(NOW.toEpochMilli())))
+        .accept(line.replace("@", PACKET), () -> "", parsed);
+    return parsed;
+  }
+}
