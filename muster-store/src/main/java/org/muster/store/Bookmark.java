@@ -18,6 +18,9 @@ public record Bookmark(String source, String position, @Nullable String replaces
     this(source, position, null);
   }
 
+  /** Ends the position of a blocklist, some of whose lines could not be read. */
+  public static final String INCOMPLETE_LIST = " incomplete";
+
   static final String INTACT = "intact ";
 
   /** Returns the name under which a store gives a source's position before any withdrawn batch. */

@@ -28,7 +28,8 @@ final class ReopeningDatabase implements Closeable {
       Ledger ledger,
       LatestBatches latest,
       Tombstones tombstones,
-      SilentHours silentHours) {}
+      SilentHours silentHours,
+      IncompleteLists incompleteLists) {}
 
   interface Work<T> {
     T run(Open open) throws SQLException, IOException;
@@ -219,7 +220,13 @@ final class ReopeningDatabase implements Closeable {
     }
     pins.publish(head);
     closing = null;
-    return new Open(database, ledger, new LatestBatches(), tombstones, new SilentHours());
+    return new Open(
+        database,
+        ledger,
+        new LatestBatches(),
+        tombstones,
+        new SilentHours(),
+        new IncompleteLists());
   }
 
   private StoreException wentBackFailure() {

@@ -3,6 +3,7 @@ package org.muster.store;
 import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class Snapshot implements AutoCloseable {
   private final LatestBatches latest;
   private final Tombstones tombstones;
   private final SilentHours silentHours;
+  private final IncompleteLists incompleteLists;
   private final Database database;
   private final Twin twin;
   private final Runnable release;
@@ -55,6 +57,7 @@ public final class Snapshot implements AutoCloseable {
     latest = open.latest();
     tombstones = open.tombstones();
     silentHours = open.silentHours();
+    incompleteLists = open.incompleteLists();
     this.site = site;
     this.head = head;
     this.unstored = unstored;
@@ -69,15 +72,17 @@ public final class Snapshot implements AutoCloseable {
 
   /**
    * The same in full, for a question that reads these times of each table. That takes a statement
-   * only if records are held, or a gap ends after one of them begins.
+   * only if its blocklist is new, records are held, or a gap ends after one of them begins.
    */
   public CoveredSite covered(Supplier<Map<Table, Period>> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
+    List<Gap> others = new ArrayList<>(unstored);
+    others.addAll(incompleteLists.gapsOf(head.blocklistSequence(), this));
     long lastGapMillis =
         head.heldRecords() > 0
             ? Long.MAX_VALUE
-            : unstored.stream()
+            : others.stream()
                 .mapToLong(Gap::toMillis)
                 .reduce(head.doubts().lastGapMillis(), Math::max);
     if (lastGapMillis == Head.NEVER) {
@@ -89,7 +94,7 @@ public final class Snapshot implements AutoCloseable {
             window ->
                 !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {
-      read(_ -> covered.addAllGaps(Gaps.touching(connection, head, unstored, affected)));
+      read(_ -> covered.addAllGaps(Gaps.touching(connection, head, others, affected)));
     }
     return covered.build();
   }

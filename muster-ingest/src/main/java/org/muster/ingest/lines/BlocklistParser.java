@@ -45,6 +45,11 @@ public final class BlocklistParser extends LineParser {
   private static final Pattern NUMBERED =
       Pattern.compile("(?<address>[\\p{XDigit}.:]++)[\\h,]++(?<number>\\d{1,3}+)(?:[\\h,].*+)?");
 
+  /** An address, and what may be the last numbers of a range's end. */
+  private static final Pattern SHORT_RANGE =
+      Pattern.compile(
+          "[\\d.]{7,15}\\h*+(?:[-\u2013]|to|\\.\\.)\\h*+\\.?\\d{1,3}+(?:\\.\\d{1,3}+){0,2}+(?:[\\h,#].*+)?");
+
   private static final CharMatcher COMMENT = CharMatcher.anyOf("#;");
 
   /** A semicolon that parts a spreadsheet's cells, so that the address after it is no remark. */
@@ -68,6 +73,8 @@ public final class BlocklistParser extends LineParser {
   /** An entry that ends in an address, or in a remark. */
   private static final Pattern OPEN_END =
       Pattern.compile("[\\s\uFEFF]*+\\p{XDigit}*+[.:](?:[^#;/]*+|[^#;]*+[#;].*+)(?<=\\S)");
+
+  private static final int MAPPED_PREFIX_BITS = 96;
 
   private final String listName;
 
@@ -105,12 +112,17 @@ public final class BlocklistParser extends LineParser {
       parsed.skipped();
     } else {
       emit(networks(entry), comment < 0 ? "" : remark(line, comment), parsed);
-      checkNoPrefixLength(QUOTES.removeFrom(line).replace(';', ','));
+      checkNamesNoMore(QUOTES.removeFrom(line).replace(';', ','));
     }
   }
 
   /** The address itself is listed under either reading, so it is kept. */
-  private void checkNoPrefixLength(String columns) {
+  private void checkNamesNoMore(String columns) {
+    if (SHORT_RANGE.matcher(columns).matches()) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "kept as one address; if this is a range write its last address in full, and if not put a # after the address");
+    }
     Matcher numbered = NUMBERED.matcher(columns);
     if (secondColumnIsNamed || !numbered.matches()) {
       return;
@@ -125,10 +137,26 @@ public final class BlocklistParser extends LineParser {
     }
   }
 
+  /**
+   * Logs have ::ffff:192.0.2.1 in either form. But lists of bogons name that whole prefix, and mean
+   * no IPv4 address by it.
+   */
+  private static void list(IpNetwork network, String reason, ParsedRecord parsed) {
+    parsed.row(new BlockedNetwork(network, reason, null));
+    int bits = network.bits() - MAPPED_PREFIX_BITS;
+    if (bits > 0) {
+      network
+          .address()
+          .otherForm()
+          .ifPresent(
+              ipv4 -> parsed.row(new BlockedNetwork(new IpNetwork(ipv4, bits), reason, null)));
+    }
+  }
+
   /** An entry with a garbled remark is kept, since the list must not shrink for that. */
   private void emit(List<IpNetwork> networks, String remark, ParsedRecord parsed) {
     String reason = remark.isEmpty() ? listName : remark.replace(TextInput.UNREADABLE, '\uFFFD');
-    networks.forEach(network -> parsed.row(new BlockedNetwork(network, reason, null)));
+    networks.forEach(network -> list(network, reason, parsed));
     if (remark.indexOf(TextInput.UNREADABLE) >= 0) {
       throw new MalformedException(
           DropReason.BAD_VALUE, "the entry was kept, but its remark is not in UTF-8");
@@ -226,7 +254,7 @@ public final class BlocklistParser extends LineParser {
       parsed.skipped();
     } else {
       String reason = Objects.requireNonNullElse(fields.find("sblid"), listName);
-      parsed.row(new BlockedNetwork(IpNetwork.parseMasking(fields.text("cidr")), reason, null));
+      list(IpNetwork.parseMasking(fields.text("cidr")), reason, parsed);
     }
   }
 }

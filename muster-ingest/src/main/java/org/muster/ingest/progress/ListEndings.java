@@ -33,6 +33,7 @@ public final class ListEndings {
   private final List<String> lastMarks;
   private final Set<String> marks = new TreeSet<>();
   private final List<Remark> held = new ArrayList<>();
+  private boolean mayLackEntries;
 
   /**
    * @param last what {@link #marks} gave for the last list
@@ -67,6 +68,7 @@ public final class ListEndings {
    */
   public void checkIsAList(Path file, ListWording wording, boolean siteHasAList)
       throws IOException {
+    mayLackEntries |= wording.mayLackEntries();
     String text = HexFormat.of().toHexDigits(FileRecord.hash(wording.outline()));
     boolean isHarmless = wording.hasEntries() && (!siteHasAList || lastMarks.contains(text));
     wording.doubt().ifPresent(_ -> marks.add(text));
@@ -82,6 +84,7 @@ public final class ListEndings {
 
   /** Notes how a file is worded, and returns whether its last version was informal. */
   public boolean noteWording(Path file, ListWording wording) {
+    mayLackEntries |= wording.mayLackEntries();
     String mark = "~" + markOf(file);
     if (wording.isInformal()) {
       marks.add(mark);
@@ -115,6 +118,6 @@ public final class ListEndings {
 
   /** Names the files that have ended in a newline, and the doubtful texts, in one line. */
   public String marks() {
-    return String.join(" ", marks);
+    return String.join(" ", marks) + (mayLackEntries ? Bookmark.INCOMPLETE_LIST : "");
   }
 }

@@ -15,6 +15,10 @@ public final class ListWording {
       Pattern.compile(
           "[\\s\"']*+[\\p{XDigit}.:]++((?<=\\.\\d{1,3})/32|/128)?[^\\s#;/\\p{L}]*+ [^#;\t]*?[\\p{L}&&[^\\p{XDigit}to]]");
 
+  /** An address and a number. If that is malformed, it may stand for more than was kept. */
+  private static final Pattern NUMBERED =
+      Pattern.compile("[^\\w:]*+(?:[\\p{XDigit}:]|\\.(?!\\.))++(?:[^\\w#/]|to)++\\d");
+
   private static final Pattern WORDS = Pattern.compile("\\p{L} +\\w");
 
   /** An error may name its client, its server, and proxies between them. */
@@ -25,6 +29,7 @@ public final class ListWording {
   private boolean hasWords;
   private long otherLines;
   private boolean isMarkup;
+  private boolean mayLackEntries;
   private String line = "";
   private boolean lineIsAnEntry;
 
@@ -52,6 +57,7 @@ public final class ListWording {
   /** Says that the present line is malformed. */
   public void malformed() {
     otherLines += lineIsAnEntry ? 0 : 1;
+    mayLackEntries = mayLackEntries || !lineIsAnEntry || NUMBERED.matcher(line).lookingAt();
     hasWords = hasWords || WORDS.matcher(line).find();
     isMarkup |= entries == 0 && line.stripLeading().startsWith("<");
   }
@@ -71,6 +77,10 @@ public final class ListWording {
   /** Is equal for two readings of one text. */
   String outline() {
     return entries + " " + otherLines + " " + firstEntry;
+  }
+
+  boolean mayLackEntries() {
+    return mayLackEntries;
   }
 
   public boolean hasEntries() {

@@ -15,6 +15,8 @@ import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.ListWording;
 import org.muster.store.Bookmark;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.SiteStore;
@@ -36,6 +38,10 @@ final class BlocklistLoader {
   private volatile List<Path> files;
   private volatile Interruption reading = new Interruption();
   private volatile @Nullable String refused;
+
+  /** Since when the wanted files are not the list in force; null if they are. */
+  private volatile @Nullable Long behindSinceMillis;
+
   private String refusal = "";
   private String seen = "";
   private boolean knowsBookmark;
@@ -58,6 +64,7 @@ final class BlocklistLoader {
     if (!wanted.equals(files)) {
       interrupt();
       files = wanted;
+      fallBehind();
     }
   }
 
@@ -74,8 +81,38 @@ final class BlocklistLoader {
     }
   }
 
-  /** Loads files only once they have stayed the same from one step to the next. */
+  /** Returns at once, on any thread. */
+  List<Gap> unstoredGaps() {
+    Long since = behindSinceMillis;
+    return since == null || files.isEmpty()
+        ? List.of()
+        : List.of(
+            new Gap(Table.BLOCKLIST, since, System.currentTimeMillis(), GapCause.NOT_STORED, null));
+  }
+
+  private synchronized void fallBehind() {
+    if (behindSinceMillis == null) {
+      behindSinceMillis = System.currentTimeMillis();
+    }
+  }
+
+  private synchronized void catchUpWith(List<Path> ofStep) {
+    if (ofStep.equals(files)) {
+      behindSinceMillis = null;
+    }
+  }
+
   boolean step() throws IOException {
+    try {
+      return loadIfChanged();
+    } catch (IOException | RuntimeException e) {
+      fallBehind();
+      throw e;
+    }
+  }
+
+  /** Loads files only once they have stayed the same from one step to the next. */
+  private boolean loadIfChanged() throws IOException {
     if (!knowsBookmark) {
       readBookmark();
     }
@@ -96,6 +133,9 @@ final class BlocklistLoader {
       } catch (CancellationException noLongerWanted) {
         return true;
       }
+    }
+    if (version.equals(loaded)) {
+      catchUpWith(ofStep);
     }
     return false;
   }

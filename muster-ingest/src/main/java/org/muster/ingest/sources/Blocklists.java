@@ -28,6 +28,7 @@ final class Blocklists implements Closeable {
   private final SourceStatus status = new SourceStatus("blocklist");
   private final BlocklistLoader loader;
   private final Map<URI, Fetching> fetching = new HashMap<>();
+  private final Runnable hideGaps;
   private @Nullable Poller loading;
 
   /**
@@ -36,6 +37,7 @@ final class Blocklists implements Closeable {
   Blocklists(SiteStore store, List<SourceStatus> shown) {
     this.shown = shown;
     loader = new BlocklistLoader(List.of(), store, status);
+    hideGaps = store.unstoredGaps().show(loader::unstoredGaps);
   }
 
   void use(List<Path> files, List<BlocklistFeed> feeds) {
@@ -72,6 +74,7 @@ final class Blocklists implements Closeable {
 
   @Override
   public void close() {
+    hideGaps.run();
     fetch(List.of());
     if (loading != null) {
       loading.close(loader::interrupt);

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -27,12 +28,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.lines.BlocklistParser;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.BatchEntry;
 import org.muster.store.LogBatch;
+import org.muster.store.Period;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 import org.muster.store.Withdrawal;
 
 @Timeout(120)
@@ -327,6 +332,59 @@ class BlocklistsTest {
     loader.step();
     loader.step();
     assertThat(store.head().sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void aListThatIsNotLoadedIsAGapOfTheBlocklistAlone() throws Exception {
+    Path late = folder.resolve("late.txt");
+    sources.loadBlocklists(List.of(own, late), List.of());
+    assertThat(gaps(Table.BLOCKLIST)).containsExactly("not_stored");
+    assertThat(gaps(Table.FIREWALL)).isEmpty();
+    Files.writeString(late, TWO);
+    await(() -> gaps(Table.BLOCKLIST).isEmpty());
+    assertThat(entries()).isEqualTo(3);
+    Files.writeString(late, "<p>503</p>\n");
+    await(() -> gaps(Table.BLOCKLIST).equals(List.of("not_stored")));
+    sources.loadBlocklists(List.of(), List.of());
+    await(() -> gaps(Table.BLOCKLIST).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1.1.4:80", "1.1.1.0 24", "1.1.1.6 - 9", "1.1.1.6 to 2.9 # lab"})
+  void aLineThatIsNotUnderstoodIsAGapWhileItsListIsInForce(String line) throws Exception {
+    save(TWO + line + "\n", new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+    stop();
+    start();
+    assertThat(gaps(Table.BLOCKLIST)).containsExactly("malformed");
+    assertThat(gaps(Table.FIREWALL)).isEmpty();
+    save(
+        TWO + "1.1.1.6 - 2027-01-09\n1.1.1.7 3\n1.1.1.8 # no newline",
+        new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+    assertThat(gaps(Table.BLOCKLIST)).isEmpty();
+  }
+
+  @Test
+  void anAddressInItsIpv6FormIsListedInBoth() {
+    RowList list = new RowList(null);
+    for (String line : List.of("::ffff:1.1.1.7", "::ffff:1.1.2.0/120", "::ffff:0:0/96")) {
+      new BlocklistParser("own").accept(line, () -> "", list);
+    }
+    assertThat(list.rows)
+        .map(row -> ((BlockedNetwork) row).network().toString())
+        .containsExactly(
+            "::ffff:1.1.1.7/128",
+            "1.1.1.7/32",
+            "::ffff:1.1.2.0/120",
+            "1.1.2.0/24",
+            "::ffff:0.0.0.0/96");
+  }
+
+  private List<String> gaps(Table table) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.covered(() -> Map.of(table, Period.ALWAYS)).getGapsList().stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
   }
 
   private void fetch(String reply) throws Exception {
