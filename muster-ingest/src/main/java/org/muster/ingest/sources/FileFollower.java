@@ -605,14 +605,17 @@ final class FileFollower implements Closeable {
     return Files.exists(live) && Files.size(live) > 0;
   }
 
-  /** One of a pattern's names may never get another file. */
+  /**
+   * One of a pattern's names may never get another file. Half a line shows that its writer is not
+   * done.
+   */
   private boolean hasEnded(OpenLog log) throws IOException {
     Fingerprint own = log.start().fingerprint();
     return isOfPattern
         && Files.notExists(live)
         && (log.isCompressed()
             || System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
-            || !Rotations.startingWith(own, rotations.list()).isEmpty()
+            || (log.restSoFar() == null && !Rotations.startingWith(own, rotations.list()).isEmpty())
             || Rotations.startingWith(own, rotations.strays()).isEmpty());
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SflowDatagrams;
@@ -60,6 +61,18 @@ class SequenceNumbersTest {
         .map(Gap::records)
         .containsExactlyInAnyOrder(
             lost == 0 ? new Long[0] : new Long[] {3 * lost, null, 2 * lost, null});
+  }
+
+  @Test
+  @ExpectedFailure("captured-sflow-has-no-sequence-gap")
+  void anSflowAgentIsTheSameInEachPacketOfACapture() {
+    SflowDecoder sflow = new SflowDecoder(found, found::lost);
+    for (int number : new int[] {7, 8, 11, 12}) {
+      byte[] datagram = SflowDatagrams.numbered(number, 1_000 * number);
+      sflow.decode("switch", "packet " + number, ByteBuffer.wrap(datagram), 0);
+    }
+    sflow.reportGaps(Long.MAX_VALUE);
+    assertThat(gaps()).hasSize(1);
   }
 
   @ParameterizedTest(name = "{0}")

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -54,6 +55,7 @@ class PatternFollowerTest {
   private @Nullable PatternFollower follower;
   private String pattern = "*.log";
   private LogFormat format = LogFormat.NETFILTER;
+  private Duration quietTime = Duration.ZERO;
   private int written;
   private long fileClock;
 
@@ -407,6 +409,50 @@ class PatternFollowerTest {
     assertComplete();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterThatPausesAmidALineLeavesNoGap(boolean restarts) throws Exception {
+    write("fw.log");
+    for (char next : FirewallLog.line("fw", written, written++).toCharArray()) {
+      append("fw.log", "" + next);
+      run();
+      if (restarts) {
+        stop();
+      }
+    }
+    assertComplete();
+  }
+
+  @Test
+  void norDoesOneThatEndsItsLineAfterARotation() throws Exception {
+    endALineAfterARotation(false);
+  }
+
+  @Test
+  @ExpectedFailure("half-a-line-left-a-false-gap")
+  void norOneThatEndsItOnceAnotherHasBegunTheNextFile() throws Exception {
+    endALineAfterARotation(true);
+  }
+
+  private void endALineAfterARotation(boolean nextFileHasLines) throws Exception {
+    quietTime = Duration.ofMillis(100);
+    write("fw.log");
+    String line = FirewallLog.line("fw", written, written++);
+    append("fw.log", line.substring(0, line.indexOf("PT=")));
+    run();
+    move("fw.log", "fw.log.1");
+    if (nextFileHasLines) {
+      write("fw.log");
+    }
+    Thread.sleep(quietTime.multipliedBy(6));
+    run();
+    append("fw.log.1", line.substring(line.indexOf("PT=")));
+    write("fw.log");
+    run();
+    Thread.sleep(quietTime.multipliedBy(2));
+    assertComplete();
+  }
+
   @Test
   void linesThatAFullDiskKeepsOutAreAGapUntilTheyAreStored() throws Exception {
     write("fw.log");
@@ -485,7 +531,7 @@ class PatternFollowerTest {
       follower =
           new PatternFollower(
               new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
-              new FollowedLogs(store, shown, memories, Duration.ZERO));
+              new FollowedLogs(store, shown, memories, quietTime));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
       if (!follower.isAmidRound()) {
