@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -54,6 +55,7 @@ class PatternFollowerTest {
   private @Nullable PatternFollower follower;
   private String pattern = "*.log";
   private LogFormat format = LogFormat.NETFILTER;
+  private Duration quietTime = Duration.ZERO;
   private int written;
   private long fileClock;
 
@@ -190,6 +192,63 @@ class PatternFollowerTest {
       run();
       write(rotated);
       assertComplete();
+      stop();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fw.log.2027-01-0#", "fw.2027-01-09_0#", "fw.0#-01-2027", "10.0.0.#-fw"})
+  void namesThatDifferAfterTheirLastDotAreLogsOfTheirOwn(String name) throws Exception {
+    pattern = "*";
+    for (String day : List.of("5", "6", "7", "4")) {
+      Files.setLastModifiedTime(write(name.replace("#", day)), FileTime.fromMillis(1_000));
+      if (written > 6) {
+        assertComplete();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fw.log.2027-01-0#, none, ''",
+    "fw.log.2027-01-0#, symbolic, fw.log",
+    "fw.log.2027-01-0#, symbolic, fw.log.current",
+    "fw-2027-01-0#.log, symbolic, fw-current.log",
+    "fw-2027-01-0#.log, symbolic, current.log",
+    "fw-2027-01-0#.log, hard, fw.log",
+    "fw-2027-01-0#.log, hard, fw-current.log",
+    "fw-2027-01-0#.log, hard, current.log"
+  })
+  void aDayIsNotStoredAgainWhenItIsCompressed(String name, String kind, String link)
+      throws Exception {
+    pattern = "*";
+    for (int round = 0; round < 6; round++) {
+      folder = Files.createDirectories(top.resolve(round + "/logs"));
+      int lag = 1 + round % 2;
+      int daysStopped = round / 2;
+      for (int day = 1; day <= 5; day++) {
+        Path today = write(name.replace("#", "" + day));
+        if (!kind.equals("none")) {
+          Files.deleteIfExists(folder.resolve(link));
+          if (kind.equals("hard")) {
+            Files.createLink(folder.resolve(link), today);
+          } else {
+            Files.createSymbolicLink(folder.resolve(link), today);
+          }
+        }
+        if (day > lag) {
+          String old = name.replace("#", "" + (day - lag));
+          compress(old, old + ".gz");
+        }
+        if (daysStopped < 2 || day % 2 == 1) {
+          assertComplete();
+          write(name.replace("#", "" + day));
+          assertComplete();
+        }
+        if (daysStopped > 0) {
+          stop();
+        }
+      }
       stop();
     }
   }
@@ -350,6 +409,50 @@ class PatternFollowerTest {
     assertComplete();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterThatPausesAmidALineLeavesNoGap(boolean restarts) throws Exception {
+    write("fw.log");
+    for (char next : FirewallLog.line("fw", written, written++).toCharArray()) {
+      append("fw.log", "" + next);
+      run();
+      if (restarts) {
+        stop();
+      }
+    }
+    assertComplete();
+  }
+
+  @Test
+  void norDoesOneThatEndsItsLineAfterARotation() throws Exception {
+    endALineAfterARotation(false);
+  }
+
+  @Test
+  @ExpectedFailure("half-a-line-left-a-false-gap")
+  void norOneThatEndsItOnceAnotherHasBegunTheNextFile() throws Exception {
+    endALineAfterARotation(true);
+  }
+
+  private void endALineAfterARotation(boolean nextFileHasLines) throws Exception {
+    quietTime = Duration.ofMillis(100);
+    write("fw.log");
+    String line = FirewallLog.line("fw", written, written++);
+    append("fw.log", line.substring(0, line.indexOf("PT=")));
+    run();
+    move("fw.log", "fw.log.1");
+    if (nextFileHasLines) {
+      write("fw.log");
+    }
+    Thread.sleep(quietTime.multipliedBy(6));
+    run();
+    append("fw.log.1", line.substring(line.indexOf("PT=")));
+    write("fw.log");
+    run();
+    Thread.sleep(quietTime.multipliedBy(2));
+    assertComplete();
+  }
+
   @Test
   void linesThatAFullDiskKeepsOutAreAGapUntilTheyAreStored() throws Exception {
     write("fw.log");
@@ -428,7 +531,7 @@ class PatternFollowerTest {
       follower =
           new PatternFollower(
               new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
-              new FollowedLogs(store, shown, memories, Duration.ZERO));
+              new FollowedLogs(store, shown, memories, quietTime));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
       if (!follower.isAmidRound()) {
