@@ -10,6 +10,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A day that a link had led to was stored again when it was compressed](linked-day-was-stored-again.md)
+- [Daily files were taken for rotations of each other](days-were-rotations-of-each-other.md)
 - [A twin of the other release stopped the real site](twin-of-0-2-0-stopped-the-site.md)
 - [Erased rows with wrong times kept true records of those times out](misdated-erased-rows-barred-true-ones.md)
 - [A replacement that was cut short was carried out](cut-replacement-took-rows.md)
@@ -133,6 +135,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A line whose time was in another form was dated now](time-in-another-form-was-dated-now.md)
 - [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
 - [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
 - [The shell went on with an earlier answer or list after a failed `\fetch` or `\attach`](shell-went-on-after-a-failed-fetch.md)
@@ -486,6 +489,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A blocklist that was known to be incomplete gave an all-clear](incomplete-blocklist-gave-an-all-clear.md)
+- [Half a line at a rotation left a false gap](half-a-line-left-a-false-gap.md)
+- [An imported sFlow capture has no sequence gap](captured-sflow-has-no-sequence-gap.md)
+- [A blocklist's entry meant more than was stored](blocklist-entry-meant-more.md)
 - [A subnet was compared with another length without a warning](subnet-of-another-length-got-no-warning.md)
 - [A replay was refused for a blocklist that it never read](replay-needed-a-blocklist-that-it-never-read.md)
 - [A question with long lists got its reply late](long-lists-got-a-late-reply.md)
