@@ -135,6 +135,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A site whose handshakes were slow declared that it could not be dialled](slow-handshake-closed-an-open-port.md)
 - [A line whose time was in another form was dated now](time-in-another-form-was-dated-now.md)
 - [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
 - [A tick that was made up read up to the present](past-tick-read-up-to-the-present.md)
@@ -489,6 +490,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A roll call that was not held looked like a majority, and links took every file descriptor](declined-roll-call-looked-like-a-majority.md)
 - [A blocklist that was known to be incomplete gave an all-clear](incomplete-blocklist-gave-an-all-clear.md)
 - [Half a line at a rotation left a false gap](half-a-line-left-a-false-gap.md)
 - [An imported sFlow capture has no sequence gap](captured-sflow-has-no-sequence-gap.md)

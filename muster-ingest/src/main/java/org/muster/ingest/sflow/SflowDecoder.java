@@ -94,7 +94,7 @@ public final class SflowDecoder {
         ByteBuffer copy = recent.takeCopy(sender, datagrams, timeMillis);
         isCopy = copy != null;
         if (copy != null) {
-          samples(place, header(place, copy, timeMillis), copy, timeMillis);
+          samples(place, header(sender, copy, timeMillis), copy, timeMillis);
         } else {
           datagram(sender, place, datagrams, timeMillis);
         }
@@ -106,7 +106,7 @@ public final class SflowDecoder {
 
   private void datagram(String sender, String place, ByteBuffer bytes, long timeMillis) {
     int start = bytes.position();
-    long samples = header(place, bytes, timeMillis);
+    long samples = header(sender, bytes, timeMillis);
     try {
       samples(place, samples, bytes, timeMillis);
     } finally {

@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SflowDatagrams;
@@ -64,7 +63,6 @@ class SequenceNumbersTest {
   }
 
   @Test
-  @ExpectedFailure("captured-sflow-has-no-sequence-gap")
   void anSflowAgentIsTheSameInEachPacketOfACapture() {
     SflowDecoder sflow = new SflowDecoder(found, found::lost);
     for (int number : new int[] {7, 8, 11, 12}) {
