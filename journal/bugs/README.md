@@ -490,6 +490,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [Peers that were starved together made more work for one another](starved-peers-made-work-for-one-another.md)
 - [A roll call that was not held looked like a majority, and links took every file descriptor](declined-roll-call-looked-like-a-majority.md)
 - [A blocklist that was known to be incomplete gave an all-clear](incomplete-blocklist-gave-an-all-clear.md)
 - [Half a line at a rotation left a false gap](half-a-line-left-a-false-gap.md)

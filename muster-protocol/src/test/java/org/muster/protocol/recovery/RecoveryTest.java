@@ -208,6 +208,27 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("slow-disk-multiplied-its-own-work")
+  void slowDisksDrawNoMoreFramesThanQuickOnes() {
+    roster = SeededPact.of(48).roster();
+    startPact();
+    world.runFor(60_000);
+    long quick = framesInTwoMinutesOfBatches();
+    sites.values().forEach(site -> site.host.loop().slowDisk(4_000));
+
+    assertThat(framesInTwoMinutesOfBatches()).isLessThanOrEqualTo(quick);
+  }
+
+  private long framesInTwoMinutesOfBatches() {
+    long before = world.network().framesDelivered();
+    for (int batch = 0; batch < 12; batch++) {
+      sites.values().forEach(Site::beginToIngest);
+      world.runFor(10_000);
+    }
+    return world.network().framesDelivered() - before;
+  }
+
+  @Test
   void aNoteThatIsStillBeingWrittenConfirmsNothing() {
     Site site = startPact();
     site.witnesses().forEach(witness -> witness.host.loop().slowDisk(2_000));
