@@ -65,7 +65,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [backups.md](backups.md): copying a store while it is being written
 - [installing.md](installing.md): the package, and a rolling upgrade between two real builds
 - [starting-together.md](starting-together.md): why 3,000 sites could not start at once
-- [A pact that is starved together](starved-together.md)
+- [starved-together.md](starved-together.md): why 3,000 sites on one machine refuse questions under churn
 - [arriving-under-load.md](arriving-under-load.md): where a newcomer's 23 seconds went
 - [founding.md](founding.md): founding is an act, and not a file
 - [encrypting-relayed-frames.md](encrypting-relayed-frames.md): hiding rows from relays
