@@ -27,7 +27,7 @@ Both runs had all those changes, and seed 6101.
 | ready after | what followed |
 | --- | --- |
 | 159 s | The referee's own 3,000 threads took 23 cores, in the kernel, so it sent few batches and its faults came late. Questions took 1.4 to 7 s after the first four. The run was stopped, and proves nothing about churn |
-| 122 s | Python's switch interval was raised to 0.2 s, which kept the referee quiet. The first seven questions took 11 to 17 s. After three processes had been killed, the next were refused. Other work began on the machine during this run |
+| 122 s | Python's switch interval was raised to 0.2 s, which kept the referee quiet. The first seven questions took 11 to 17 s. After three processes had been killed, most were refused: 8 of the 17 that were owed got an answer. The checks of rows, manifests, deadlines and durability passed. Other work began on the machine during this run |
 
 Late in the second run, the loops took 22 cores, and probes were the largest part of their profile. 2,549 threads waited to sync an audit log.
 
