@@ -19,6 +19,9 @@ final class Task<T> implements Workers.Work {
 
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
+  /** How often a step is tried in the last lane, if others have the store's memory. */
+  private static final int TRIES_IN_A_CROWD = 3;
+
   interface Calculation<T> {
     T compute(Workspace workspace) throws SQLException, IOException;
   }
@@ -70,17 +73,24 @@ final class Task<T> implements Workers.Work {
 
   /**
    * A step that lacks memory is repeated in the later lanes. That also serves one which only found
-   * the store's memory taken by others, or the store being opened anew for a batch.
+   * the store's memory taken by others, or the store being opened anew for a batch. One that is
+   * crowded out time after time is shed, since it may well fit later.
    */
   private T computeInEnoughMemory(Workspace workspace) throws SQLException, IOException {
     JobMemory memory = JobMemory.current();
+    int crowdedTries = 0;
     while (true) {
       long bytes = memory.bytes();
       try {
         return calculation.compute(workspace);
       } catch (SQLException e) {
         if (!DuckDbErrors.mayPass(e) || !memory.growTo(bytes + 1)) {
-          throw e;
+          if (!DuckDbErrors.wasCrowdedOut(e)) {
+            throw e;
+          }
+          if (++crowdedTries == TRIES_IN_A_CROWD) {
+            throw new NoRoomException(DuckDbErrors.reason(e));
+          }
         }
         workspace.giveMemoryBack();
         workspace.tidy();

@@ -42,6 +42,7 @@ final class Database {
   private final DuckDBConnection origin;
   private final DuckDBConnection writer;
   private final ConnectionPool readers;
+  private final Company company = new Company();
 
   /**
    * Keeps a reading from beginning while a commit or a checkpoint runs. A checkpoint that finds no
@@ -143,6 +144,7 @@ final class Database {
     try {
       // After a failed commit, DuckDB's memory can hold half of the transaction.
       database.execute("PRAGMA disable_checkpoint_on_shutdown");
+      database.execute(DuckDbSettings.limitingSpillsTo("1000TB"));
       return database;
     } catch (SQLException | RuntimeException e) {
       database.abandon();
@@ -279,14 +281,24 @@ final class Database {
     equipped = true;
   }
 
-  /** Runs statements that only read, in one transaction on a borrowed connection. */
-  void read(Connection connection, SqlWork statements) throws SQLException {
+  Company company() {
+    return company;
+  }
+
+  /**
+   * Runs statements that only read, in one transaction on a borrowed connection. They are said to
+   * lack memory only if their party had the database to itself.
+   */
+  void read(Object party, Connection connection, SqlWork statements) throws SQLException {
     while (!Uninterruptibles.tryLockUninterruptibly(readings.readLock(), CHECK_PAUSE_EVERY)) {
       Interruption.check();
     }
-    try {
+    Company.Visit visit = company.enter(party);
+    try (visit) {
       beginAndRun(connection, statements);
       rollBack(connection);
+    } catch (SQLException e) {
+      throw visit.wasAlone() ? e : DuckDbErrors.inCompany(e);
     } finally {
       readings.readLock().unlock();
     }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -15,6 +16,8 @@ public final class DuckDbErrors {
 
   private static final Pattern NO_MEMORY =
       Pattern.compile("Out of Memory|could not allocate|failed to (allocate|pin)");
+
+  private static final String CROWDED_OUT = "Other work has the store's memory just now.";
 
   private DuckDbErrors() {}
 
@@ -40,7 +43,21 @@ public final class DuckDbErrors {
 
   /** Whether a statement lacked memory, or its store was opened anew while it ran. */
   public static boolean mayPass(Throwable failure) {
-    return lacksMemory(failure) || reason(failure).equals(ConnectionPool.CLOSED);
+    return lacksMemory(failure)
+        || wasCrowdedOut(failure)
+        || reason(failure).equals(ConnectionPool.CLOSED);
+  }
+
+  /** What a failure means if other work shared the store's memory. */
+  static SQLException inCompany(SQLException failure) {
+    // Muster's own limits on a job begin so, and company does not change them.
+    return lacksMemory(failure) && !reason(failure).startsWith("Out of Memory:")
+        ? new SQLException(CROWDED_OUT, failure)
+        : failure;
+  }
+
+  public static boolean wasCrowdedOut(Throwable failure) {
+    return reason(failure).equals(CROWDED_OUT);
   }
 
   public static boolean lacksMemory(Throwable failure) {

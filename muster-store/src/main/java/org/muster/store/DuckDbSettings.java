@@ -75,6 +75,14 @@ public final class DuckDbSettings {
   }
 
   /**
+   * Without this statement, the limit stays at the room that the disk had at the first spill.
+   * DuckDB 1.5.6 reports a limit that it was opened with, but does not apply it.
+   */
+  public static String limitingSpillsTo(String size) {
+    return "SET max_temp_directory_size = '" + size + "'";
+  }
+
+  /**
    * Removes what an earlier database has left of the folder that a new one will spill to. If DuckDB
    * has not made that folder itself, it aborts the process when it closes and cannot delete a file
    * there.

@@ -125,7 +125,8 @@ final class ReopeningDatabase implements Closeable {
 
   private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
     Database database = current.database();
-    try (FileLock lock = folder.tryLockForCheckpoints()) {
+    try (FileLock lock = folder.tryLockForCheckpoints();
+        var _ = database.company().enter(this)) {
       database.prepareToWrite(lock == null);
       T result = work.run(current);
       note(new ConfirmedBatches(pins.newest().sequence()));

@@ -69,7 +69,7 @@ final class Reorganiser {
     Database database = storage.current().database();
     try {
       Connection connection = database.readers().borrow();
-      try {
+      try (var _ = database.company().enter(this)) {
         database.beginAndRun(connection, () -> reorganisation.run(connection));
         storage.exclusivelyOnce(open -> commitMove(open, database, connection));
       } finally {

@@ -42,6 +42,9 @@ public final class Snapshot implements AutoCloseable {
   private final Runnable release;
   private boolean closed;
 
+  /** Shared with its duplicates, which work for the same question. */
+  private Object party = new Object();
+
   Snapshot(
       String site,
       Head head,
@@ -130,7 +133,8 @@ public final class Snapshot implements AutoCloseable {
   public void read(Reading reading) throws SQLException {
     // Taken before the transaction begins, so none is missed whose rows that can still see.
     List<Tombstone> honoured = tombstones.upTo(head.withdrawalSequence());
-    database.read(connection, () -> reading.run(new TableReader(connection, head, honoured)));
+    database.read(
+        party, connection, () -> reading.run(new TableReader(connection, head, honoured)));
   }
 
   /**
@@ -151,7 +155,9 @@ public final class Snapshot implements AutoCloseable {
 
   /** The same snapshot with a connection of its own, for another thread. It must be closed too. */
   public Snapshot duplicate() throws StoreException {
-    return twin.open();
+    Snapshot duplicate = twin.open();
+    duplicate.party = party;
+    return duplicate;
   }
 
   @Override

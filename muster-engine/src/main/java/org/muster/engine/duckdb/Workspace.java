@@ -258,13 +258,13 @@ public final class Workspace implements AutoCloseable {
       limitBytes = StatementMemory.usualLimit();
       Properties settings = DuckDbSettings.of(1, limitBytes + "B");
       settings.setProperty("temp_directory", clearedSpillDirectory());
-      settings.setProperty("max_temp_directory_size", SPILL_LIMIT);
 
       DuckDBConnection opened =
           (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
       try (Statement statement = opened.createStatement()) {
         AddedFunctions.register(opened);
         statement.execute(DuckDbSettings.FOR_QUESTIONS);
+        statement.execute(DuckDbSettings.limitingSpillsTo(SPILL_LIMIT));
         statement.execute(
             "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
                 + " SET lock_configuration = true");
