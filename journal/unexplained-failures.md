@@ -23,3 +23,6 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | A 429 came 1.01 s late in `checks/run --seed 1`, at 9550106e6 | It was during the fault `starve`, with a build on the same cores. That peer's timer for another question fired 0.7 s late then, so the process stood still. Nothing else broke |
 | `chaos overload` had 241 misses that were no prompt 429, at 9550106e6 | It kept 12.5 of 14.1 answers a second. About 140 fit [a burst's late 429s](bugs/first-burst-is-turned-away-late.md). The others came late in one flood, and were not traced |
 | A followed file had 232,000 of 324,640 lines after 30 s in `checks/limits`, at 9550106e6 | The cores were full, and the machine's disk stalled. The same pact later had each line once |
+| Three 503s on the PostgreSQL port came 1.4 to 2.4 s late, with seed 7368 of the check of promises | [Preparing was not counted](bugs/preparing-was-outside-the-deadline.md), which fits 0.6 to 1.6 s of each. But that time may have passed before the socket was read, which that port still does not count. The other 0.6 to 0.9 s passed within the peers' own count |
+| A second peer logged nothing and had not exited after 40 s, in that run | It was still starting. By its files' access times, it read its configuration after 35 s and its store after 40, so it had dialled nobody. Other peers served after 24 to 30 s. It alone shared the checker's scheduling group, which is inferred to be the difference |
+| A joiner was ready after 49 s, where 45 are allowed, in that run | All three joiners took 38 or 39 s to serve, and measured themselves as slowed 15 to 18 times. The late one had logged its joining by then. Why it needed 11 s more to be ready, and the others at most 3, is unknown |

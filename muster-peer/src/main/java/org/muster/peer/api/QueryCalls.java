@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import static org.muster.peer.api.Questions.Question.PROMPT;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -28,9 +29,6 @@ import org.muster.sql.explain.TooExpensive;
 
 /** The HTTP calls that ask a question, watch it, cancel it, and fetch an answer again. */
 public final class QueryCalls {
-
-  /** A question that is read this soon keeps the very terms that it was asked with. */
-  private static final Duration PROMPT = Duration.ofMillis(250);
 
   private final Questions questions;
   private final LargeRequests large;
@@ -93,7 +91,7 @@ public final class QueryCalls {
             Duration taken =
                 since(arrivedAt)
                     .minusMillis(question.isLocal() ? 0 : presumedWaitMillis.getAsLong());
-            ask(exchange, taken.compareTo(PROMPT) < 0 ? question : question.after(taken));
+            ask(exchange, question.readAfter(taken));
           }
         });
   }

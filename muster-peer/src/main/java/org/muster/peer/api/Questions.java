@@ -80,6 +80,13 @@ public interface Questions {
       return under(terms.toBuilder().setDeadlineMillis(left).build());
     }
 
+    /** A question that is read this soon keeps the very terms that it was asked with. */
+    static final Duration PROMPT = Duration.ofMillis(250);
+
+    public Question readAfter(Duration taken) {
+      return taken.compareTo(PROMPT) < 0 ? this : after(taken);
+    }
+
     public Question under(Terms others) {
       return new Question(analyst, sql, asOfMillis, others, lists, isLocal, warnings);
     }

@@ -75,7 +75,10 @@ final class QueryProtocol {
   /** Throws an SqlError only if the connection must end. */
   void handle(Incoming message) throws IOException, SqlError {
     memory.awaitClient();
+    // The time between messages is the client's own.
+    interpreter.spent().start();
     obey(message);
+    interpreter.spent().stop();
     makeRoom(0);
     memory.awaitClient();
   }
@@ -91,7 +94,7 @@ final class QueryProtocol {
         case 'P' -> parse(message);
         case 'B' -> bind(message);
         case 'D' -> describe(message.character(), message.text());
-        case 'E' -> portal(message.text()).execute(message.int32());
+        case 'E' -> execute(portal(message.text()), message.int32());
         case 'C' -> close(message.character(), message.text());
         case 'H' -> output.flush();
         case 'S' -> {}
@@ -111,6 +114,7 @@ final class QueryProtocol {
 
   private void endRequest() throws IOException {
     skipping = false;
+    interpreter.spent().reset().start();
     try {
       interpreter.endOfRequest();
     } catch (SqlError error) {
@@ -141,8 +145,13 @@ final class QueryProtocol {
       } catch (SqlError error) {
         throw error.after(sql.codePointCount(0, sql.indexOf(statement.toString())));
       }
-      portal.execute(0);
+      execute(portal, 0);
     }
+  }
+
+  private void execute(Portal portal, int limit) throws IOException, SqlError {
+    portal.execute(limit);
+    interpreter.spent().reset().start();
   }
 
   private void parse(Incoming message) throws IOException, SqlError {
@@ -328,6 +337,7 @@ final class QueryProtocol {
     private Result run(SqlText query) throws SqlError {
       memory.awaitPeer();
       Result computed = interpreter.run(query, lists);
+      interpreter.spent().reset().start();
       memory.awaitClient();
       makeRoom(bytesOfRequest + computed.bytes());
       return computed;

@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -659,6 +660,39 @@ class PostgresServerTest {
   @Test
   void bindingParametersHasADeadline() throws IOException {
     assertThat(bindManyParameters("1ms")).contains("could not plan the question by its deadline");
+  }
+
+  @Test
+  void preparingAQuestionCountsAgainstItsDeadlineAndNoOther() throws IOException {
+    pact.fetches = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+    describeAndAskTwice("20s");
+
+    assertThat(pact.asked).hasSize(2);
+    assertThat(pact.asked.getFirst().terms().getDeadlineMillis()).isLessThanOrEqualTo(18_000);
+    assertThat(pact.asked.getLast().terms().getDeadlineMillis()).isGreaterThan(18_000);
+  }
+
+  @Test
+  void describingWaitsForAnEarlierAnswerOnlyUntilTheDeadline() throws IOException {
+    pact.fetches = CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS);
+
+    assertThat(describeAndAskTwice("500ms")).containsAnyOf("No copy", "by its deadline");
+  }
+
+  private String describeAndAskTwice(String deadline) throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('Q', "SET statement_timeout = '%s'\0".formatted(deadline));
+      client.readUntil('Z');
+      client.send('P', "\0SELECT port FROM muster_answer('answer_as_list')\0\0\0");
+      client.send('D', "S\0");
+      for (int round = 0; round < 2; round++) {
+        client.send('B', "\0".repeat(8));
+        client.send('D', "P\0");
+        client.send('E', "\0".repeat(5));
+      }
+      client.send('S', "");
+      return client.readUntil('Z');
+    }
   }
 
   private String bindManyParameters(String deadline) throws IOException {

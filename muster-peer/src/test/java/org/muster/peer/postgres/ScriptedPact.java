@@ -43,6 +43,7 @@ final class ScriptedPact implements Questions {
 
   final BlockingDeque<Question> asked = new LinkedBlockingDeque<>();
   final CompletableFuture<Verdict> slow = new CompletableFuture<>();
+  volatile Executor fetches = Runnable::run;
 
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
@@ -77,7 +78,7 @@ final class ScriptedPact implements Questions {
   @Override
   public <T> CompletableFuture<Optional<T>> fetch(
       String id, Executor threads, Function<ByteString, T> reader) {
-    return textOf(id).thenApply(text -> text.map(reader));
+    return textOf(id).thenApplyAsync(text -> text.map(reader), fetches);
   }
 
   private CompletableFuture<Optional<ByteString>> textOf(String id) {

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import com.google.common.base.Stopwatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class Interpreter {
   private final SiteBudgets budgets;
   private final Catalogue catalogue;
   private final Cursors cursors = new Cursors();
+  private final Stopwatch spent = Stopwatch.createUnstarted();
 
   /** The analyst is the token's holder; the database is whatever the client called it. */
   public Interpreter(
@@ -37,8 +39,13 @@ public final class Interpreter {
       String database) {
     this.budgets = budgets;
     this.session = new SessionCommands(settings);
-    this.pact = new PactQuestions(questions, local, settings, analyst);
+    this.pact = new PactQuestions(questions, local, settings, analyst, spent);
     this.catalogue = new Catalogue(pact, settings, cursors, analyst.name(), database);
+  }
+
+  /** The time spent on the present statement, which counts against its deadline. */
+  public Stopwatch spent() {
+    return spent;
   }
 
   public Cursors cursors() {

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,12 +50,15 @@ final class PactQuestions {
   private final LocalPlans local;
   private final Settings settings;
   private final Caller analyst;
+  private final Stopwatch spent;
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
   private boolean isPreparing;
   private volatile boolean isAbandoned;
 
-  PactQuestions(Questions questions, LocalPlans local, Settings settings, Caller analyst) {
+  PactQuestions(
+      Questions questions, LocalPlans local, Settings settings, Caller analyst, Stopwatch spent) {
+    this.spent = spent;
     this.questions = questions;
     this.local = local;
     this.settings = settings;
@@ -103,7 +107,7 @@ final class PactQuestions {
     List<AttachedList> all = new ArrayList<>(lists);
     try {
       for (String id : AnswerReferences.idsIn(sql)) {
-        all.add(fetch(id, RecentTables::read).list());
+        all.add(fetch(id, millisLeft(), RecentTables::read).list());
         Attachments.check(all);
         OpenQuestions.OF_THIS_PROCESS.hold(List.of(all.getLast()), 0, planned);
       }
@@ -139,7 +143,7 @@ final class PactQuestions {
     CompletableFuture<Void> planning = new CompletableFuture<>();
     var _ =
         planning
-            .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
+            .orTimeout(millisLeft(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> interruption.request());
     begin(planning);
     isPreparing = true;
@@ -156,6 +160,10 @@ final class PactQuestions {
       isPreparing = false;
       planning.complete(null);
     }
+  }
+
+  private long millisLeft() throws SqlError {
+    return Math.max(1, settings.terms().getDeadlineMillis() - spent.elapsed().toMillis());
   }
 
   Result ask(SqlText statement, List<AttachedList> lists) throws SqlError {
@@ -175,7 +183,7 @@ final class PactQuestions {
             settings.terms(),
             lists,
             settings.isLocal());
-    return switch (await(questions.ask(question))) {
+    return switch (await(questions.ask(question.readAfter(spent.elapsed())))) {
       case Verdict.Answered(ByteString json) -> {
         PackedRows rows = parse(json);
         lastAnswerId = rows.answer().id();
@@ -261,6 +269,7 @@ final class PactQuestions {
                         State.INVALID_VALUE, "There is no last answer here, so give an ID."));
     return fetch(
         id,
+        Questions.MAX_DEADLINE_MILLIS,
         json -> {
           try {
             return PackedRows.parse(json);
@@ -270,11 +279,14 @@ final class PactQuestions {
         });
   }
 
-  private <T> T fetch(String id, Function<ByteString, T> reader) throws SqlError {
+  private <T> T fetch(String id, long millis, Function<ByteString, T> reader) throws SqlError {
     if (!questions.isAnswerId(id)) {
       throw new SqlError(State.INVALID_VALUE, "'" + id + "' is not an answer's ID.");
     }
-    return await(questions.fetch(id, Thread::startVirtualThread, reader))
+    return await(
+            questions
+                .fetch(id, Thread::startVirtualThread, reader)
+                .completeOnTimeout(Optional.empty(), millis, TimeUnit.MILLISECONDS))
         .orElseThrow(
             () ->
                 new SqlError(
