@@ -674,9 +674,11 @@ class PostgresServerTest {
 
   @Test
   void describingWaitsForAnEarlierAnswerOnlyUntilTheDeadline() throws IOException {
-    pact.fetches = CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS);
+    pact.fetches = CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS);
+    long startNanos = System.nanoTime();
 
     assertThat(describeAndAskTwice("500ms")).containsAnyOf("No copy", "by its deadline");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
   }
 
   private String describeAndAskTwice(String deadline) throws IOException {
