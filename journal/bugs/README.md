@@ -490,6 +490,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [On the PostgreSQL port, preparing a question did not count against its deadline](preparing-was-outside-the-deadline.md)
+- [After a full disk, large questions got a 422 until a restart](full-disk-limited-later-spills.md)
+- [A question that fits got a 422 when others ran beside it](crowded-store-gave-a-422.md)
 - [Peers that were starved together made more work for one another](starved-peers-made-work-for-one-another.md)
 - [A roll call that was not held looked like a majority, and links took every file descriptor](declined-roll-call-looked-like-a-majority.md)
 - [A blocklist that was known to be incomplete gave an all-clear](incomplete-blocklist-gave-an-all-clear.md)
