@@ -159,18 +159,7 @@ public final class ErasedRows {
             transaction,
             Stream.concat(
                 Streams.stream(batch.rows()), batch.remarks().stream().flatMap(LogBatch::rowsOf)));
-    if (erased.barred.isEmpty()) {
-      return batch;
-    }
-    LogBatch rest = batch.without(erased::includes);
-    List<Remark> remarks = new ArrayList<>(rest.remarks());
-    Streams.stream(rest.rows())
-        .filter(erased::mayInclude)
-        .forEach(
-            row ->
-                remarks.add(
-                    new HeldRecord(HoldCause.POSSIBLY_ERASED, "", row.toString(), List.of(row))));
-    return rest.without(erased::mayInclude).withRemarks(remarks);
+    return erased.barred.isEmpty() ? batch : batch.lessErased(erased::includes, erased::mayInclude);
   }
 
   /**

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -66,8 +67,18 @@ public record LogBatch(
     return new LogBatch(table, rows, key, bookmark, List.copyOf(remarks), origin);
   }
 
+  /** Leaves out the rows that were erased, and holds those that may have been. */
+  LogBatch lessErased(Predicate<Row> surely, Predicate<Row> possibly) {
+    LogBatch rest = without(surely);
+    List<Remark> all = new ArrayList<>(rest.remarks());
+    for (Row row : Iterables.filter(rest.rows(), possibly::test)) {
+      all.add(new HeldRecord(HoldCause.POSSIBLY_ERASED, "", row.toString(), List.of(row)));
+    }
+    return rest.without(possibly).withRemarks(all);
+  }
+
   /** Leaves out some rows, and the held records that would give any of them. */
-  LogBatch without(Predicate<Row> unwanted) {
+  private LogBatch without(Predicate<Row> unwanted) {
     return new LogBatch(
         table,
         Iterables.filter(rows, row -> !unwanted.test(row)),

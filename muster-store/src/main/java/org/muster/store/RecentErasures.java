@@ -14,32 +14,57 @@ import org.muster.store.WithdrawalMessages.SavedWithdrawal;
  * it.
  */
 public final class RecentErasures {
-  private final Map<IpAddress, Long> erasedAtMillis = new ConcurrentHashMap<>();
+  /** The wall clock may lose so much against the monotonic one without having been set. */
+  private static final long DRIFT_MILLIS = 1_000;
 
-  void note(SavedWithdrawal committed) {
-    if (!committed.getAddress().isEmpty()) {
-      erasedAtMillis.put(
-          IpAddress.of(committed.getAddress().toByteArray()), committed.getClockMillis());
+  private record Erasure(long clockMillis, long notedNanos) {
+    /** If the clock has been set back since, only the latest possible time is known. */
+    long until(boolean surely) {
+      long noted = System.currentTimeMillis() - (System.nanoTime() - notedNanos) / 1_000_000;
+      if (clockMillis <= noted + DRIFT_MILLIS) {
+        return clockMillis;
+      }
+      return surely ? Head.NEVER : noted;
     }
   }
 
-  /** Leaves out the records that are dated before their address's erasure. For a transaction. */
+  private final Map<IpAddress, Erasure> erasures = new ConcurrentHashMap<>();
+
+  void note(SavedWithdrawal committed) {
+    if (!committed.getAddress().isEmpty()) {
+      erasures.put(
+          IpAddress.of(committed.getAddress().toByteArray()),
+          new Erasure(committed.getClockMillis(), System.nanoTime()));
+    }
+  }
+
+  /**
+   * Leaves out the records that are dated before their address's erasure, and holds those that may
+   * be. For a transaction.
+   */
   public LogBatch applyTo(LogBatch batch) {
-    return erasedAtMillis.isEmpty() ? batch : batch.without(this::reach);
+    return erasures.isEmpty() ? batch : batch.lessErased(row -> reach(row, true), this::reach);
   }
 
   public boolean reach(Row row) {
+    return reach(row, false);
+  }
+
+  private boolean reach(Row row, boolean surely) {
     return switch (row) {
-      case Flow flow -> flow.timeMillis() <= erasedAt(flow.source(), flow.destination());
+      case Flow flow -> reach(flow.timeMillis(), surely, flow.source(), flow.destination());
       case FirewallEvent event ->
-          event.timeMillis() <= erasedAt(event.source(), event.destination());
+          reach(event.timeMillis(), surely, event.source(), event.destination());
       case BlockedNetwork _ -> false;
     };
   }
 
-  private long erasedAt(IpAddress one, IpAddress other) {
-    return Math.max(
-        erasedAtMillis.getOrDefault(one, Head.NEVER),
-        erasedAtMillis.getOrDefault(other, Head.NEVER));
+  private boolean reach(long millis, boolean surely, IpAddress... ends) {
+    for (IpAddress end : ends) {
+      if (erasures.get(end) instanceof Erasure erasure && millis <= erasure.until(surely)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

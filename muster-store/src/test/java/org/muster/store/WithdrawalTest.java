@@ -433,6 +433,29 @@ class WithdrawalTest {
         .hasSize(1);
   }
 
+  @Test
+  void norDoesOneThatWasAheadDuringIt(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress erased = IpAddress.parse("::7");
+    store.withdraw(Withdrawal.ofAddress(erased));
+    long ahead = System.currentTimeMillis() + 86_400_000;
+    var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+    saved.getWithdrawalsBuilder(0).setAtMillis(ahead).setClockMillis(ahead);
+    Files.write(journal, saved.build().toByteArray());
+    store.withdrawals().open(journal);
+    long now = System.currentTimeMillis();
+    List<Flow> rows =
+        LongStream.of(now - 600_000, now + 1_000)
+            .mapToObj(time -> new Flow(time, 5, erased, erased, null, null, 1, 1, 1, null))
+            .toList();
+
+    store.append(store.recentErasures().applyTo(LogBatch.of(Table.FLOWS, rows)));
+
+    assertThat(count(store, Table.FLOWS)).isOne();
+    assertThat(store.head().heldRecords()).isOne();
+  }
+
   private void openOnAFullDisk() throws StoreException {
     close();
     store = SiteStore.open(folder, "site", new StoreLimits(512, 1, Long.MAX_VALUE), List.of());
