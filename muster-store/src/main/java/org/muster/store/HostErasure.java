@@ -11,19 +11,18 @@ import org.muster.core.schema.IpAddress;
 /**
  * The erasure of a host, which some sensors log by its IPv4 address and others by the IPv6-mapped
  * form. The form that was not named takes a batch of its own, if any row has it.
- *
- * @param receipt that of the last batch
  */
-public record HostErasure(Receipt receipt, long rows) {
+public final class HostErasure {
+  private HostErasure() {}
+
   /** Erases the host. */
-  public static HostErasure of(IpAddress address, SiteStore store) throws StoreException {
+  public static Receipt of(IpAddress address, SiteStore store) throws StoreException {
     IpAddress other = address.otherForm().orElse(null);
-    long rows =
+    Receipt first =
         other != null && isLogged(other, store)
-            ? store.withdraw(Withdrawal.ofAddress(other)).withdrawnRows()
-            : 0;
-    Receipt last = store.withdraw(Withdrawal.ofAddress(address));
-    return new HostErasure(last, rows + last.withdrawnRows());
+            ? store.withdraw(Withdrawal.ofAddress(other))
+            : Receipt.unchanged(store.head());
+    return first.and(store.withdraw(Withdrawal.ofAddress(address)));
   }
 
   /** A pattern for an IPv6 address with any leading zeros, and any run of zeros left out. */

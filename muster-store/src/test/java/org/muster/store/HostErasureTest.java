@@ -27,7 +27,7 @@ class HostErasureTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(LogBatch.of(Table.FLOWS, rows));
 
-      assertThat(HostErasure.of(IpAddress.parse(named), store).rows()).isEqualTo(2);
+      assertThat(HostErasure.of(IpAddress.parse(named), store).withdrawnRows()).isEqualTo(2);
     }
   }
 

@@ -162,7 +162,7 @@ public final class BatchCalls {
     whenDone(
         call.exchange(),
         logs.change(store -> HostErasure.of(host, store)),
-        done -> call.exchange().reply(Replies.receipt(done.receipt()).put("rows", done.rows())));
+        done -> call.exchange().reply(Replies.receipt(done).put("rows", done.withdrawnRows())));
   }
 
   private void withdraw(Call call, Withdrawal withdrawal) {
