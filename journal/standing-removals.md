@@ -19,7 +19,7 @@ Rows that a client posts to a table are never barred. Lines that state no time a
 ## Which lines a withdrawal keeps out
 
 A line's text alone would also bar a retried packet's equal line. So it has two hashes, in 16 bytes: its text with its number, and its text with its values.
-A replacement leaves only the second, so that a follower whose zone was corrected may store the line. Batches of 0.1.0 have no hashes, and leave no bars.
+A replacement leaves only the second, so that a follower whose zone was corrected may store the line. A third hash names its source. Batches of 0.1.0 have no hashes, and are barred by their rows.
 
 ## When the journal is written
 

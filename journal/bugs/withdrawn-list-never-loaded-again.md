@@ -12,4 +12,4 @@
 
 **Cost.** One statement for a list that is barred.
 
-**Attempt to break it**, by an independent model tester of the fixes. Withdrawing a list that had already been replaced barred it too. Now only a source's last list is barred: `withdrawingAListThatHasBeenReplacedDoesNotBarIt`. A restore to just after the withdrawal brings the bar back into force.
+**Attempt to break it**, by an independent model tester of the fixes. Withdrawing a list that had already been replaced barred it too. Now only a source's last list is barred: `withdrawingAListThatHasBeenReplacedDoesNotBarIt`.

@@ -8,9 +8,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -37,6 +37,9 @@ record HeldArea(DuckDBConnection connection, String table) {
 
   /** So much is in memory at a time while records are released. */
   private static final long BYTES_TAKEN_AT_ONCE = 4 << 20;
+
+  private static final String SELECT_RELEASED =
+      "SELECT source, import_id, rows, batch, line, " + ReleasedRecords.MARK + " AS mark FROM ";
 
   HeldArea(DuckDBConnection connection) {
     this(connection, TABLE);
@@ -78,8 +81,9 @@ record HeldArea(DuckDBConnection connection, String table) {
    * A row that moves to a later batch, such as that of a record which is no longer held.
    *
    * @param line as in {@link HeldRecord}
+   * @param mark as in {@link ReleasedRecords}; only a record's first row has one
    */
-  record Released(Origin origin, Row row, long batch, long line) {}
+  record Released(Origin origin, Row row, long batch, long line, long mark) {}
 
   void add(long batch, Origin origin, Collection<HeldRecord> records, long nowMillis)
       throws SQLException, HeldAreaFullException {
@@ -123,6 +127,19 @@ record HeldArea(DuckDBConnection connection, String table) {
         filter.parameters().toArray());
   }
 
+  /** Drops one record for each of the marks, and returns how many there were. */
+  int dropMarked(List<Long> marks) throws SQLException {
+    Filter marked =
+        Filter.where(
+            """
+            rowid IN (SELECT place FROM (SELECT rowid AS place, %s AS mark FROM %s)
+              JOIN (SELECT mark, count(*) AS copies FROM %s AS marks(mark) GROUP BY 1) USING (mark)
+              QUALIFY row_number() OVER (PARTITION BY mark ORDER BY place) <= copies)"""
+                .formatted(ReleasedRecords.MARK, table, Sql.numbers(marks)));
+    forgetLines(marked);
+    return drop(marked);
+  }
+
   /**
    * Removes some of the earliest records, gives their rows, and returns how many records it took.
    */
@@ -141,8 +158,7 @@ record HeldArea(DuckDBConnection connection, String table) {
       return 0;
     }
     Filter some = filter.and("rowid <= ?", last);
-    String sql =
-        "SELECT source, import_id, rows, batch, line FROM " + table + " WHERE " + some.condition();
+    String sql = SELECT_RELEASED + table + " WHERE " + some.condition();
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);
@@ -151,8 +167,8 @@ record HeldArea(DuckDBConnection connection, String table) {
   /** Returns the rows of so many records at most, with the newest first. */
   List<Row> newestRows(Filter filter, int most) throws SQLException {
     String sql =
-        "SELECT source, import_id, rows, batch, line FROM held WHERE %s ORDER BY dated DESC LIMIT %d"
-            .formatted(filter.condition(), most);
+        SELECT_RELEASED
+            + "held WHERE %s ORDER BY dated DESC LIMIT %d".formatted(filter.condition(), most);
     return Sql.list(connection, sql, HeldArea::released, filter.parameters().toArray()).stream()
         .flatMap(List::stream)
         .map(Released::row)
@@ -163,8 +179,8 @@ record HeldArea(DuckDBConnection connection, String table) {
   void forgetLines(Filter filter) throws SQLException {
     Sql.update(
         connection,
-        "DELETE FROM record_hashes WHERE (batch, number) IN (SELECT batch, line FROM held WHERE %s)"
-            .formatted(filter.condition()),
+        "DELETE FROM record_hashes WHERE (batch, number) IN (SELECT batch, line FROM %s WHERE %s)"
+            .formatted(table, filter.condition()),
         filter.parameters().toArray());
   }
 
@@ -190,21 +206,23 @@ record HeldArea(DuckDBConnection connection, String table) {
         subject);
   }
 
-  /** Removes the earliest records, and returns them as they came. */
-  List<String> takeRaw(Filter filter, int most) throws SQLException {
+  /** Removes the earliest records, gives their marks, and returns them as they came. */
+  List<String> takeRaw(Filter filter, int most, List<Long> marks) throws SQLException {
     String sql =
-        "SELECT rowid, raw FROM held WHERE %s ORDER BY 1 LIMIT %d"
-            .formatted(filter.condition(), most);
-    var found =
+        "SELECT rowid, raw, %s FROM held WHERE %s ORDER BY 1 LIMIT %d"
+            .formatted(ReleasedRecords.MARK, filter.condition(), most);
+    record Taken(long place, String raw, long mark) {}
+    List<Taken> found =
         Sql.list(
             connection,
             sql,
-            row -> Map.entry(row.getLong(1), row.getString(2)),
+            row -> new Taken(row.getLong(1), row.getString(2), row.getLong(3)),
             filter.parameters().toArray());
+    found.forEach(each -> marks.add(each.mark()));
     if (!found.isEmpty()) {
-      drop(filter.and("rowid <= ?", found.getLast().getKey()));
+      drop(filter.and("rowid <= ?", found.getLast().place()));
     }
-    return found.stream().map(Map.Entry::getValue).toList();
+    return found.stream().map(Taken::raw).toList();
   }
 
   /**
@@ -255,9 +273,12 @@ record HeldArea(DuckDBConnection connection, String table) {
     long batch = held.getLong("batch");
     long line = requireNonNullElse(Sql.nullableLong(held, "line"), HeldRecord.NO_LINE);
     try {
-      return Remarks.decodeRows(EncodedRows.parseFrom(held.getBytes(3))).stream()
-          .map(row -> new Released(origin, row, batch, line))
-          .toList();
+      List<Released> rows = new ArrayList<>();
+      for (Row row : Remarks.decodeRows(EncodedRows.parseFrom(held.getBytes(3)))) {
+        long mark = rows.isEmpty() ? held.getLong("mark") : ReleasedRecords.NO_MARK;
+        rows.add(new Released(origin, row, batch, line, mark));
+      }
+      return rows;
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a held record is damaged", e);
     }

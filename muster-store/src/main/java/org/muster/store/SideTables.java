@@ -9,6 +9,7 @@ final class SideTables {
           new Gaps(),
           new WithdrawalIds(),
           new Bars(),
+          new ReleasedRecords(),
           new ErasedFormerFlows(),
           new TotalsTable.Upkeep(),
           RecordHashes.TABLE,

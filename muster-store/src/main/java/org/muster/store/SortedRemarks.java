@@ -68,7 +68,11 @@ final class SortedRemarks {
       if (evidence.stores()) {
         settled
             .rows()
-            .forEach(row -> released.add(new Released(origin, row, sequence, settled.line())));
+            .forEach(
+                row ->
+                    released.add(
+                        new Released(
+                            origin, row, sequence, settled.line(), ReleasedRecords.NO_MARK)));
       }
     }
   }

@@ -39,6 +39,10 @@ public final class Transaction {
   private final List<Ledger.Line> lines = new ArrayList<>();
   private final List<SavedWithdrawal> withdrawals = new ArrayList<>();
   private final LatestBatches written = new LatestBatches();
+
+  /** Those of the held records whose rows the next batch has. */
+  private final List<Long> releasedMarks = new ArrayList<>();
+
   private final Head before;
   private Head head;
   private long newestMillis = Head.NEVER;
@@ -60,10 +64,17 @@ public final class Transaction {
     int first = lines.size();
     open.ledger().checkReplaced(batch.bookmark());
     Bookmark version = batch.bookmark();
-    if (version != null && WithdrawnLines.isWithdrawnList(connection(), batch)) {
-      Bookmark keptOut =
-          new Bookmark(version.source(), version.position() + WithdrawnLines.KEPT_OUT);
-      return append(LogBatch.of(Table.FLOWS, List.of()).withBookmark(keptOut).from(batch.origin()));
+    if (version != null && batch.table() == Table.BLOCKLIST) {
+      WithdrawnLists withdrawn = new WithdrawnLists(connection(), version.source());
+      if (withdrawn.barAny()) {
+        if (withdrawn.include(batch.rows())) {
+          Bookmark keptOut =
+              new Bookmark(version.source(), version.position() + WithdrawnLines.KEPT_OUT);
+          return append(
+              LogBatch.of(Table.FLOWS, List.of()).withBookmark(keptOut).from(batch.origin()));
+        }
+        journal(withdrawn.lifting());
+      }
     }
     long sequence = nextSequence();
     SortedRemarks remarks = new SortedRemarks(batch, sequence);
@@ -179,7 +190,8 @@ public final class Transaction {
                     .and(
                         "subject IN (SELECT unnest(?))",
                         connection().createArrayOf("TEXT", subjects.toArray())),
-                most);
+                most,
+                releasedMarks);
     countHeld(-taken.size());
     return taken;
   }
@@ -280,6 +292,10 @@ public final class Transaction {
   }
 
   private void write(LogBatch batch, long newlyHeld) throws SQLException {
+    if (!releasedMarks.isEmpty()) {
+      ReleasedRecords.add(connection(), releasedMarks, nextSequence(), nowMillis);
+      releasedMarks.clear();
+    }
     HeldBatch copy = new HeldBatch(batch.table(), nextSequence());
     try (DuckDBAppender appender = connection().createAppender(Schema.name(batch.table()))) {
       RowWriter writer =
@@ -356,6 +372,11 @@ public final class Transaction {
         copied = new Bookmark(Withdrawing.COPIED_LIST, Long.toString(head.blocklistSequence()));
         rows =
             Iterables.concat(StoredTables.blocklist(connection(), head.blocklistSequence()), rows);
+      } else {
+        batches.get(batch).stream()
+            .map(Released::mark)
+            .filter(mark -> mark != ReleasedRecords.NO_MARK)
+            .forEach(releasedMarks::add);
       }
       new SharedBatches(this)
           .passOn(Lists.transform(batches.get(batch), Released::batch), nextSequence());

@@ -28,7 +28,10 @@ public final class WithdrawalJournal {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalJournal.class);
 
   private final SiteStore store;
-  private final CopyOnWriteArrayList<Long> carriedOut = new CopyOnWriteArrayList<>();
+
+  /** An entry with the ID 0 has only bars, so no store needs to repeat it. */
+  private final CopyOnWriteArrayList<Long> carriedOut = new CopyOnWriteArrayList<>(List.of(0L));
+
   private volatile @Nullable Path file;
   private volatile boolean isSettled = true;
   private volatile long sequenceAtOpening;

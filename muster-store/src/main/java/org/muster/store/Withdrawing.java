@@ -119,7 +119,13 @@ final class Withdrawing {
         .filter(named::contains)
         .forEach(batch -> here.add(batch.getSequence()));
     here.addAll(withItsLines);
-    return here.isEmpty() ? Optional.empty() : Optional.of(line(batches(here)));
+    List<Long> released = other.getReleasedList();
+    if (!released.isEmpty()) {
+      here.addAll(ReleasedRecords.batchesOfOnly(connection, released));
+      heldRecords += new HeldArea(connection).dropMarked(released);
+      new HeldArea(connection, new SetAside().name()).dropMarked(released);
+    }
+    return here.isEmpty() && heldRecords == 0 ? Optional.empty() : Optional.of(line(batches(here)));
   }
 
   /**
@@ -188,10 +194,12 @@ final class Withdrawing {
 
   private void bar(Collection<Long> batches, boolean inAnyValues) throws SQLException {
     saved.addBars(WithdrawnLines.barOf(connection, batches, inAnyValues));
-    WithdrawnRows.describe(
-        TableReader.ofWriter(connection, before),
-        WithdrawnLines.followed(connection, batches),
-        saved);
+    TableReader reader = TableReader.ofWriter(connection, before);
+    saved
+        .addAllBars(WithdrawnLines.barsOfUnhashed(reader, batches))
+        .addAllBars(WithdrawnLists.barsOf(connection, batches))
+        .addAllReleased(ReleasedRecords.of(connection, batches));
+    WithdrawnRows.describe(reader, WithdrawnLines.followed(connection, batches), saved);
   }
 
   /** Adds the blocklists that are one of these and some of its held entries. */

@@ -1,19 +1,19 @@
 package org.muster.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.Streams;
-import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.core.schema.RowText;
+import org.muster.store.ErasedRows.Event;
 import org.muster.store.WithdrawalMessages.Bar;
 
 /**
@@ -24,34 +24,17 @@ public final class WithdrawnLines {
   /** Is added to the bookmark of a blocklist that is not stored, since it was withdrawn. */
   public static final String KEPT_OUT = " withdrawn";
 
+  /** Is barred up to the newest withdrawn row whose line had no hash. */
+  public static final long UNHASHED = Bars.hash();
+
   private WithdrawnLines() {}
 
-  /** Returns a test that tells which of a follower's records have been withdrawn. */
-  public static Predicate<RecordHash> among(Transaction transaction, List<RecordHash> records)
+  /** Returns those of this class's hashes that are barred, each with the time up to which it is. */
+  public static Map<Long, Long> among(Transaction transaction, Stream<Long> hashes)
       throws SQLException {
-    if (Bars.lastMillis(transaction.connection(), false) == Head.NEVER) {
-      return _ -> false;
-    }
-    List<Long> hashes =
-        records.stream().flatMap(line -> Stream.of(byPlace(line), byValues(line))).toList();
-    return namedBy(Bars.among(transaction.connection(), hashes).keySet());
-  }
-
-  /** Returns whether this is a withdrawn blocklist, and its source has stored no other since. */
-  static boolean isWithdrawnList(Connection connection, LogBatch batch) throws SQLException {
-    Bookmark version = batch.bookmark();
-    if (batch.table() != Table.BLOCKLIST
-        || version == null
-        || Bars.lastMillis(connection, false) == Head.NEVER) {
-      return false;
-    }
-    long list = ofList(batch.rows());
-    Long withdrawnAt = Bars.among(connection, List.of(list)).get(list);
-    String laterLists =
-        "SELECT 1 FROM ledger WHERE source = ? AND sequence = blocklist_sequence AND committed_at > ?";
-    return withdrawnAt != null
-        && Sql.list(connection, laterLists, row -> row.getLong(1), version.source(), withdrawnAt)
-            .isEmpty();
+    return Bars.lastMillis(transaction.connection(), false) == Head.NEVER
+        ? Map.of()
+        : Bars.among(transaction.connection(), hashes.toList());
   }
 
   /**
@@ -90,6 +73,10 @@ public final class WithdrawnLines {
                       row.getBoolean("is_copy")))) {
         if (inAnyValues && !line.isCopy()) {
           bar.addHashes(byPlace(line.hash()));
+          bar.addHashes(bySource(line.hash(), line.hash().source()));
+          if (line.hash().cutLength() > 0) {
+            bar.addHashes(cutAt(line.hash()));
+          }
         }
         if (!line.hasTwin()) {
           bar.addHashes(byValues(line.hash()));
@@ -97,21 +84,40 @@ public final class WithdrawnLines {
         bar.setUntilMillis(Math.max(bar.getUntilMillis(), 1_000 * (line.hash().seconds() + 1)));
       }
     }
+    return bar.build();
+  }
 
-    String lists =
-        "SELECT max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL GROUP BY source HAVING max(sequence) IN "
-            + listed;
-    for (long list : Sql.list(connection, lists, line -> line.getLong(1))) {
-      String staying =
-          "SELECT max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND withdrawn_by IS NULL AND sequence NOT IN "
-              + listed;
-      long inForce = Database.number(connection, staying).orElse(0);
-      long withdrawn = ofList(StoredTables.blocklist(connection, list));
-      if (withdrawn != ofList(StoredTables.blocklist(connection, inForce))) {
-        bar.addHashes(withdrawn);
+  /** Release 0.1.0 kept no hashes, so what it followed is barred by the rows that it gave. */
+  static List<Bar> barsOfUnhashed(TableReader reader, Collection<Long> batches)
+      throws SQLException {
+    String sql =
+        """
+        SELECT sequence FROM ledger, upgrade
+        WHERE sequence <= last_sequence AND source IS NOT NULL AND sequence IN %s"""
+            .formatted(Sql.numbers(batches));
+    List<Long> former = Sql.list(reader.connection(), sql, line -> line.getLong(1));
+    List<Row> rows = former.isEmpty() ? List.of() : StoredRows.of(reader, former, row -> row);
+    List<Long> times = rows.stream().flatMap(Event::of).map(Event::millis).distinct().toList();
+    if (times.isEmpty()) {
+      return List.of();
+    }
+    Set<Event> staying = new HashSet<>();
+    for (Table table : StoredTables.LOGS) {
+      String twins =
+          "SELECT %s FROM %s WHERE epoch_ms(ts) IN %s AND batch NOT IN %s"
+              .formatted(
+                  ErasedRows.COLUMNS, reader.rows(table), Sql.numbers(times), Sql.numbers(batches));
+      staying.addAll(Sql.list(reader.connection(), twins, Event::read));
+    }
+    List<Long> hashes = new ArrayList<>();
+    for (Row row : rows) {
+      hashes.add(byEvent(row));
+      if (Event.of(row).noneMatch(staying::contains)) {
+        hashes.add(byRow(row));
       }
     }
-    return bar.build();
+    hashes.add(UNHASHED);
+    return List.of(Bars.of(hashes, Collections.max(times)));
   }
 
   /** Returns those of the batches whose records a source of the site's own has delivered. */
@@ -128,22 +134,30 @@ public final class WithdrawnLines {
     return line -> barred.contains(byPlace(line)) || barred.contains(byValues(line));
   }
 
-  static long byPlace(RecordHash line) {
+  public static long byPlace(RecordHash line) {
     return Bars.hash(line.hash(), line.number());
   }
 
-  private static long byValues(RecordHash line) {
+  public static long byValues(RecordHash line) {
     return Bars.hash(line.hash(), line.seconds(), (short) line.content());
   }
 
-  /** It has only the networks, since a reason may be just the name of a file. */
-  private static long ofList(Iterable<? extends Row> entries) {
-    return Streams.stream(entries)
-        .mapToLong(
-            entry ->
-                Hashing.farmHashFingerprint64()
-                    .hashString(RowText.format(entry).getFirst(), UTF_8)
-                    .asLong())
-        .sum();
+  /** Says which source had a line that is barred. */
+  public static long bySource(RecordHash line, long source) {
+    return Bars.hash(byPlace(line), source);
+  }
+
+  /** Says that a line which is barred in this place lacked its newline. */
+  public static long cutAt(RecordHash line) {
+    return Bars.hash(line.number());
+  }
+
+  public static long byRow(Row row) {
+    return WithdrawnRows.digest(row);
+  }
+
+  /** Also fits a row that another release has read in other values. */
+  public static long byEvent(Row row) {
+    return Bars.hash(Event.of(row).mapToLong(Event::exactly).sum());
   }
 }

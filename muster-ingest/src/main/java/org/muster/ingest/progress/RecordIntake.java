@@ -11,12 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.ingest.progress.BarredLines.Verdict;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
 import org.muster.store.ErasedRows;
@@ -31,7 +29,6 @@ import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.muster.store.Transaction;
-import org.muster.store.WithdrawnLines;
 
 /**
  * Stores the new records of files. Each {@link Offer} is judged in the transaction that stores it,
@@ -122,15 +119,12 @@ public final class RecordIntake {
     Judgement judgement = new Judgement(offer, site);
     describeOriginals(judgement, outcome);
     new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
+    Set<Long> former =
+        FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
+    BarredLines barred = new BarredLines(offer, judgement.records(), former, transaction);
     write(
         offer,
-        sort(
-            offer,
-            formerError,
-            judgement,
-            withdrawnOf(offer, bookmarks, judgement, transaction),
-            transaction,
-            outcome),
+        sort(offer, formerError, judgement, barred, transaction, outcome),
         bookmarks,
         transaction,
         outcome);
@@ -169,35 +163,12 @@ public final class RecordIntake {
         .setHeldRecords(outcome.getHeldRecords() + receipt.heldRecords());
   }
 
-  private Predicate<RecordHash> withdrawnOf(
-      Offer offer, List<Bookmark> bookmarks, Judgement judgement, Transaction transaction)
-      throws SQLException {
-    if (!offer.reader().follows()) {
-      return _ -> false;
-    }
-    Set<Long> former =
-        FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
-    long renaming = offer.renaming();
-    UnaryOperator<RecordHash> unnamed = line -> line.withHash(line.hash() ^ renaming);
-    Predicate<RecordHash> isBarred =
-        WithdrawnLines.among(
-            transaction,
-            renaming == 0
-                ? judgement.records()
-                : judgement.records().stream()
-                    .flatMap(line -> Stream.of(line, unnamed.apply(line)))
-                    .toList());
-    return isBarred
-        .or(line -> isBarred.test(unnamed.apply(line)))
-        .or(line -> former.contains(line.number()));
-  }
-
   /** Sorts the records into batches, and counts those that are skipped. */
   private Map<Destination, BatchPart> sort(
       Offer offer,
       Duration formerError,
       Judgement judgement,
-      Predicate<RecordHash> isWithdrawn,
+      BarredLines barred,
       Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException {
@@ -218,9 +189,11 @@ public final class RecordIntake {
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
       boolean isErased = rows.stream().anyMatch(erased::includes);
       outcome.setErasedRows(outcome.getErasedRows() + (isErased ? rows.size() : 0));
-      if (isErased || isWithdrawn.test(hash)) {
+      if (isErased || barred.on(record) == Verdict.WITHDRAWN) {
         hash = hash.with(Fate.SKIPPED, 0);
       }
+      boolean mayRepeat =
+          hash.fate() == Fate.HELD || !unnamed.isEmpty() || barred.on(record) == Verdict.IN_DOUBT;
       BatchPart part =
           parts.computeIfAbsent(
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
@@ -228,7 +201,7 @@ public final class RecordIntake {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (rows.stream().anyMatch(erased::mayInclude)) {
         part.add(record.heldAs(HoldCause.POSSIBLY_ERASED, ""));
-      } else if ((hash.fate() == Fate.HELD || !unnamed.isEmpty()) && !rows.isEmpty()) {
+      } else if (mayRepeat && !rows.isEmpty()) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS, unnamed));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()

@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Collections;
@@ -38,8 +39,14 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.HeldRecord;
+import org.muster.store.HeldSelection;
+import org.muster.store.HoldCause;
 import org.muster.store.HotCopy;
+import org.muster.store.LogBatch;
+import org.muster.store.Remark;
 import org.muster.store.SampleRows;
+import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.store.Withdrawal;
@@ -77,6 +84,7 @@ class RemovalHistoriesTest {
   private Path folder;
   private Path backup;
   private SiteStore store;
+  private List<Path> followed = List.of();
   private int lines;
   private String device = "";
 
@@ -227,6 +235,55 @@ class RemovalHistoriesTest {
         List.of(Step.RESTORE, Step.WRITE, Step.WITHDRAW, Step.LOSE_DISK));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butAnotherDevicesEqualLinesAreNotLost(boolean isFirstStillFollowed) throws Exception {
+    take(Step.WITHDRAW);
+    followed = isFirstStillFollowed ? List.of(live) : List.of();
+    Path west = Files.writeString(top.resolve("west.log"), FirewallLog.lines("west", 0, 6));
+    live = Files.write(west, Files.readAllLines(live).subList(6, 12), APPEND);
+    device = "west";
+
+    take(Step.RESTORE);
+
+    assertThat(FirewallLog.stored(store)).hasSize(isFirstStillFollowed ? 18 : 12);
+    assertThat(store.head().heldRecords()).isEqualTo(isFirstStillFollowed ? 0 : 6);
+  }
+
+  @Test
+  void aWithdrawnCutLineStaysOutWhenItGrows() throws Exception {
+    String line = FirewallLog.line("gate", 12, 12).strip() + " URGP=0";
+    Files.writeString(live, line, APPEND);
+    take(Step.CRASH);
+    assertThat(store.withdraw(Withdrawal.ofBatches(List.of(lastBatch()))).withdrawnRows()).isOne();
+    Files.writeString(live, " MARK=0x1\n", APPEND);
+    lines++;
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.WRITE, Step.RESTORE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesThatWereStoredWithoutHashesStayOut(boolean hasTwin) throws Exception {
+    take(Step.BACK_UP);
+    Files.writeString(live, hasTwin ? FirewallLog.line("gate", 11, 11) : "", APPEND);
+    take(Step.WRITE);
+    store.close();
+    try (var database =
+            DriverManager.getConnection("jdbc:duckdb:" + folder.resolve("logs.duckdb"));
+        var statement = database.createStatement()) {
+      statement.execute(
+          "DELETE FROM record_hashes; INSERT INTO upgrade SELECT max(sequence), 0 FROM ledger");
+    }
+    open(folder);
+
+    take(Step.WITHDRAW);
+    take(Step.RESTORE);
+
+    assertThat(FirewallLog.stored(store)).isEqualTo(IntStream.range(0, 12).boxed().toList());
+    assertThat(store.head().heldRecords()).isEqualTo(hasTwin ? 1 : 0);
+  }
+
   @Test
   void withdrawingCopiesDoesNotBarTheirOriginals() throws Exception {
     Path original = live;
@@ -271,6 +328,74 @@ class RemovalHistoriesTest {
     goBackTo(withOneBatch, Set.of());
 
     removedLinesStayOutAndOthersStayIn(List.of(Step.CRASH, Step.WITHDRAW, Step.IMPORT));
+  }
+
+  @Test
+  void releasedRowsStayOutOfABackupThatStillHoldsThem() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    Flow row = new Flow(System.currentTimeMillis(), 5, address, address, 1, 2, 6, 1, 1, null);
+    HoldCause cause = HoldCause.UNMATCHED_MAPPING;
+    remark(
+        new HeldRecord(cause, "one", "text", List.of(row)),
+        new HeldRecord(cause, "other", "text", List.of(row)));
+    take(Step.BACK_UP);
+    remark(new Settlement(cause, "one", true));
+    Withdrawal released = Withdrawal.ofBatches(List.of(store.head().sequence()));
+    assertThat(store.withdraw(released).withdrawnRows()).isOne();
+
+    take(Step.RESTORE);
+    remark(new Settlement(cause, "one", true));
+
+    assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
+    assertThat(store.head().heldRecords()).isOne();
+  }
+
+  @Test
+  void soDoThoseThatACollectorHasReadAgain() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    Flow row = new Flow(System.currentTimeMillis(), 5, address, address, 1, 2, 6, 1, 1, null);
+    remark(new HeldRecord(HoldCause.MISSING_OPTIONS, "one", "text", List.of(row)));
+    take(Step.BACK_UP);
+    store.transact(
+        null,
+        reading -> {
+          reading.takeHeldRaw(new HeldSelection(null, null), List.of("one"), 9);
+          reading.append(LogBatch.of(Table.FLOWS, List.of(row)));
+        });
+    store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
+
+    take(Step.RESTORE);
+
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  private void remark(Remark... remarks) throws IOException {
+    store.append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(List.of(remarks)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "BACK_UP"})
+  void aBlocklistsBarStaysLiftedAfterARestore(Step whileBarred) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      assertThat(loadsList("::2")).isTrue();
+      assertThat(loadsList("::1")).isTrue();
+      store.withdraw(Withdrawal.ofBatches(List.of(store.head().blocklistSequence())));
+      take(whileBarred);
+      take(Step.RESTORE);
+      assertThat(loadsList("::1")).isFalse();
+      assertThat(loadsList("::3")).isTrue();
+      take(Step.RESTORE);
+      assertThat(loadsList("::1")).isTrue();
+    }
+  }
+
+  private boolean loadsList(String network) throws IOException {
+    long before = store.head().blocklistSequence();
+    Path file = Files.writeString(Files.createTempFile(top, "list", ""), network + "\n");
+    BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("lists"));
+    loader.step();
+    loader.step();
+    return store.head().blocklistSequence() > before;
   }
 
   @Test
@@ -370,7 +495,7 @@ class RemovalHistoriesTest {
     try (FileFollower follower =
         new FileFollower(
             live,
-            List.of(),
+            followed,
             format,
             Findings.OPTIONS,
             store,
@@ -378,6 +503,7 @@ class RemovalHistoriesTest {
             Duration.ZERO)) {
       follower.nameDevice(device);
       ChangedFilesTest.drain(follower);
+      follower.takeLastLine();
     }
   }
 

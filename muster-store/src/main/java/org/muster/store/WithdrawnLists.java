@@ -1,0 +1,80 @@
+package org.muster.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.RowText;
+import org.muster.store.WithdrawalMessages.Bar;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
+
+/** Keeps a source from loading its withdrawn blocklist again, until it has stored another. */
+final class WithdrawnLists {
+  private final Connection connection;
+
+  /** Is barred with each of the source's lists. Its complement lifts the bars up to its time. */
+  private final long source;
+
+  private final long barredAt;
+  private final long liftedAt;
+
+  WithdrawnLists(Connection connection, String name) throws SQLException {
+    this.connection = connection;
+    source = hash(name);
+    Map<Long, Long> times = Bars.among(connection, List.of(source, ~source));
+    barredAt = times.getOrDefault(source, Head.NEVER);
+    liftedAt = times.getOrDefault(~source, Head.NEVER);
+  }
+
+  /** Returns a bar for each of the batches that is its source's last list. */
+  static List<Bar> barsOf(Connection connection, Collection<Long> batches) throws SQLException {
+    String lists =
+        "SELECT source, max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL GROUP BY source HAVING max(sequence) IN "
+            + Sql.numbers(batches);
+    String staying =
+        "SELECT max(sequence) FROM ledger WHERE sequence = blocklist_sequence AND withdrawn_by IS NULL AND sequence NOT IN "
+            + Sql.numbers(batches);
+    List<Bar> bars = new ArrayList<>();
+    for (var list :
+        Sql.list(connection, lists, line -> Map.entry(line.getString(1), line.getLong(2)))) {
+      long inForce = Database.number(connection, staying).orElse(0);
+      long withdrawn = hash(StoredTables.blocklist(connection, list.getValue()));
+      if (withdrawn != hash(StoredTables.blocklist(connection, inForce))) {
+        WithdrawnLists known = new WithdrawnLists(connection, list.getKey());
+        long millis = Math.max(System.currentTimeMillis(), known.liftedAt + 1);
+        bars.add(Bars.of(List.of(withdrawn, known.source), millis));
+      }
+    }
+    return bars;
+  }
+
+  boolean barAny() {
+    return barredAt > liftedAt;
+  }
+
+  boolean include(Iterable<? extends Row> entries) throws SQLException {
+    long list = hash(entries);
+    return Bars.among(connection, List.of(list)).getOrDefault(list, Head.NEVER) > liftedAt;
+  }
+
+  /** Returns the journal's entry that ends the source's bars. */
+  SavedWithdrawal lifting() {
+    return SavedWithdrawal.newBuilder().addBars(Bars.of(List.of(~source), barredAt)).build();
+  }
+
+  /** It has only the networks, since a reason may be just the name of a file. */
+  private static long hash(Iterable<? extends Row> entries) {
+    return Streams.stream(entries).mapToLong(entry -> hash(RowText.format(entry).getFirst())).sum();
+  }
+
+  private static long hash(String text) {
+    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+  }
+}
