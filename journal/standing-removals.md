@@ -14,7 +14,7 @@ They are in the store, and in the journal beside the key.
 | **A hash of each erased row's addresses, ports and time** | Chosen. The time counts modulo a quarter of an hour, so another zone does not hide it |
 
 A flood's victim has too many rows for that. So the newest 25,000 are hashed, in 200 kB, and older ones are barred by address and date.
-Rows that a client posts to a table are never barred. Lines that state no time are dated anew at each reading, so these hashes miss them.
+Rows that a client posts to a table are never barred. Lines that state no time are dated anew at each reading, so they are compared without it, and held.
 
 ## Which lines a withdrawal keeps out
 

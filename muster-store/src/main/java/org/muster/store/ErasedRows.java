@@ -1,6 +1,7 @@
 package org.muster.store;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.BlockedNetwork;
@@ -88,6 +91,10 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, millis);
     }
 
+    long atAnyTime() {
+      return Bars.hash(source, destination, ports);
+    }
+
     long inAnyZone() {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
@@ -129,6 +136,21 @@ public final class ErasedRows {
                 .filter(event -> event.millis() <= last)
                 .flatMap(event -> Stream.concat(event.proofs(), event.likenesses()))
                 .toList()));
+  }
+
+  /** Tests some rows that state no time, and so are dated anew at each reading, by all else. */
+  public static Predicate<Row> atAnyTime(Transaction transaction, Stream<Row> undated)
+      throws SQLException {
+    if (Bars.lastMillis(transaction.connection(), true) == Head.NEVER) {
+      return _ -> false;
+    }
+    Set<Row> rows = undated.collect(toSet());
+    Map<Long, Long> barred =
+        Bars.among(
+            transaction.connection(),
+            rows.stream().flatMap(Event::of).map(Event::atAnyTime).toList());
+    return row ->
+        rows.contains(row) && Event.of(row).map(Event::atAnyTime).anyMatch(barred::containsKey);
   }
 
   public boolean includes(Row row) {
@@ -189,6 +211,7 @@ public final class ErasedRows {
     }
     bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
     if (!events.isEmpty()) {
+      bars.add(Bars.of(events.stream().map(Event::atAnyTime).distinct().toList(), nowMillis));
       long latest = nowMillis + FAST_CLOCK_MILLIS;
       List<Long> hashes =
           Lists.transform(

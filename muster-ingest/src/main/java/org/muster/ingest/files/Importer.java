@@ -400,7 +400,12 @@ public final class Importer implements RecordSink {
     return new ImportedLog(
         about.setKind(kind).build(),
         storedRows,
-        batch -> send(batch.toBuilder().setMayBeRedated(reader.mayBeRedated()).build()));
+        batch ->
+            send(
+                batch.toBuilder()
+                    .setMayBeRedated(reader.mayBeRedated())
+                    .setFileMillis(reader.fileMillis())
+                    .build()));
   }
 
   private static void beginIn(ImportedLog target, String record) {

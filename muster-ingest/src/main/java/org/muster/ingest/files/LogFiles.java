@@ -49,6 +49,7 @@ public final class LogFiles {
 
   private @Nullable WholeLines table;
   private boolean mayBeRedated;
+  private long fileMillis;
 
   /** Null until a file of JSON lines has been read. */
   private @Nullable List<String> unmatchedMappings;
@@ -68,6 +69,7 @@ public final class LogFiles {
     name = file.toString();
     filesRead++;
     table = null;
+    fileMillis = options.clock().millis();
     mayBeRedated = !options.columns().timeFields().equals(ColumnMapping.NONE.timeFields());
     try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
@@ -103,6 +105,10 @@ public final class LogFiles {
   /** Returns whether the present file's times come from its date, or from a choice of fields. */
   boolean mayBeRedated() {
     return mayBeRedated;
+  }
+
+  long fileMillis() {
+    return fileMillis;
   }
 
   /** Returns whether the last file was a table that may have been cut inside its last value. */

@@ -31,7 +31,8 @@ public record ImportedRecords(
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
-    boolean mayBeRedated) {
+    boolean mayBeRedated,
+    long fileMillis) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -104,7 +105,8 @@ public record ImportedRecords(
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
-        batch.getMayBeRedated());
+        batch.getMayBeRedated(),
+        batch.hasFileMillis() ? batch.getFileMillis() : Long.MIN_VALUE);
   }
 
   private static TimeSettings timeSettings(RecordBatch batch) {
@@ -136,7 +138,8 @@ public record ImportedRecords(
         false,
         true,
         hasFormerLog,
-        mayBeRedated);
+        mayBeRedated,
+        fileMillis);
   }
 
   /** How much earlier a wrong zone may have dated these records before the upgrade. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -39,6 +40,11 @@ public final class RecordIntake {
   /** A line without its newline has a batch of its own, which the grown file withdraws. */
   private record Destination(Table table, @Nullable FileRecord cutLine) {}
 
+  /**
+   * @param fileMillis the time of the records that state none
+   */
+  private record Dating(Duration formerError, long fileMillis) {}
+
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
 
@@ -60,7 +66,14 @@ public final class RecordIntake {
   public Admitted take(Offer offer, List<Bookmark> bookmarks) throws StoreException {
     Admitted.Builder outcome = Admitted.newBuilder();
     store.transact(
-        null, transaction -> admit(offer, Duration.ZERO, bookmarks, transaction, outcome.clear()));
+        null,
+        transaction ->
+            admit(
+                offer,
+                new Dating(Duration.ZERO, Long.MIN_VALUE),
+                bookmarks,
+                transaction,
+                outcome.clear()));
     return outcome.build();
   }
 
@@ -85,7 +98,8 @@ public final class RecordIntake {
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
     } else if (request.totals().isEmpty()) {
-      admit(request.offer(), formerError(request, transaction), List.of(), transaction, outcome);
+      Dating dating = new Dating(formerError(request, transaction), request.fileMillis());
+      admit(request.offer(), dating, List.of(), transaction, outcome);
     } else {
       request
           .totals()
@@ -110,7 +124,7 @@ public final class RecordIntake {
 
   private void admit(
       Offer offer,
-      Duration formerError,
+      Dating dating,
       List<Bookmark> bookmarks,
       Transaction transaction,
       Admitted.Builder outcome)
@@ -124,7 +138,7 @@ public final class RecordIntake {
     BarredLines barred = new BarredLines(offer, judgement.records(), former, transaction);
     write(
         offer,
-        sort(offer, formerError, judgement, barred, transaction, outcome),
+        sort(offer, dating, judgement, barred, transaction, outcome),
         bookmarks,
         transaction,
         outcome);
@@ -166,7 +180,7 @@ public final class RecordIntake {
   /** Sorts the records into batches, and counts those that are skipped. */
   private Map<Destination, BatchPart> sort(
       Offer offer,
-      Duration formerError,
+      Dating dating,
       Judgement judgement,
       BarredLines barred,
       Transaction transaction,
@@ -177,6 +191,12 @@ public final class RecordIntake {
         ErasedRows.among(
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
+    Predicate<Row> erasedUndated =
+        ErasedRows.atAnyTime(
+            transaction,
+            offer.records().stream()
+                .filter(record -> record.timeMillis() == dating.fileMillis())
+                .flatMap(record -> record.possibleRows().stream()));
 
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
@@ -199,13 +219,13 @@ public final class RecordIntake {
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
-      } else if (rows.stream().anyMatch(erased::mayInclude)) {
+      } else if (rows.stream().anyMatch(row -> erased.mayInclude(row) || erasedUndated.test(row))) {
         part.add(record.heldAs(HoldCause.POSSIBLY_ERASED, ""));
       } else if (mayRepeat && !rows.isEmpty()) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS, unnamed));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()
-          && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
+          && record.timeMillis() <= newestUnhashed + dating.formerError().toMillis()) {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
       } else {
         part.add(record);

@@ -186,6 +186,13 @@ public final class ShippedRecords {
           hashes.storedBeforeUpgrade(
               ofTable.getKey(),
               ofTable.getValue().stream().flatMap(Shipped::restampedRows).toList());
+      Predicate<Row> isErased =
+          ErasedRows.atAnyTime(
+              transaction,
+              ofTable.getValue().stream()
+                  .map(Shipped::record)
+                  .filter(record -> !hasATime(record.text()))
+                  .flatMap(record -> record.possibleRows().stream()));
       for (Shipped each : ofTable.getValue()) {
         FileRecord record = each.record();
         boolean isRepeat = each.restampedRows().anyMatch(isFormer);
@@ -193,8 +200,11 @@ public final class ShippedRecords {
           isRepeat |= earlier.mergeInt(mark.hash(), -1, Integer::sum) >= 0;
         }
         if (isRepeat && !record.possibleRows().isEmpty()) {
-          remarks.add(
-              new HeldRecord(HoldCause.REPEATED_RECORDS, "", record.text(), record.possibleRows()));
+          HoldCause cause =
+              record.possibleRows().stream().anyMatch(isErased)
+                  ? HoldCause.POSSIBLY_ERASED
+                  : HoldCause.REPEATED_RECORDS;
+          remarks.add(new HeldRecord(cause, "", record.text(), record.possibleRows()));
         } else {
           rows.addAll(record.rows());
           remarks.addAll(record.remarks());

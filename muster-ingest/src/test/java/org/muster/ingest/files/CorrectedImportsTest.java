@@ -15,6 +15,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashSet;
@@ -30,19 +32,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
+import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.ingest.progress.ReplacementPart;
+import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.Head;
+import org.muster.store.HeldGroup;
 import org.muster.store.HeldSelection;
+import org.muster.store.HoldCause;
+import org.muster.store.Origin;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -451,6 +460,39 @@ class CorrectedImportsTest {
     assertThat(held(store)).isEqualTo(inDoubt);
     FirewallLog.storeHeld(store);
     assertThat(SampleRows.count(store, Table.BLOCKLIST)).isEqualTo(2);
+  }
+
+  @Test
+  void erasedSamplesStayOutThoughTheirFileHasAnotherDate() throws Exception {
+    Path file = Files.write(folder.resolve("sflow"), SflowDatagrams.ofASwitch());
+    Importer first = new Importer(LogFormat.SFLOW, new LocalSite(store), _ -> {});
+    first.read(file, options());
+    first.finish();
+    long samples = SampleRows.count(store, Table.FLOWS);
+    long erased = store.withdraw(Withdrawal.ofAddress(IpAddress.parse("10.0.0.1"))).withdrawnRows();
+    undo(first);
+
+    Importer again = new Importer(LogFormat.SFLOW, new LocalSite(store), _ -> {});
+    again.read(file, new LineOptions(Clock.offset(options().clock(), Duration.ofSeconds(7)), null));
+    again.finish();
+
+    assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(samples - erased);
+    assertThat(held(store)).isEqualTo(erased).isPositive();
+  }
+
+  @Test
+  void anErasedLineWithoutATimeIsNoMereRepeatIfItIsShippedAgain() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    for (long arrival : new long[] {1_799_000_000_000L, 1_799_000_007_000L}) {
+      Flow row = new Flow(arrival, 5, address, address, 1, 2, 6, 1, 1, null);
+      ShippedRecords batch = new ShippedRecords("shipper", arrival, true);
+      batch.add(new FileRecord(0, "line", false, List.of(row), List.of()), "line", "line");
+      store.withdraw(Withdrawal.ofAddress(address));
+      store.transact(null, transaction -> batch.admit(transaction, Origin.HTTP));
+    }
+    assertThat(store.held())
+        .extracting(HeldGroup::cause)
+        .containsExactly(HoldCause.POSSIBLY_ERASED);
   }
 
   private static String lines(int from, int to) {
