@@ -12,11 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.ingest.progress.BarredLines.Verdict;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
 import org.muster.store.ErasedRows;
@@ -31,7 +30,6 @@ import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.muster.store.Transaction;
-import org.muster.store.WithdrawnLines;
 
 /**
  * Stores the new records of files. Each {@link Offer} is judged in the transaction that stores it,
@@ -41,6 +39,11 @@ public final class RecordIntake {
 
   /** A line without its newline has a batch of its own, which the grown file withdraws. */
   private record Destination(Table table, @Nullable FileRecord cutLine) {}
+
+  /**
+   * @param fileMillis the time of the records that state none
+   */
+  private record Dating(Duration formerError, long fileMillis) {}
 
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
@@ -63,7 +66,14 @@ public final class RecordIntake {
   public Admitted take(Offer offer, List<Bookmark> bookmarks) throws StoreException {
     Admitted.Builder outcome = Admitted.newBuilder();
     store.transact(
-        null, transaction -> admit(offer, Duration.ZERO, bookmarks, transaction, outcome.clear()));
+        null,
+        transaction ->
+            admit(
+                offer,
+                new Dating(Duration.ZERO, Long.MIN_VALUE),
+                bookmarks,
+                transaction,
+                outcome.clear()));
     return outcome.build();
   }
 
@@ -88,7 +98,8 @@ public final class RecordIntake {
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
     } else if (request.totals().isEmpty()) {
-      admit(request.offer(), formerError(request, transaction), List.of(), transaction, outcome);
+      Dating dating = new Dating(formerError(request, transaction), request.fileMillis());
+      admit(request.offer(), dating, List.of(), transaction, outcome);
     } else {
       request
           .totals()
@@ -113,7 +124,7 @@ public final class RecordIntake {
 
   private void admit(
       Offer offer,
-      Duration formerError,
+      Dating dating,
       List<Bookmark> bookmarks,
       Transaction transaction,
       Admitted.Builder outcome)
@@ -122,15 +133,12 @@ public final class RecordIntake {
     Judgement judgement = new Judgement(offer, site);
     describeOriginals(judgement, outcome);
     new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
+    Set<Long> former =
+        FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
+    BarredLines barred = new BarredLines(offer, judgement.records(), former, transaction);
     write(
         offer,
-        sort(
-            offer,
-            formerError,
-            judgement,
-            withdrawnOf(offer, bookmarks, judgement, transaction),
-            transaction,
-            outcome),
+        sort(offer, dating, judgement, barred, transaction, outcome),
         bookmarks,
         transaction,
         outcome);
@@ -169,35 +177,12 @@ public final class RecordIntake {
         .setHeldRecords(outcome.getHeldRecords() + receipt.heldRecords());
   }
 
-  private Predicate<RecordHash> withdrawnOf(
-      Offer offer, List<Bookmark> bookmarks, Judgement judgement, Transaction transaction)
-      throws SQLException {
-    if (!offer.reader().follows()) {
-      return _ -> false;
-    }
-    Set<Long> former =
-        FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
-    long renaming = offer.renaming();
-    UnaryOperator<RecordHash> unnamed = line -> line.withHash(line.hash() ^ renaming);
-    Predicate<RecordHash> isBarred =
-        WithdrawnLines.among(
-            transaction,
-            renaming == 0
-                ? judgement.records()
-                : judgement.records().stream()
-                    .flatMap(line -> Stream.of(line, unnamed.apply(line)))
-                    .toList());
-    return isBarred
-        .or(line -> isBarred.test(unnamed.apply(line)))
-        .or(line -> former.contains(line.number()));
-  }
-
   /** Sorts the records into batches, and counts those that are skipped. */
   private Map<Destination, BatchPart> sort(
       Offer offer,
-      Duration formerError,
+      Dating dating,
       Judgement judgement,
-      Predicate<RecordHash> isWithdrawn,
+      BarredLines barred,
       Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException {
@@ -206,6 +191,12 @@ public final class RecordIntake {
         ErasedRows.among(
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
+    Predicate<Row> erasedUndated =
+        ErasedRows.atAnyTime(
+            transaction,
+            offer.records().stream()
+                .filter(record -> record.timeMillis() == dating.fileMillis())
+                .flatMap(record -> record.possibleRows().stream()));
 
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
@@ -218,21 +209,23 @@ public final class RecordIntake {
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
       boolean isErased = rows.stream().anyMatch(erased::includes);
       outcome.setErasedRows(outcome.getErasedRows() + (isErased ? rows.size() : 0));
-      if (isErased || isWithdrawn.test(hash)) {
+      if (isErased || barred.on(record) == Verdict.WITHDRAWN) {
         hash = hash.with(Fate.SKIPPED, 0);
       }
+      boolean mayRepeat =
+          hash.fate() == Fate.HELD || !unnamed.isEmpty() || barred.on(record) == Verdict.IN_DOUBT;
       BatchPart part =
           parts.computeIfAbsent(
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
-      } else if (rows.stream().anyMatch(erased::mayInclude)) {
+      } else if (rows.stream().anyMatch(row -> erased.mayInclude(row) || erasedUndated.test(row))) {
         part.add(record.heldAs(HoldCause.POSSIBLY_ERASED, ""));
-      } else if ((hash.fate() == Fate.HELD || !unnamed.isEmpty()) && !rows.isEmpty()) {
+      } else if (mayRepeat && !rows.isEmpty()) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS, unnamed));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()
-          && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
+          && record.timeMillis() <= newestUnhashed + dating.formerError().toMillis()) {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
       } else {
         part.add(record);
