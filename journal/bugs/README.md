@@ -10,6 +10,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Withdrawing an unnamed source's batch barred a named device's equal lines](withdrawal-barred-another-devices-lines.md)
+- [After an erasure under a clock that was ahead, collectors dropped the address's new records](erasure-under-a-fast-clock-dropped-new-records.md)
 - [A day that a link had led to was stored again when it was compressed](linked-day-was-stored-again.md)
 - [Daily files were taken for rotations of each other](days-were-rotations-of-each-other.md)
 - [A twin of the other release stopped the real site](twin-of-0-2-0-stopped-the-site.md)
@@ -135,6 +137,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Withdrawn rows were released again from a backup that still held them](withdrawn-rows-were-released-again.md)
+- [Withdrawn lines that 0.1.0 had followed came back after a restore](withdrawn-lines-of-0-1-0-came-back.md)
+- [A withdrawn last line came back when it grew](withdrawn-cut-line-came-back.md)
+- [A restore renewed a blocklist's lifted bar, and kept a stale list in force](restore-renewed-a-lifted-bar.md)
+- [An erasure of both forms of an address reported two counts](erasure-reported-two-counts.md)
+- [Erased records that state no time came back](erased-records-without-a-time-came-back.md)
 - [A site whose handshakes were slow declared that it could not be dialled](slow-handshake-closed-an-open-port.md)
 - [A line whose time was in another form was dated now](time-in-another-form-was-dated-now.md)
 - [Editing a blocklist of one entry with words froze all lists](short-list-with-words-could-not-be-edited.md)
