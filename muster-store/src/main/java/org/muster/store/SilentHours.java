@@ -61,7 +61,7 @@ final class SilentHours {
   private boolean hasRecord(Snapshot snapshot, Hours hours) throws SQLException {
     Finding known = findings.getIfPresent(hours);
     boolean found =
-        known != null && stillHolds(known, snapshot, hours.table())
+        (known != null && stillHolds(known, snapshot, hours.table()))
             ? known.hasRecord()
             : search(snapshot, hours);
     note(hours, found, snapshot.head());

@@ -1,4 +1,5 @@
 package org.muster.protocol.membership;
+import static java.util.Objects.requireNonNull;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,7 +87,7 @@ class SpotCheckTest {
     Cells cells = Cells.of(site.roster());
     for (String neighbour : site.neighbours()) {
       if (cells.cellOf(neighbour) != cells.cellOf(site.self())) {
-        hosts.get(neighbour).pause();
+        requireNonNull(hosts.get(neighbour)).pause();
       }
       site.detector().check(neighbour, 0);
     }
@@ -142,7 +143,7 @@ class SpotCheckTest {
         Transport.class,
         (_, method, arguments) ->
             dialsAreTaken && method.getName().equals("isAcknowledged")
-                ? Boolean.TRUE
+                ? true
                 : method.invoke(host.transport(), arguments));
   }
 
