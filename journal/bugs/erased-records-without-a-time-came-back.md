@@ -12,3 +12,5 @@ An erased line without a time that was shipped again was held as `repeated_recor
 **Test.** `CorrectedImportsTest.erasedSamplesStayOutThoughTheirFileHasAnotherDate` and `anErasedLineWithoutATimeIsNoMereRepeatIfItIsShippedAgain`.
 
 **Cost.** Up to eight more bytes for each erased row, and one or two statements for each batch. A later file's undated records with the same addresses and ports are held too.
+
+**An independent model tester broke the first fix**, which held a shipped line only if it was known to be a repeat. A restore or a new wrapper hid that. Now any undated line with an erased record's addresses and ports is held, a new one too.

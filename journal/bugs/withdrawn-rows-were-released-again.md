@@ -11,3 +11,6 @@
 **Test.** `RemovalHistoriesTest.releasedRowsStayOutOfABackupThatStillHoldsThem` and `soDoThoseThatACollectorHasReadAgain`.
 
 **Cost.** A side table with a row for each released record. What 0.2.0 released has no marks.
+
+**An independent model tester broke the first fix.** A collector's records can give a batch for each table, and all were ascribed to the first. Withdrawing that one lost the other's records at a restore.
+Each record now belongs to the batch that has all its rows. One that gives rows of both tables, or a running total, belongs to none, and a restore can still release it again.

@@ -207,7 +207,7 @@ record HeldArea(DuckDBConnection connection, String table) {
   }
 
   /** Removes the earliest records, gives their marks, and returns them as they came. */
-  List<String> takeRaw(Filter filter, int most, List<Long> marks) throws SQLException {
+  List<TakenRecord> takeRaw(Filter filter, int most) throws SQLException {
     String sql =
         "SELECT rowid, raw, %s FROM held WHERE %s ORDER BY 1 LIMIT %d"
             .formatted(ReleasedRecords.MARK, filter.condition(), most);
@@ -218,11 +218,11 @@ record HeldArea(DuckDBConnection connection, String table) {
             sql,
             row -> new Taken(row.getLong(1), row.getString(2), row.getLong(3)),
             filter.parameters().toArray());
-    found.forEach(each -> marks.add(each.mark()));
+
     if (!found.isEmpty()) {
       drop(filter.and("rowid <= ?", found.getLast().place()));
     }
-    return found.stream().map(Taken::raw).toList();
+    return found.stream().map(each -> new TakenRecord(each.raw(), each.mark())).toList();
   }
 
   /**

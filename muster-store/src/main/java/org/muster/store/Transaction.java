@@ -178,22 +178,29 @@ public final class Transaction {
    * Removes the earliest held records with these subjects, and returns them as they came. The
    * caller must append what they now give.
    */
-  public List<String> takeHeldRaw(HeldSelection selection, Collection<String> subjects, int most)
-      throws SQLException {
+  public List<TakenRecord> takeHeldRaw(
+      HeldSelection selection, Collection<String> subjects, int most) throws SQLException {
     if (head.heldRecords() == 0) {
       return List.of();
     }
-    List<String> taken =
+    List<TakenRecord> taken =
         heldArea()
             .takeRaw(
                 Filter.of(selection)
                     .and(
                         "subject IN (SELECT unnest(?))",
                         connection().createArrayOf("TEXT", subjects.toArray())),
-                most,
-                releasedMarks);
+                most);
     countHeld(-taken.size());
     return taken;
+  }
+
+  /**
+   * Says that the next batch has all the rows of these records, so that withdrawing it bars them.
+   */
+  public void releaseInNextBatch(List<TakenRecord> records) {
+    releasedMarks.clear();
+    records.forEach(record -> releasedMarks.add(record.mark()));
   }
 
   /** Adds the gaps that their source has not reported before, as when a file is imported again. */

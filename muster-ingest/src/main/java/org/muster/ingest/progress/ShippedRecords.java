@@ -199,11 +199,10 @@ public final class ShippedRecords {
         for (Mark mark : each.marks()) {
           isRepeat |= earlier.mergeInt(mark.hash(), -1, Integer::sum) >= 0;
         }
-        if (isRepeat && !record.possibleRows().isEmpty()) {
-          HoldCause cause =
-              record.possibleRows().stream().anyMatch(isErased)
-                  ? HoldCause.POSSIBLY_ERASED
-                  : HoldCause.REPEATED_RECORDS;
+        boolean mayBeErased =
+            record.possibleRows().stream().anyMatch(isErased) && !hasATime(record.text());
+        if (mayBeErased || (isRepeat && !record.possibleRows().isEmpty())) {
+          HoldCause cause = mayBeErased ? HoldCause.POSSIBLY_ERASED : HoldCause.REPEATED_RECORDS;
           remarks.add(new HeldRecord(cause, "", record.text(), record.possibleRows()));
         } else {
           rows.addAll(record.rows());

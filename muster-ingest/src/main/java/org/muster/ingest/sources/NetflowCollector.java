@@ -1,5 +1,9 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,7 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
+import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.NetflowDecoder;
@@ -20,6 +26,7 @@ import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
+import org.muster.store.TakenRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,13 +128,15 @@ final class NetflowCollector {
     }
     return List.of(
         (transaction, origin, appender) -> {
-          List<String> held =
+          List<TakenRecord> held =
               transaction.takeHeldRaw(
                   new HeldSelection(origin.source(), HoldCause.MISSING_OPTIONS),
                   due,
                   MOST_READ_AGAIN_AT_ONCE);
-          RowList found = readAgain(held, due, subjects);
+          ListMultimap<Set<Table>, TakenRecord> byTables = ArrayListMultimap.create();
+          RowList found = readAgain(held, byTables, due, subjects);
           for (LogBatch batch : found.batches()) {
+            transaction.releaseInNextBatch(byTables.get(tablesOf(batch.rows())));
             appender.append(batch.from(origin));
           }
         });
@@ -135,13 +144,26 @@ final class NetflowCollector {
 
   /** If these may not be all, their subjects are due again in the next round. */
   private synchronized RowList readAgain(
-      List<String> held, Set<String> due, Set<String> nextRound) {
+      List<TakenRecord> held,
+      ListMultimap<Set<Table>, TakenRecord> byTables,
+      Set<String> due,
+      Set<String> nextRound) {
     RowList found = new RowList(null);
-    held.forEach(raw -> decoder.readAgain(raw, found));
+    for (TakenRecord record : held) {
+      int before = found.rows.size();
+      decoder.readAgain(record.raw(), found);
+      if (found.rows.size() > before) {
+        byTables.put(tablesOf(Iterables.skip(found.rows, before)), record);
+      }
+    }
     if (held.size() == MOST_READ_AGAIN_AT_ONCE && !found.rows.isEmpty()) {
       nextRound.addAll(due);
     }
     return found;
+  }
+
+  private static Set<Table> tablesOf(Iterable<? extends Row> rows) {
+    return ImmutableSet.copyOf(Iterables.transform(rows, Row::table));
   }
 
   private synchronized void decode(

@@ -480,13 +480,15 @@ class CorrectedImportsTest {
     assertThat(held(store)).isEqualTo(erased).isPositive();
   }
 
-  @Test
-  void anErasedLineWithoutATimeIsNoMereRepeatIfItIsShippedAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasedLineWithoutATimeIsNoMereRepeatIfItIsShippedAgain(boolean isKnown) throws Exception {
     IpAddress address = IpAddress.parse("::7");
     for (long arrival : new long[] {1_799_000_000_000L, 1_799_000_007_000L}) {
       Flow row = new Flow(arrival, 5, address, address, 1, 2, 6, 1, 1, null);
       ShippedRecords batch = new ShippedRecords("shipper", arrival, true);
-      batch.add(new FileRecord(0, "line", false, List.of(row), List.of()), "line", "line");
+      String line = isKnown || arrival % 10_000 == 0 ? "line" : "rewrapped line";
+      batch.add(new FileRecord(0, line, false, List.of(row), List.of()), line, line);
       store.withdraw(Withdrawal.ofAddress(address));
       store.transact(null, transaction -> batch.admit(transaction, Origin.HTTP));
     }

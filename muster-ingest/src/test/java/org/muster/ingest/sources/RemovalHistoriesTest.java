@@ -350,8 +350,9 @@ class RemovalHistoriesTest {
     assertThat(store.head().heldRecords()).isOne();
   }
 
-  @Test
-  void soDoThoseThatACollectorHasReadAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseThatACollectorHasReadAgain(boolean isTheirs) throws Exception {
     IpAddress address = IpAddress.parse("::7");
     Flow row = new Flow(System.currentTimeMillis(), 5, address, address, 1, 2, 6, 1, 1, null);
     remark(new HeldRecord(HoldCause.MISSING_OPTIONS, "one", "text", List.of(row)));
@@ -359,14 +360,21 @@ class RemovalHistoriesTest {
     store.transact(
         null,
         reading -> {
-          reading.takeHeldRaw(new HeldSelection(null, null), List.of("one"), 9);
+          var taken = reading.takeHeldRaw(new HeldSelection(null, null), List.of("one"), 9);
+          reading.append(
+              LogBatch.of(
+                  Table.FLOWS,
+                  List.of(
+                      new Flow(
+                          System.currentTimeMillis(), 5, address, address, 3, 4, 6, 1, 1, null))));
+          reading.releaseInNextBatch(taken);
           reading.append(LogBatch.of(Table.FLOWS, List.of(row)));
         });
-    store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
+    store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence() - (isTheirs ? 0 : 1))));
 
     take(Step.RESTORE);
 
-    assertThat(store.head().heldRecords()).isZero();
+    assertThat(store.head().heldRecords()).isEqualTo(isTheirs ? 0 : 1);
   }
 
   private void remark(Remark... remarks) throws IOException {
