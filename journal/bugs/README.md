@@ -137,6 +137,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Withdrawing a followed batch stored the cut form of its first line again](withdrawal-stored-a-cut-line-again.md)
+- [Dropped held records, and some removals by 0.2.0, can come back](some-removals-leave-no-bar.md)
+- [Withdrawn lines came back after their device was renamed and a backup restored](renamed-device-brought-withdrawn-lines-back.md)
 - [Withdrawn rows were released again from a backup that still held them](withdrawn-rows-were-released-again.md)
 - [Withdrawn lines that 0.1.0 had followed came back after a restore](withdrawn-lines-of-0-1-0-came-back.md)
 - [A withdrawn last line came back when it grew](withdrawn-cut-line-came-back.md)

@@ -12,3 +12,5 @@ Days that were written while the peer ran were read, but stored again once they 
 **Test.** `PatternFollowerTest.namesThatDifferAfterTheirLastDotAreLogsOfTheirOwn`, and the first case of `aDayIsNotStoredAgainWhenItIsCompressed`.
 
 **Cost.** Such a pattern now reads the days that it had skipped. A source without a pattern that names one such day no longer goes on to the next.
+
+**Checked.** An independent model tester found 16 layouts exact, with gzip, a restart and an upgrade.

@@ -12,3 +12,5 @@ Lowering the saved time was rejected: one start under a clock that is behind wou
 **Test.** `WithdrawalTest.norDoesOneThatWasAheadDuringIt`.
 
 **Cost.** Until the wrong time has passed, the address's flows that began before the peer's last start are held as `possibly_erased`.
+
+**Checked.** An independent model tester found that syslog was kept, also after a restore. In one run, after over 25,000 rows had been erased under a fast clock, a followed file's new lines were held.

@@ -12,3 +12,5 @@ So it read the archive from its start, as another device's.
 **Test.** `PatternFollowerTest.aDayIsNotStoredAgainWhenItIsCompressed`, whose cases with `fw-current.log` fail without it.
 
 **Cost.** None that is known.
+
+**Checked.** An independent model tester found symbolic links exact, and did not try hard ones.

@@ -14,3 +14,5 @@
 
 **Records from before the erasure** are still left out if a misdated row had their time and ports. The operator has asked for that host's records to go, and these would have gone had they come sooner.
 Comparing the lines' texts too was rejected: an erased record that comes again through a shipper, or in another format, has another text, and would be held.
+
+**Checked.** An independent model tester found that rows 2, 10 and 120 minutes ahead stayed out or were held.

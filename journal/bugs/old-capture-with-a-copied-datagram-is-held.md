@@ -11,3 +11,5 @@
 **Test.** `CopiedDatagramsTest.inAFileACopyKeepsItsPlace` and `OverlappingImportsTest.aCopiedDatagramKeepsTheNumbersThatTheLastReleaseGaveIt`.
 
 **Cost.** A malformed record in a copy is reported twice. The row that 0.2.0 doubled stays until that import is undone and run again.
+
+**Checked.** An independent model tester found repeated and grown imports right after an upgrade.

@@ -11,3 +11,5 @@
 **Test.** Two cases of `PostgresServerTest`, with a slow fetch. The run itself was not repeated, so [how much of its delay this removes is unknown](../unexplained-failures.md).
 
 **Cost.** A question that is slow to prepare has less time in the pact. A pause of the process during that work can be taken off twice, by at most a second.
+
+**Checked.** An independent model tester tried late execution, slow readers, COPY, pipelines, cursors and a frozen site, and found nothing. Slow preparing was not provoked.

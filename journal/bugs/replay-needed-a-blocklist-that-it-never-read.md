@@ -11,3 +11,5 @@
 **Test.** `SharedWorkTest.aReplayNeedsNoBlocklistThatItDoesNotRead`.
 
 **Cost.** None.
+
+**Checked.** An independent model tester found five questions right.

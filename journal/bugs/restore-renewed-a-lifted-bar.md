@@ -11,3 +11,5 @@
 **Test.** `RemovalHistoriesTest.aBlocklistsBarStaysLiftedAfterARestore`.
 
 **Cost.** That one list is refused while the journal cannot be written.
+
+**Checked.** An independent model tester found it right through three withdrawals and three restores.

@@ -64,8 +64,15 @@ public final class CutLines {
     if (hashes.wasAltered(batch)) {
       empty(connection, HeldArea.Filter.where("batch = " + batch));
     }
-    // A line that turns out to give nothing is succeeded by this withdrawal, which is final.
-    long successor = hashes.batchWith(grown).orElse(transaction.nextSequence());
+    // This withdrawal is final if the line turns out to give nothing, or if only this follower had
+    // it.
+    String own =
+        "SELECT 1 FROM cut_lines WHERE batch = %d AND import_id IS NULL AND hash.source = %d AND batch NOT IN (SELECT batch FROM shared_batches)";
+    boolean isOwn = Database.number(connection, own.formatted(batch, grown.source())).isPresent();
+    long successor =
+        isOwn
+            ? transaction.nextSequence()
+            : hashes.batchWith(grown).orElse(transaction.nextSequence());
     Sql.update(connection, "UPDATE cut_lines SET successor = ? WHERE batch = ?", successor, batch);
     transaction.outgrow(batch);
   }

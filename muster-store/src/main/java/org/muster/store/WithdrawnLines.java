@@ -74,6 +74,7 @@ public final class WithdrawnLines {
         if (inAnyValues && !line.isCopy()) {
           bar.addHashes(byPlace(line.hash()));
           bar.addHashes(bySource(line.hash(), line.hash().source()));
+          bar.addHashes(underAnyName(line.hash()));
           if (line.hash().cutLength() > 0) {
             bar.addHashes(cutAt(line.hash()));
           }
@@ -145,6 +146,11 @@ public final class WithdrawnLines {
   /** Says which source had a line that is barred. */
   public static long bySource(RecordHash line, long source) {
     return Bars.hash(byPlace(line), source);
+  }
+
+  /** A line's own hash changes with its device's name, but its source, place and time do not. */
+  public static long underAnyName(RecordHash line) {
+    return Bars.hash(~line.source(), line.number(), line.seconds());
   }
 
   /** Says that a line which is barred in this place lacked its newline. */

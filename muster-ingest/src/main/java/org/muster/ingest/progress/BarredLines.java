@@ -7,6 +7,7 @@ import static org.muster.store.WithdrawnLines.byRow;
 import static org.muster.store.WithdrawnLines.bySource;
 import static org.muster.store.WithdrawnLines.byValues;
 import static org.muster.store.WithdrawnLines.cutAt;
+import static org.muster.store.WithdrawnLines.underAnyName;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,7 +51,12 @@ final class BarredLines {
         lines.stream()
             .flatMap(
                 line ->
-                    Stream.of(byPlace(line), byValues(line), cutAt(line), byPlace(unnamed(line)))
+                    Stream.of(
+                            byPlace(line),
+                            byValues(line),
+                            cutAt(line),
+                            byPlace(unnamed(line)),
+                            underAnyName(line))
                         .distinct());
     Map<Long, Long> barred =
         WithdrawnLines.among(transaction, Stream.concat(hashes, Stream.of(UNHASHED)));
@@ -92,6 +98,9 @@ final class BarredLines {
           .otherSources()
           .forEach(other -> add(line, bySource(unnamed, other), Verdict.FREE));
       add(line, byPlace(unnamed), Verdict.IN_DOUBT);
+    }
+    if (barred.containsKey(underAnyName(line))) {
+      add(line, underAnyName(line), Verdict.IN_DOUBT);
     }
     if (record.timeMillis() <= barred.getOrDefault(UNHASHED, Long.MIN_VALUE)) {
       for (Row row : record.possibleRows()) {

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -282,6 +283,74 @@ class RemovalHistoriesTest {
 
     assertThat(FirewallLog.stored(store)).isEqualTo(IntStream.range(0, 12).boxed().toList());
     assertThat(store.head().heldRecords()).isEqualTo(hasTwin ? 1 : 0);
+  }
+
+  @Test
+  void withdrawnLinesAreHeldOnceTheirDeviceHasAnotherName() throws Exception {
+    device = "east";
+    removedLinesStayOutAndOthersStayIn(List.of(Step.BACK_UP, Step.WRITE, Step.WITHDRAW));
+    device = "edge";
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.RESTORE, Step.WRITE));
+  }
+
+  @Test
+  void aFollowersCutLineDoesNotComeBackWhenItsWholeFormIsWithdrawn() throws Exception {
+    Files.writeString(live, FirewallLog.line("gate", 12, 12).strip() + " URGP=0", APPEND);
+    take(Step.CRASH);
+    Files.writeString(live, " MARK=0x1\n", APPEND);
+    lines++;
+    take(Step.WRITE);
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.WITHDRAW, Step.RESTORE));
+  }
+
+  @Test
+  @ExpectedFailure("some-removals-leave-no-bar")
+  void unhashedLinesThatTheLastReleaseWithdrewStayOut() throws Exception {
+    take(Step.BACK_UP);
+    take(Step.WRITE);
+    store.close();
+    try (var database =
+            DriverManager.getConnection("jdbc:duckdb:" + folder.resolve("logs.duckdb"));
+        var statement = database.createStatement()) {
+      statement.execute(
+          "DELETE FROM record_hashes; UPDATE ledger SET source = 'unhashed' WHERE source IS NOT NULL");
+    }
+    open(folder);
+    withdraw();
+    forgetWhatTheLastReleaseDidNotSave();
+    goBackTo(copy(folder), Set.of());
+
+    removedLinesStayOutAndOthersStayIn(List.of(Step.RESTORE));
+  }
+
+  @Test
+  @ExpectedFailure("some-removals-leave-no-bar")
+  void aBlocklistThatTheLastReleaseWithdrewStaysOut() throws Exception {
+    loadsList("::2");
+    loadsList("::1");
+    store.withdraw(Withdrawal.ofBatches(List.of(store.head().blocklistSequence())));
+    forgetWhatTheLastReleaseDidNotSave();
+    take(Step.CRASH);
+    take(Step.RESTORE);
+
+    assertThat(loadsList("::1")).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("some-removals-leave-no-bar")
+  void droppedRecordsAreNotReleasedFromABackupThatStillHoldsThem() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    Flow row = new Flow(System.currentTimeMillis(), 5, address, address, 1, 2, 6, 1, 1, null);
+    HoldCause cause = HoldCause.UNMATCHED_MAPPING;
+    remark(new HeldRecord(cause, "one", "text", List.of(row)));
+    take(Step.BACK_UP);
+    store.settleHeld(new HeldSelection(null, cause), false);
+    take(Step.RESTORE);
+    remark(new Settlement(cause, "one", true));
+
+    assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
   }
 
   @Test
