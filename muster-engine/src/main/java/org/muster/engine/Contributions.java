@@ -96,7 +96,7 @@ final class Contributions {
           return absent(MissingSite.Reason.OUTDATED);
         }
         covered = snapshot.covered();
-      } else if (query.getEarlierTickMillis() != 0 && query.getCautions().hasFromMillis()) {
+      } else if (query.getEarlierTickMillis() != 0) {
         covered = covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
       }
       Contribution.Rows rows =

@@ -112,21 +112,31 @@ class StandingQuestionsIT {
 
   @Test
   void itReportsARecordThatIsStoredAfterItsTimeHasLeftTheWindow() throws Exception {
+    assertReportsALateRecord("203.0.113", "AND ts BETWEEN now() - INTERVAL '4 seconds' AND now()");
+  }
+
+  @Test
+  void itDoesSoIfTheWindowIsOnlyInHaving() throws Exception {
+    assertReportsALateRecord(
+        "198.19.0", "GROUP BY 1 HAVING min(ts) > now() - INTERVAL '4 seconds'");
+  }
+
+  private void assertReportsALateRecord(String network, String window) throws Exception {
     DescribedApi api = new DescribedApi(pact.site(0));
     api.call(
         "PUT /v1/saved-questions/scans",
         """
-        {"question": {"sql": "SELECT DISTINCT src_ip FROM flows WHERE src_ip <<= '203.0.113.0/24' \
-        AND ts BETWEEN now() - INTERVAL '4 seconds' AND now()"}}""");
+        {"question": {"sql": "SELECT DISTINCT src_ip FROM flows WHERE src_ip <<= '%s.0/24' %s"}}"""
+            .formatted(network, window));
     api.call(
         "PUT" + STANDING,
         "{\"every_ms\": 1000, \"webhook\": \"http://127.0.0.1:%d\"}"
             .formatted(webhook.getAddress().getPort()));
     awaitTickAfter(api, Instant.now());
     Instant scanned = Instant.now();
-    plantScan(1, "203.0.113.1", scanned);
+    plantScan(1, network + ".1", scanned);
     awaitTickAfter(api, scanned.plusSeconds(8));
-    plantScan(2, "203.0.113.2", scanned);
+    plantScan(2, network + ".2", scanned);
     Instant overdue = Instant.now().plusSeconds(20);
     await()
         .atMost(Duration.ofMinutes(1))
@@ -136,7 +146,7 @@ class StandingQuestionsIT {
 
     assertThat(received)
         .map(event -> event.path("appeared").toString())
-        .containsExactly("[[\"203.0.113.1\"]]", "[[\"203.0.113.2\"]]");
+        .containsExactly("[[\"" + network + ".1\"]]", "[[\"" + network + ".2\"]]");
   }
 
   @Test
