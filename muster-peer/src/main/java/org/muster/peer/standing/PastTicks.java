@@ -35,9 +35,11 @@ final class PastTicks {
   /** A root of 0.2.0 drops what the sites tell. That is made up for as a site's absence is. */
   private static final String WORD_OF_SITES = "";
 
-  private record Found(boolean hadAllSites, Map<Long, Values> rows) {
+  private record Found(Set<String> missing, Map<Long, Values> rows) {
     int weight() {
-      return 100 + rows.values().stream().mapToInt(each -> 10 + each.totals().size()).sum();
+      return 100
+          + missing.size()
+          + rows.values().stream().mapToInt(each -> 10 + each.totals().size()).sum();
     }
   }
 
@@ -133,21 +135,16 @@ final class PastTicks {
 
   /**
    * What is news in a tick that has been asked again. Whatever a later tick had is not, and nor is
-   * what one had since the last earlier tick that covered all sites.
+   * what an earlier one had that {@linkplain #countsFrom still counts}.
    */
   News compare(
       long asOf, Answer answer, Map<Long, Group> groups, ReportedRows reported, boolean onlyNew) {
-    long from =
-        byAsOf.headMap(asOf, false).reversed().entrySet().stream()
-            .filter(tick -> tick.getValue().hadAllSites())
-            .map(Map.Entry::getKey)
-            .findFirst()
-            .orElse(0L);
     Basis fresh = new Basis(asOf, ReportedRows.missingFrom(answer), new HashMap<>());
     List<List<JsonNode>> appeared = new ArrayList<>();
     List<List<JsonNode>> changed = new ArrayList<>();
     groups.forEach(
         (key, group) -> {
+          long from = countsFrom(key, asOf, fresh.missing());
           List<Values> known = valuesOf(key, from, Long.MAX_VALUE);
           Values values = group.values();
           if (known.isEmpty()) {
@@ -161,6 +158,27 @@ final class PastTicks {
           }
         });
     return new News(appeared, changed, appeared.isEmpty() ? reported : reported.and(fresh));
+  }
+
+  /**
+   * Looks back until the key had gone, by the rule of {@link ReportedRows}, or until a tick had it
+   * and lacked no sites but these.
+   */
+  private long countsFrom(long key, long asOf, Set<String> missing) {
+    List<Set<String>> missingWhileAbsent = new ArrayList<>();
+    for (Map.Entry<Long, Found> tick : byAsOf.headMap(asOf, false).reversed().entrySet()) {
+      Set<String> lacked = tick.getValue().missing();
+      if (!tick.getValue().rows().containsKey(key)) {
+        missingWhileAbsent.add(lacked);
+      } else if (missingWhileAbsent.stream().anyMatch(lacked::containsAll)) {
+        return tick.getKey() + 1;
+      } else if (missing.containsAll(lacked)) {
+        return tick.getKey();
+      } else {
+        missingWhileAbsent.clear();
+      }
+    }
+    return 0;
   }
 
   private List<Values> valuesOf(long key, long from, long to) {
@@ -185,7 +203,7 @@ final class PastTicks {
     Set<String> missing = ReportedRows.missingFrom(answer);
     missing.forEach(site -> awaySince.merge(site, before, Math::min));
     Map<Long, Values> rows = new HashMap<>(Maps.transformValues(groups, Group::values));
-    Found first = byAsOf.put(asOf, new Found(missing.isEmpty(), rows));
+    Found first = byAsOf.put(asOf, new Found(missing, rows));
     if (first != null) {
       first.rows().forEach(rows::putIfAbsent);
     }
