@@ -27,25 +27,40 @@ final class Pacing {
   /** So many more may be asked at once. Later intervals pay for them. */
   static final int MOST_DEBT = 30;
 
+  /** Fewer may, if paying for them would take longer than this. */
+  private static final long LONGEST_DEBT_MILLIS = Duration.ofMinutes(30).toMillis();
+
   /**
    * What one standing question would like.
    *
    * @param debt the past ticks that it has asked again, and that no interval has had room for yet
+   * @param debtMillis what those cost
    */
-  record Demand(long everyMillis, long costMillis, double debt) {
+  record Demand(long everyMillis, long costMillis, double debt, double debtMillis) {
     double load() {
-      return (debt > 0 ? 1.0 + MOST_REVISITS : 1.0) * costMillis / everyMillis;
+      return (costMillis + MOST_REVISITS * revisitMillis()) / everyMillis;
+    }
+
+    /** The mean cost of the ticks in the debt. */
+    double revisitMillis() {
+      return debt > 0 ? debtMillis / debt : 0;
+    }
+
+    boolean mayOweMore(double mostLoad) {
+      return debt < MOST_DEBT && debtMillis < LONGEST_DEBT_MILLIS * mostLoad;
     }
 
     /** The interval at which it is asked, if no question may have more than this load. */
     long intervalWithin(double mostLoad) {
-      return Math.max(everyMillis, Math.round((debt >= MOST_DEBT ? 2 : 1) * costMillis / mostLoad));
+      return Math.max(
+          everyMillis, Math.round((mayOweMore(mostLoad) ? 1 : 2) * costMillis / mostLoad));
     }
 
     /** What is left of the debt after one such interval. */
     double debtAfterInterval(double mostLoad) {
-      double room = intervalWithin(mostLoad) * mostLoad / Math.max(1, costMillis) - 1;
-      return Math.max(0, debt - Math.clamp(room, debt >= MOST_DEBT ? 1 : 0, MOST_REVISITS));
+      double room =
+          (intervalWithin(mostLoad) * mostLoad - costMillis) / Math.max(1, revisitMillis());
+      return Math.max(0, debt - Math.clamp(room, 0, MOST_REVISITS));
     }
   }
 

@@ -187,7 +187,8 @@ final class StandingQuestion {
   }
 
   private Pacing.Demand wish() {
-    return new Pacing.Demand(settings.everyMillis(), state.costMillis, state.debt);
+    return new Pacing.Demand(
+        settings.everyMillis(), state.costMillis, state.debt, state.debtMillis);
   }
 
   synchronized void tickSoon() {
@@ -204,7 +205,7 @@ final class StandingQuestion {
   }
 
   private boolean isRevisitDue() {
-    return mayRevisit && state.debt < Pacing.MOST_DEBT && state.past.next().isPresent();
+    return mayRevisit && wish().mayOweMore(allowedLoad) && state.past.next().isPresent();
   }
 
   private boolean isNewTickDue() {
@@ -274,7 +275,9 @@ final class StandingQuestion {
     }
     OptionalLong missed = backlog.next(now(), intervalMillis(allowedLoad), settings.everyMillis());
     state.tickedAtMillis = now();
-    state.debt = wish().debtAfterInterval(allowedLoad);
+    Pacing.Demand before = wish();
+    state.debt = before.debtAfterInterval(allowedLoad);
+    state.debtMillis = state.debt * before.revisitMillis();
     return new Tick(
         missed.orElseGet(this::savedAsOf), missed.isPresent() ? Kind.MADE_UP : Kind.PRESENT);
   }
@@ -390,6 +393,7 @@ final class StandingQuestion {
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
     if (tick.kind == Kind.REVISIT) {
+      state.debtMillis += Pacing.costMillis(result);
       endRevisit(tick, result.verdict());
       return;
     }

@@ -42,6 +42,8 @@ final class State {
   /** See {@link Pacing.Demand}. */
   double debt;
 
+  double debtMillis;
+
   @Nullable Tick lastTick;
 
   /** Why the latest tick had no answer. */

@@ -290,7 +290,7 @@ class StandingQuestionTest {
     pass(60);
     assertThat(pact.asOfs).hasSize(5);
 
-    Pacing.Demand cheap = new Pacing.Demand(MINUTE, MINUTE / 4, 0);
+    Pacing.Demand cheap = new Pacing.Demand(MINUTE, MINUTE / 4, 0, 0);
     Pacing.Demand costly = question.demand().orElseThrow();
     double mostLoad = Pacing.mostLoad(List.of(costly, cheap));
     assertThat(cheap.intervalWithin(mostLoad)).isEqualTo(MINUTE);
@@ -627,6 +627,46 @@ class StandingQuestionTest {
 
     assertThat(values("type")).hasSize(6).containsOnly("rows");
     assertThat(pact.asOfs).hasSizeLessThanOrEqualTo(90 + Pacing.MOST_DEBT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 1"})
+  void aRowThatComesBackLateIsNewsUnlessItWentWithASite(boolean wasAlwaysMissing, int reports)
+      throws Exception {
+    String[] away = {"there"};
+    pact.missing = wasAlwaysMissing ? away : new String[0];
+    pact.rowsAsOf.put(now + MINUTE, SCAN);
+    pass(1);
+    pact.missing = away;
+    pass(3);
+    pact.rowsAsOf.put(now, SCAN);
+    pact.lateRecords.add(now);
+    pass(1);
+    catchUp();
+
+    assertThat(values("type")).hasSize(reports).containsOnly("rows");
+  }
+
+  @Test
+  void costlyPastTicksOfACheapQuestionKeepToHalfOfTheBudget() throws Exception {
+    pass(10);
+    pact.lateRecords.add(now - 5 * MINUTE);
+    pact.rowsAsOf.put(now, SCAN);
+    pact.whileAsked = () -> pact.budgetShare = pact.ticks.getLast().isPast() ? 0.1 : 0;
+    pass(1);
+    catchUp();
+    assertThat(pact.ticks).filteredOn(Questions.Tick::isPast).hasSize(3);
+
+    restart();
+    for (int minute = 0; minute < 36; minute++) {
+      pass(1);
+      catchUp();
+      assertThat(pact.ticks)
+          .filteredOn(Questions.Tick::isPast)
+          .hasSizeLessThanOrEqualTo(4 + minute / 12);
+    }
+    assertThat(pact.asOfs).hasSize(47 + 6);
+    assertThat(values("type")).containsExactly("rows");
   }
 
   @Test
