@@ -10,6 +10,15 @@
 Otherwise it is held as `unknown_time`, with the time that it seems to state. The message itself is not searched, since pf's trackers and an ASA's durations look like times.
 The gap of such a record reaches back over all earlier times. Before, it covered only the arrival.
 
+**Tried again.** An independent model tester tried to break the fix, and found three faults, all fixed:
+
+- The gap ended at the guessed time. So live lines from a zone to the west were in no row and no gap of their own minute. It now reaches to the arrival, if that is later.
+- Prompt lines with a Unix time in milliseconds or in brackets, or with `09 Jan 2027`, were held: their time was found, but could not be read.
+- Late lines in eight more forms, such as `20270109T115431Z`, `ts=1799495671` and `[Jan 9 11:54]`, were still dated now.
+
+`TimeSpellings` rewrites all these forms before the header is searched, so each is both found and read. A header with a form that neither knows still counts as having no time.
+
 **Test.** `OtherTimeFormsTest`.
 
 **Cost.** A live sender with such a header used to be stored, and is now held if its clock or the source's zone is wrong, or if its form cannot be read at all, as `janv. 09 10:45:43` cannot.
+So is one whose header has a number of its own that looks like a Unix time.

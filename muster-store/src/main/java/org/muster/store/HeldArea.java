@@ -233,8 +233,8 @@ record HeldArea(DuckDBConnection connection, String table) {
   static String asGaps(Head snapshot) {
     return """
         SELECT if(of_blocklist, 'blocklist', NULL), if(is_undated, %3$d, greatest(dated - doubt, %3$d)),
-          least(dated + doubt, %4$d), '%5$s', count(*)
-        FROM (SELECT of_blocklist, dated, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt,
+          least(if(is_undated, greatest(dated, held_at), dated + doubt), %4$d), '%5$s', count(*)
+        FROM (SELECT of_blocklist, dated, held_at, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt,
             cause = '%9$s' AS is_undated
           FROM held WHERE batch <= %1$d)
         GROUP BY 1, 2, 3

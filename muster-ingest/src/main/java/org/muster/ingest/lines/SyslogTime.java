@@ -87,7 +87,8 @@ final class SyslogTime {
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
       if (options.live()) {
-        return ofOtherHeader(line.startsWith("{") ? line : line.substring(0, message), parsed);
+        return ofOtherHeader(
+            line.startsWith("{") ? line : TimeSpellings.usual(line.substring(0, message)), parsed);
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.ingest.files.LogFormat;
@@ -57,6 +58,9 @@ class OtherTimeFormsTest {
       textBlock =
           """
           NETFILTER | @
+          NETFILTER | vm-20250109115431 @
+          NETFILTER | node-1699491543 @
+          NETFILTER | 2001.0101.1230 @
           NETFILTER | <4>2001:db8::10:20:30 @
           NETFILTER | <4>fw 2027-01-09T12:45:43Z @
           NETFILTER | 2027/01/09 12:45:43 fw @
@@ -77,6 +81,41 @@ class OtherTimeFormsTest {
             .hasSize(1);
       }
     }
+  }
+
+  @Test
+  void andFromTheMinuteOfItsArrival(@TempDir Path folder) throws Exception {
+    try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
+      long micros = System.currentTimeMillis() * 1_000;
+      Period minute = new Period(micros - 60_000_000, micros);
+      store.append(
+          parse(LogFormat.NETFILTER, "Thu 2025-01-09 07:45:50 EST fw @").batches().getFirst());
+      try (Snapshot snapshot = store.pin()) {
+        assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, minute)).getGapsList()).hasSize(1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%tQ fw @",
+        "[%ts.123] @",
+        "fw %ts @",
+        "ts=%ts fw @",
+        "%td Jan %<tY %<tT fw @",
+        "[Jan %te %<tR] @",
+        "%tY%<tm%<tdT%<tH%<tM%<tSZ fw @",
+        "%tY%<tm%<td%<tH%<tM%<tS fw @",
+        "%tY/%<tm/%<td %<tT:123 fw @",
+        "<4>%tF %<tR fw @",
+        "%tF %<tH.%<tM.%<tS fw @"
+      })
+  void aFormIsStoredIfPromptAndHeldIfLate(String form) {
+    assertThat(parse(LogFormat.NETFILTER, form.formatted(NOW.atZone(UTC))).rows).hasSize(1);
+    RowList late = parse(LogFormat.NETFILTER, form.formatted(NOW.atZone(UTC).minusHours(2)));
+    assertThat(late.rows).isEmpty();
+    assertThat(late.remarks).singleElement().isInstanceOf(HeldRecord.class);
   }
 
   private static RowList parse(LogFormat format, String line) {
