@@ -81,6 +81,7 @@ public final class Importer implements RecordSink {
   private boolean unterminated;
   private boolean hasGaps;
   private boolean siteHasAList;
+  private boolean tablesLackEntries;
   private @Nullable ListEndings endings;
   private ListWording wording = new ListWording();
   private ImportedLog log;
@@ -187,6 +188,7 @@ public final class Importer implements RecordSink {
 
   public void read(Path path, LineOptions options) throws IOException {
     long rowsBefore = rowsRead;
+    long unreadableBefore = tally.unreadable();
     wording = new ListWording();
     bytesOfEarlierFiles = bytesRead();
     unterminated = false;
@@ -206,6 +208,8 @@ public final class Importer implements RecordSink {
       endings.checkIsAList(path, wording, siteHasAList);
       FileRecord last = log.end(true);
       endings.finishFile(path, unterminated, last == null ? List.of() : last.remarks(), this);
+    } else if (wording.hasEntries() || rowsRead == rowsBefore) {
+      tablesLackEntries |= tally.unreadable() > unreadableBefore;
     }
     if (reader.endsInAnOpenValue()) {
       problems.accept(
@@ -249,6 +253,9 @@ public final class Importer implements RecordSink {
       return;
     }
     ListEndings ends = endings == null ? new ListEndings("") : endings;
+    if (tablesLackEntries) {
+      ends.noteLostEntries();
+    }
     if (!about.getDryRun()) {
       site.replaceBlocklist(
           blocklist.finish(),

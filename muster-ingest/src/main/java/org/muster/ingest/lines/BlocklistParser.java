@@ -176,6 +176,12 @@ public final class BlocklistParser extends LineParser {
     return false;
   }
 
+  /** Its problem must not pass for a remark on the entry before it. */
+  @Override
+  void beginUnread(RecordSink sink) {
+    sink.begin(() -> "");
+  }
+
   @Override
   boolean mayBeCut(String line) {
     boolean openQuote = line.startsWith("\"") && line.lastIndexOf('"') == 0;

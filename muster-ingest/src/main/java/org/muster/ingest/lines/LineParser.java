@@ -50,6 +50,7 @@ public abstract class LineParser {
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
     if (line.length() > LineReader.MAX_LINE_BYTES) {
+      beginUnread(sink);
       sink.malformed(
           place.get(), new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB"));
     } else if (!line.isBlank()) {
@@ -213,11 +214,15 @@ public abstract class LineParser {
     if (line.isBlank() || line.length() > LineReader.MAX_LINE_BYTES || !mayBeCut(line)) {
       accept(line, place, sink);
     } else {
+      beginUnread(sink);
       sink.malformed(
           place.get(),
           new MalformedException(DropReason.TRUNCATED, "the last line has no end, and may be cut"));
     }
   }
+
+  /** Comes before the problem of a line that is not even parsed. */
+  void beginUnread(RecordSink sink) {}
 
   /** Returns whether the line could be the start of a longer one that gives other rows. */
   boolean mayBeCut(String line) {

@@ -92,6 +92,10 @@ public final class ListEndings {
     return lastMarks.contains(mark);
   }
 
+  public void noteLostEntries() {
+    mayLackEntries = true;
+  }
+
   private static String markOf(Path file) {
     return HexFormat.of()
         .toHexDigits((int) FileRecord.hash(file.toAbsolutePath().normalize().toString()));

@@ -1,0 +1,89 @@
+package org.muster.ingest.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.ingest.LocalSite;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Period;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** However a blocklist has lost an entry, it has a gap. */
+class IncompleteListsTest {
+  private static final String TWO = "9.9.1.0/24\n9.9.2.0/24\n";
+
+  @TempDir Path folder;
+  private SiteStore store;
+
+  @BeforeEach
+  void open() throws IOException {
+    store = SiteStore.open(folder.resolve("store"), "site");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void aLastLineThatMayBeCut() throws Exception {
+    assertGapOnlyWith("224.0.0.0/3");
+  }
+
+  @Test
+  void aLineThatIsTooLong() throws Exception {
+    assertGapOnlyWith("1.1.1.1 ".repeat(200_000) + "\n");
+  }
+
+  @Test
+  void aBadRowOfATable() throws Exception {
+    String table = "network,reason\n1.1.1.0/24,x\n1.1.2.0/24,x\n";
+    assertThat(imported(LogFormat.CSV, table + "1.1.3.x/24,x\n")).containsExactly("malformed");
+    assertThat(imported(LogFormat.CSV, table)).isEmpty();
+  }
+
+  private void assertGapOnlyWith(String last) throws Exception {
+    assertThat(loaded(TWO + last)).containsExactly("malformed");
+    assertThat(loaded(TWO + "1.1.1.0/24")).isEmpty();
+    assertThat(imported(LogFormat.BLOCKLIST, TWO + last)).containsExactly("malformed");
+    assertThat(imported(LogFormat.BLOCKLIST, TWO + "1.1.1.0/24")).isEmpty();
+  }
+
+  private List<String> loaded(String text) throws Exception {
+    Path file = Files.writeString(folder.resolve("own"), text);
+    BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("b"));
+    loader.step();
+    loader.step();
+    return gaps();
+  }
+
+  private List<String> imported(LogFormat format, String text) throws Exception {
+    Importer importer = new Importer(format, new LocalSite(store), _ -> {});
+    importer.read(
+        Files.writeString(folder.resolve("list"), text), new LineOptions(Clock.systemUTC(), null));
+    importer.finish();
+    return gaps();
+  }
+
+  private List<String> gaps() throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.covered(() -> Map.of(Table.BLOCKLIST, Period.ALWAYS)).getGapsList().stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
+  }
+}
