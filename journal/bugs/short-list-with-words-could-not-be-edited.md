@@ -10,4 +10,7 @@
 
 **Test.** `BlocklistsTest.aShortListWithWordsCanBeEdited`, whose four cases fail without it.
 
-**Cost.** A server's error that a script saves over so short a list is loaded. A list that 0.2.0 loaded has no mark until any list is next loaded. If it is edited before that, it is refused, with the advice to put its words after a `#`.
+**Cost.** A server's error of one or two plain lines that a script saves over so short a list is loaded. A list that 0.2.0 loaded has no mark until any list is next loaded. If it is edited before that, it is refused, with the advice to put its words after a `#`.
+
+**Attempt to break it.** An independent model tester of the fixes found a regression. The mark waived every doubt, so an HTML error page that named its client replaced such a list.
+Markup, and text with more malformed lines than entries, are refused again: `BlocklistsTest.butNoPageReplacesIt`. So a list of one entry under two titles must put those after a `#`.

@@ -99,6 +99,11 @@ public final class ListWording {
     return entries == 1 && isAmidWords();
   }
 
+  /** Returns whether at most its one address amid words is in doubt. */
+  public boolean mayBeAShortList() {
+    return hasEntries() && !isMarkup && !isMostlyMalformed();
+  }
+
   /** Returns whether the next version of such a list may well read like an error. */
   boolean isInformal() {
     return entries == 0 || (entries <= MOST_ADDRESSES_OF_AN_ERROR && isAmidWords());

@@ -221,7 +221,7 @@ final class BlocklistLoader {
       throw new RefusedListException(file + " is no blocklist");
     }
     Optional<String> doubt = wording.doubt();
-    boolean isAsBefore = endings.noteWording(file, wording) && wording.hasEntries();
+    boolean isAsBefore = endings.noteWording(file, wording) && wording.mayBeAShortList();
     if (doubt.isPresent() && !isAsBefore && hadOtherContent(file)) {
       throw new RefusedListException(file + " " + doubt.get());
     }

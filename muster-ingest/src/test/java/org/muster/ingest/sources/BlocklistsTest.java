@@ -129,6 +129,21 @@ class BlocklistsTest {
     assertThat(entries()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# Ours\n", "::1 scans\n", "Our list\n::1\n::2\n::3\n::4\n"})
+  void butNoPageReplacesIt(String first) throws Exception {
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    save(first, loader);
+    for (String page :
+        List.of(
+            "<html>\n<p>Your address is</p>\n::8\n</html>\n",
+            "<h1>Too many requests</h1>\n::8\n",
+            "Error\nClient:\n::8\n",
+            "Error 429\nToo many requests\nClient:\n::8\nServer:\n::9\n")) {
+      assertThatThrownBy(() -> save(page, loader), page).hasMessageContaining("stays in force");
+    }
+  }
+
   @Test
   void aFeedOfNamesAndAddressesGoesOn() throws Exception {
     String names = "a.example\nb.example\nc.example\nd.example\n";
