@@ -127,7 +127,7 @@ compares with beginnings that its source only skipped. After that, 2 of 82 histo
 that is, byte for byte, a rotation with a retry. None lost a line.
 
 Held, though they need not be: a host's two followed files, a file from whose middle lines were removed, and the lines with which an imported
-rotation begins if they are exactly the last of the one before. [A copied last second](bugs/shortened-file-stored-again.md) is held if its file was begun after that second.
+rotation begins if they are exactly the last of the one before. [A copied last second](bugs/shortened-file-stored-again.md) is held if it follows a pause, or is long.
 
 ## An independent tester's attempt
 

@@ -11,3 +11,5 @@
 **Test.** `ChangedFilesTest.theLogIsALinkToTodaysFile`, four of whose cases fail without it.
 
 **Cost.** A few more looks at each file of the folder when a file is sought.
+
+**Attempt to break it.** An independent model tester of the fixes found nothing against it.

@@ -7,15 +7,23 @@
 1. A firewall logs some packets, its log is renamed, and the same packets are sent again within that second, and begin the new file.
 2. It logs them once, its log is renamed, and someone begins the new file with a copy of those lines.
 
-The two leave the same bytes, but a retry is logged in its own second, so its file must have been begun by then. A file was begun no earlier than its birth, nor than
-the peer's last sight of the earlier file under the log's name. If that is two seconds or more after the start of the lines' second, and it begins with two or more
-of the kept file's lines in their order, most of which that file has once, they are held (`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain`, `norIsOneThatIsLeftInTheFileAfterThatWasCopied`).
-The same rule stops `sed -i` from doubling a rotated file of one second, which a model's review had suspected: `aRotatedFileOfOneSecondIsEdited`.
+The two leave the same bytes, but a retry is logged in its own second, and so follows no pause. `RotationPause` knows of one if the peer saw the earlier file rest under the log's name for two seconds,
+or if the live file was born two seconds after the earlier one was last written. If the new file then begins with two or more of the kept file's lines in their order, most of which that file has once, they are held.
+Without a pause, it takes over 300 different lines (`ChangedFilesTest.aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain`, `norIsOneThatIsLateOrLongWhateverTheDevicesClock`).
+A rotation that changes after it was left counts as following a pause. That stops `sed -i` from doubling a rotated file of one second, which a model's review had suspected: `aRotatedFileOfOneSecondIsEdited`.
 A copy is also recognised if it has a line of an earlier second, or times finer than a second.
 
-**Its cost.** Such true retries are held if the device's clock or its relay is two seconds behind, or if their file is first read from an archive, which is born later.
+**Attempt to break it.** The rule first compared a file's birth with its lines' time, and had no bound of 300. An independent model tester of the fixes found two regressions in that, which were never released.
 
-**Still open.** A copy is stored again, however long, if it is made within those two seconds by the lines' clock, or in place while the peer is down. So is a copy of one line, or of a flood.
+- True retries were held if the device's clock was three seconds behind, or if their file was first read from a copy or an archive, which is born later. No two machines' clocks are compared now, and only the live file's birth counts.
+- A copy of 900 lines was stored again if the device's clock was ahead, or if it was made in place while the peer was down. So the bound is back.
+
+The tests had hidden the first, since they were given a clock that stood still at their lines' start. They have their former clock again, under which that rule fails 7 of the 8 seeds of `OrdinaryRotationsTest`.
+
+**Its cost.** A true retry of over 300 different lines in their order is held. So is a shorter one if a relay stalls for two seconds at the very rotation, or if the peer was down and the live file's birth is not its start,
+as on a file system that keeps no births.
+
+**Still open.** A copy of up to 300 lines is stored again if it is made within those two seconds. So is one that is made while the peer is down, if it is made in place or is rotated in its turn, and any copy of one line, or of a flood.
 `norIsOneThatIsCopiedWithinThatSecond` is expected to fail. It has the very files and times of `theEndOfABurstIsRetriedAfterARotation`.
 
 The same holds for an imported excerpt, as `grep` makes one, that shares only some lines of a file's last or first second, and otherwise lies beyond
@@ -24,8 +32,7 @@ that file. It is, byte for byte, the neighbouring rotation with a retried packet
 
 **Holding was tried, and is worse.** `Judgement` held a new file's beginning if it was, in order, just the kept file's last lines, with two or more different ones, and they did not all recur within one file.
 That held every such copy in `ChangedFilesTest`. But it also kept true retries out of answers in 6 of the 8 seeds of `OrdinaryRotationsTest`, where only logrotate touches the files. So it was not kept.
-A bound of 64 lines passed that test, but held the retried bursts of 99 or more packets in seven cases of `ChangedFilesTest`. A bound of 300 was then used, which was only the longest burst of those cases.
-Those tests had rotated their files 17 hours after the second of their retries, by the follower's clock. They now run in that second, with the same lines and demands.
+A bound of 64 lines passed that test, but held the retried bursts of 99 or more packets in seven cases of `ChangedFilesTest`. The bound of 300 is the longest burst of those cases, and no measured limit.
 
 The rest of this file tells of the earlier attempts. The classes and some of the tests that it names are gone.
 

@@ -14,7 +14,7 @@ Holding any of these would hold ordinary logs. The batch can be withdrawn.
 Two wider cases were once listed here, and are now held. One is an imported log that has lines before and after that hour and never steps back, and so was
 silent for an hour either way. The other is an ASA's `t:db:2001:db8::1`, whose first reading is an address that no one has been assigned.
 
-A session that ends in `sentpkt` lacks the counter that follows it, and is now [held until a longer one comes](cut-last-value-stored-as-whole.md): `LineParsersTest.butItIsHeldUntilALongerOneComes`.
+A session that ends in `sentpkt` lacks the counter that follows it, and is now [held until a longer one comes](cut-last-value-stored-as-whole.md): `LineParsersTest.butItIsHeldUntilALongerOneComes`. An independent model tester of the fixes found nothing against that.
 The same was tried for `rcvdpkt`, and not kept. That is the last counter of a whole session, and such sessions stayed out of answers while they were of one length.
 A setting for the first row was not built, since a site with a relay would still have both histories.
 

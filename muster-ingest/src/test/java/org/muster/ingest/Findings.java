@@ -28,10 +28,6 @@ public final class Findings implements RecordSink {
   public static final LineOptions OPTIONS =
       new LineOptions(Clock.fixed(Instant.parse("2027-01-04T12:00:00Z"), ZoneOffset.UTC), "drop");
 
-  /** Under these, no file is made later than the tests' lines are logged. */
-  public static final LineOptions AS_LOGGED =
-      new LineOptions(Clock.fixed(Instant.ofEpochSecond(1_799_000_000), ZoneOffset.UTC), "drop");
-
   public final List<Row> rows = new ArrayList<>();
   public final List<Remark> remarks = new ArrayList<>();
   public final List<String> problems = new ArrayList<>();

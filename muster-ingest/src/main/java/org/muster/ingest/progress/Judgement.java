@@ -286,8 +286,7 @@ final class Judgement {
         && shared.stream().allMatch(i -> offer.records().get(i).mayBeRetried())
         && other.matches().stream().noneMatch(theirs -> matches.mayBeOfAnotherYear(offer, theirs))
         && (offer.reader().keptLogs().contains(other.name())
-            ? seam.followsKeptLog(
-                offer.reader().begunMillis() - offer.records().get(shared.getFirst()).timeMillis())
+            ? seam.followsKeptLog(offer.reader().followsAPause())
             : seam.adjoins());
   }
 

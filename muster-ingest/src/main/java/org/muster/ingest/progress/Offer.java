@@ -33,7 +33,7 @@ public record Offer(
    * @param source names the followed source; 0 for an import
    * @param otherSources those that follow other files
    * @param keptLogs the source's earlier files that were rotated away, and not overwritten
-   * @param begunMillis the file had none of its lines before this time, by the records' clock
+   * @param followsAPause the file was begun when the earlier one's last second was over
    * @param mayHaveOtherTimes the records may be stored under another zone or mapping, since the
    *     file has just been opened, or the last ones were
    * @param isNewSinceUpgrade no release without hashes can have stored these records
@@ -43,12 +43,12 @@ public record Offer(
       long source,
       Set<Long> otherSources,
       Set<Long> keptLogs,
-      long begunMillis,
+      boolean followsAPause,
       boolean mayHaveOtherTimes,
       boolean isNewSinceUpgrade,
       boolean mayBeReworded) {
     static Reader ofImport(boolean mayHaveOtherTimes, boolean mayBeReworded) {
-      return new Reader(0, Set.of(), Set.of(), 0, mayHaveOtherTimes, false, mayBeReworded);
+      return new Reader(0, Set.of(), Set.of(), false, mayHaveOtherTimes, false, mayBeReworded);
     }
 
     boolean follows() {
@@ -90,7 +90,7 @@ public record Offer(
             reader.source(),
             reader.otherSources(),
             reader.keptLogs(),
-            reader.begunMillis(),
+            reader.followsAPause(),
             mayHaveOtherTimes,
             true,
             reader.mayBeReworded());

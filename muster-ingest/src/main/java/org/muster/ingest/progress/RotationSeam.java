@@ -27,23 +27,21 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
   /** A syslog daemon may write a second's last line after the next second's first. */
   private static final long DISORDER_SECONDS = 1;
 
-  /**
-   * For a log that the follower saw being rotated away. A retry is logged in its own second, so a
-   * file that was begun only later may have been begun with a copy.
-   *
-   * @param lateMillis how long after the start of that second the file was begun
-   */
-  boolean followsKeptLog(long lateMillis) throws SQLException {
+  /** If more different lines than this come again at once and in order, they may be a copy. */
+  private static final int LONGEST_RETRIED_BURST = 300;
+
+  /** For a log that the follower saw being rotated away. No retry follows a pause. */
+  boolean followsKeptLog(boolean afterAPause) throws SQLException {
     return all((span, seconds) -> seconds >= span.lastSeconds() - DISORDER_SECONDS)
         && !hasOlderRepeats()
-        && (lateMillis / 1_000 <= DISORDER_SECONDS || !beginsWithAnExcerpt());
+        && !beginsWithAnExcerpt(afterAPause ? 1 : LONGEST_RETRIED_BURST);
   }
 
   /**
    * One line has no order. The rounds of a flood come in one order too, but the kept log has each
    * of their lines often.
    */
-  private boolean beginsWithAnExcerpt() {
+  private boolean beginsWithAnExcerpt(int longerThan) {
     List<Long> leading = leading(file).stream().map(RecordHash::hash).distinct().toList();
     ListMultimap<Long, RecordHash> theirs = Multimaps.index(other.matches(), RecordHash::hash);
     List<List<RecordHash>> found =
@@ -53,7 +51,8 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
             .filter(equal -> equal.size() == 1)
             .map(equal -> equal.getFirst().number())
             .toList();
-    return places.size() > 1
+    return leading.size() > longerThan
+        && places.size() > 1
         && 2 * places.size() > found.size()
         && Comparators.isInStrictOrder(places, Long::compare);
   }

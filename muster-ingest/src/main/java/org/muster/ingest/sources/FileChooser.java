@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FormerLog;
@@ -205,18 +206,22 @@ record FileChooser(
   }
 
   /**
-   * Rotations are deleted from the oldest on. So if none is left of those that the log had, and no
-   * file has the empty one's inode, nothing shows that the oldest archive is of that file.
+   * Rotations are deleted from the oldest on. So if the last that the log had is gone, and no file
+   * has the empty one's inode, nothing shows that the oldest new archive is of that file. An older
+   * file proves nothing, since it may never be deleted. Some compressors keep only whole seconds.
    */
   private boolean mayHaveDroppedOut(EmptyFile empty, List<Rotated> rotated) {
+    Predicate<Rotated> isNew =
+        file ->
+            file.start().bytes().isEmpty()
+                ? file.modifiedMillis() > empty.getSinceMillis()
+                : history.isUnread(file) && history.logsOf(file.start()).isEmpty();
     return history.hasHadRotations()
-        && !rotated.isEmpty()
+        && rotated.stream().anyMatch(isNew)
+        && rotated.stream().noneMatch(file -> OpenLog.hasInode(file.path(), empty.getInode()))
         && rotated.stream()
-            .allMatch(
-                file ->
-                    history.isUnread(file)
-                        && history.logsOf(file.start()).isEmpty()
-                        && !OpenLog.hasInode(file.path(), empty.getInode()));
+            .filter(file -> file.modifiedMillis() / 1_000 >= history.lastRotationMillis() / 1_000)
+            .allMatch(isNew);
   }
 
   /** Adds the files that have been left, and lie elsewhere or are deleted. */
@@ -457,7 +462,7 @@ record FileChooser(
       }
     }
     if (copies.isEmpty()) {
-      copies = Rotations.startingWith(wanted, rotations.strays());
+      copies = Rotations.startingWith(wanted, strays());
       if (haveSuccessors(copies)) {
         losses.accept(Loss.STRAYED);
       }

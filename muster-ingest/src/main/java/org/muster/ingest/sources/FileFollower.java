@@ -58,12 +58,16 @@ final class FileFollower implements Closeable {
   /** Within so many, no file is made, written and taken away. */
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
 
+  /** As many make {@link LeftFiles#KEPT_FOR}. */
+  private static final int QUIET_TIMES_OF_A_DELETED_FILE = 150;
+
   private final Path live;
   private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
   private final LeftFiles left = new LeftFiles(System::nanoTime);
+  private final RotationPause pause = new RotationPause();
   private final Positions positions;
   private OtherSources sources;
   private final RecordIntake intake;
@@ -73,6 +77,9 @@ final class FileFollower implements Closeable {
   private String device = "";
   private @Nullable FollowedFile current;
   private FileHistory history = new FileHistory(Position.getDefaultInstance());
+
+  /** Where the open file was last found, once it had left its path. */
+  private Path movedTo = Path.of("");
 
   /** Null until it has been read from the store. */
   private @Nullable Position committed;
@@ -97,12 +104,6 @@ final class FileFollower implements Closeable {
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
-
-  /** When the open file was last seen to be the live one. */
-  private long liveAtMillis;
-
-  /** The same for the last that was finished. Truncation gives its successor no new birth. */
-  private long earlierLiveAtMillis;
 
   /**
    * @param followed the files of all the site's sources
@@ -181,6 +182,11 @@ final class FileFollower implements Closeable {
 
   synchronized boolean hasOpenFile() {
     return current != null;
+  }
+
+  /** Returns whether a writer may yet add to a file that only this follower can read. */
+  synchronized boolean keepsDeletedFile() throws IOException {
+    return left.paths().stream().anyMatch(LeftFiles::isDeleted);
   }
 
   /** Returns whether it reads an earlier file than the live one. */
@@ -381,8 +387,9 @@ final class FileFollower implements Closeable {
         commitLoss(Loss.STRAYED, file.progress());
       }
     }
+    boolean letsGo = !isLive && LeftFiles.isDeleted(locate(log)) && hasWaitedEnough();
     strayWaits = !isLive && watchFromBehind();
-    boolean ending = !isLive && isLeftBehind(log);
+    boolean ending = (!isLive && isLeftBehind(log)) || (letsGo && wasRotated(log));
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
@@ -392,7 +399,11 @@ final class FileFollower implements Closeable {
     if (log.offset() != offset || isLive) {
       busyAtNanos = System.nanoTime();
     }
-    liveAtMillis = isLive ? now : liveAtMillis;
+    if (log.offset() != offset) {
+      pause.noteGrowth();
+    } else if (isLive && log.restSoFar() == null) {
+      pause.noteRest(now);
+    }
     boolean goesOn = batch.atEnd() && log.hasNewMembers();
     boolean finished = ending && batch.atEnd() && !goesOn;
     if (!batch.records().isEmpty()) {
@@ -410,10 +421,37 @@ final class FileFollower implements Closeable {
       finish(file);
     }
     commitHistory();
-    if (finished || goesOn) {
+    if (finished || goesOn || (letsGo && log.offset() == offset)) {
       startOver();
     }
     return finished || goesOn || !batch.atEnd();
+  }
+
+  /** A full disk may keep the live file empty until the deleted one is closed. */
+  private boolean hasWaitedEnough() {
+    return Files.exists(live)
+        && System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_DELETED_FILE;
+  }
+
+  private boolean wasRotated(OpenLog log) throws IOException {
+    return rotations.list().stream()
+        .anyMatch(file -> file.modifiedMillis() >= log.modifiedMillis());
+  }
+
+  /** Returns the open file's present path, and notes it if a restart would not look there. */
+  private Path locate(OpenLog log) throws IOException {
+    if (log.isStillAt(log.path())) {
+      return log.path();
+    }
+    Path last = movedTo;
+    movedTo = LeftFiles.find(log.inode(), last).orElse(log.path());
+    Fingerprint own = log.start().fingerprint();
+    if (!movedTo.equals(last)
+        && !LeftFiles.isDeleted(movedTo)
+        && Rotations.startingWith(own, rotations.strays()).isEmpty()) {
+      history.noteStray(movedTo);
+    }
+    return movedTo;
   }
 
   private boolean watchFromBehind() throws IOException {
@@ -498,14 +536,12 @@ final class FileFollower implements Closeable {
             .filter(named -> !named.getReplaced())
             .map(named -> FileRecord.hash(named.getLog()))
             .collect(toSet());
-    long ageMillis =
-        System.currentTimeMillis() - Math.max(file.log().bornMillis(), earlierLiveAtMillis);
     Offer.Reader reader =
         new Offer.Reader(
             OtherSources.nameOf(live),
             otherSources,
             kept,
-            opener.options().clock().millis() - ageMillis,
+            isLate || pause.precedes(file.log(), live),
             mayRepeat || isLate,
             file.progress().getNewSinceUpgrade(),
             false);
@@ -538,7 +574,7 @@ final class FileFollower implements Closeable {
   private void finish(FollowedFile file) throws IOException {
     OpenLog log = file.log();
     memory.flush();
-    earlierLiveAtMillis = liveAtMillis;
+    pause.finish(locate(log));
     Optional<FileStart> next = FileStart.ifThere(live);
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();

@@ -37,6 +37,12 @@ final class FileHistory {
     return position.getFinishedCount() + position.getLeftAloneCount() > 0;
   }
 
+  long lastRotationMillis() {
+    return position.getFinishedList().stream()
+        .mapToLong(FinishedFile::getModifiedMillis)
+        .reduce(position.getNewestAtStartMillis(), Math::max);
+  }
+
   boolean hasUnreadRotation(List<Rotated> rotated, Fingerprint apartFrom) {
     return rotated.stream()
         .anyMatch(

@@ -107,7 +107,7 @@ final class LeftFiles implements Closeable {
     byInode.clear();
   }
 
-  private static Optional<Path> find(long inode, Path last) throws IOException {
+  static Optional<Path> find(long inode, Path last) throws IOException {
     if (OpenLog.hasInode(last, inode)) {
       return Optional.of(last);
     }

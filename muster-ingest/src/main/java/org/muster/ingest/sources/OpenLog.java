@@ -138,8 +138,10 @@ final class OpenLog implements Closeable {
     return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
   }
 
+  /** It is 0 for a file that was written before its birth, and so is a copy. */
   long bornMillis() {
-    return attributes.creationTime().toMillis();
+    long born = attributes.creationTime().toMillis();
+    return born > modifiedMillis() ? 0 : born;
   }
 
   long modifiedMillis() {

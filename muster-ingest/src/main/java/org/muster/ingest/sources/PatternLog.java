@@ -74,8 +74,12 @@ final class PatternLog implements Closeable {
   }
 
   /** Returns whether it has no file left, and nothing to report. */
-  boolean hasEnded() {
-    return isGone && isRead() && !isOpen() && !hasTrouble();
+  boolean hasEnded() throws IOException {
+    return isGone
+        && isRead()
+        && !isOpen()
+        && !hasTrouble()
+        && (follower == null || !follower.keepsDeletedFile());
   }
 
   /** A later run must look at the log again if it has anything to report or to retry. */

@@ -262,9 +262,8 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "300, true", "900, true"})
+  @CsvSource({"1, false", "3, false", "300, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
-    liveInTheSecondOfTheBursts();
     shortenABurst(lines, true, down);
     assertStored(
         IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
@@ -273,7 +272,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"2, false", "3, true", "300, true", "301, false", "900, true", "1999, false"})
+  @CsvSource({"301, false", "900, true", "1999, false"})
   void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain(int lines, boolean down)
       throws Exception {
     shortenABurst(lines, true, down);
@@ -296,26 +295,39 @@ class ChangedFilesTest {
   @Test
   @ExpectedFailure("shortened-file-stored-again")
   void norIsOneThatIsCopiedWithinThatSecond() throws Exception {
-    liveInTheSecondOfTheBursts();
     shortenABurst(3, true, true);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
   }
 
-  @Test
-  void norIsOneThatIsLeftInTheFileAfterThatWasCopied() throws Exception {
-    Instant second = Instant.ofEpochSecond(1_799_000_000);
-    options =
-        new LineOptions(
-            Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), second)), "drop");
+  @ParameterizedTest(name = "{0} lines after {1} ms, in place: {2}, the peer is down: {3}")
+  @CsvSource({
+    "2, 2100, false, false",
+    "3, 2100, false, true",
+    "300, 2100, false, true",
+    "100, 2100, true, false",
+    "900, 0, true, true"
+  })
+  void norIsOneThatIsLateOrLongWhateverTheDevicesClock(
+      int lines, int millis, boolean inPlace, boolean down) throws Exception {
+    options = new LineOptions(Clock.offset(options.clock(), Duration.ofHours(-18)), "drop");
     restart();
     written = 1_000;
-    Files.writeString(live, lines(1, 2) + burst(0, 1) + burst(2, written));
-    Thread.sleep(2_100);
+    Files.writeString(live, burst(0, written));
     drain();
-    Files.copy(live, live.resolveSibling("fw.log.1"));
-    Files.writeString(live, burst(900, written));
+    Thread.sleep(millis);
+    drain();
+    if (down) {
+      restart();
+    }
+    if (inPlace) {
+      Files.copy(live, live.resolveSibling("fw.log.1"));
+    } else {
+      rotate("fw.log.1");
+    }
+    Files.writeString(live, burst(written - lines, written));
     drain();
     assertStored(IntStream.range(0, written));
+    assertThat(held(store)).isEqualTo(lines);
   }
 
   @Test
@@ -570,6 +582,7 @@ class ChangedFilesTest {
     String retry = last.substring(0, last.indexOf('\n') + 1);
     Files.writeString(live, lines(0, 200) + last + retry);
     drain();
+    Thread.sleep(older == 0 ? 2_100 : 0);
     rotate("fw.log.1");
     Files.writeString(live, lines(200 - older, 200) + last + retry);
     drain();
@@ -578,7 +591,6 @@ class ChangedFilesTest {
 
   @Test
   void allButOneOfALastBurstsPacketsAreRetriedAfterARotation() throws Exception {
-    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 300));
     drain();
     rotate("fw.log.1");
@@ -610,7 +622,6 @@ class ChangedFilesTest {
     "20, 2, 17"
   })
   void aFileIsRotatedAmidRoundsOfRetries(int packets, int rounds, int cut) throws Exception {
-    liveInTheSecondOfTheBursts();
     String round = lines(900, 900 + packets).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     List<String> all = round.repeat(rounds).lines().toList();
     write(900);
@@ -624,7 +635,6 @@ class ChangedFilesTest {
 
   @Test
   void aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem() throws Exception {
-    liveInTheSecondOfTheBursts();
     Files.writeString(live, burst(0, 100) + burst(0, 3));
     drain();
     rotate("fw.log.1");
@@ -1358,6 +1368,78 @@ class ChangedFilesTest {
     assertThat(status.trouble().isPresent()).isEqualTo(rotations == 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"an empty day", "fw.log.bak", "fw.log-20260101", "fw.log.9.gz"})
+  void noOtherFilePassesForAnOlderRotationThatIsLeft(String other) throws Exception {
+    if (other.startsWith("fw.log")) {
+      Path stale = live.resolveSibling(other.replace(".gz", ""));
+      dated(Files.writeString(stale, lines(800, 805)));
+      if (other.endsWith(".gz")) {
+        compress(stale);
+      }
+    }
+    Path older = compress(Files.writeString(live.resolveSibling("fw.log.1"), lines(900, 905)));
+    write(0);
+    drain();
+    restart();
+    write(5);
+    Path first = rotate("fw.log.3");
+    write(other.startsWith("fw.log") ? 5 : 0);
+    compress(rotate("fw.log.2"));
+    Files.delete(older);
+    Files.delete(first);
+    write(5);
+    compress(rotate("fw.log.1"));
+    write(5);
+    drain();
+    assertStored(IntStream.range(5, written));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @Test
+  @ExpectedFailure("empty-file-was-rotated-away-unseen")
+  void norDoesACopyThatIsNewerThanTheLastRotation() throws Exception {
+    Path copy = Files.writeString(live.resolveSibling("fw.log.bak"), lines(800, 805));
+    Files.setLastModifiedTime(copy, FileTime.fromMillis(fileMillis + 1_500));
+    noOtherFilePassesForAnOlderRotationThatIsLeft("an empty day");
+  }
+
+  @ParameterizedTest(name = "it was rotated out of existence: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDeletedFileIsLeftThoughTheLiveOneStaysEmpty(boolean rotated) throws Exception {
+    write(5);
+    drain();
+    Files.delete(live);
+    write(0);
+    if (rotated) {
+      rotate("fw.log.1");
+      write(0);
+    }
+    drain();
+    assertThat(follower.hasOpenFile()).isFalse();
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble().isEmpty()).isEqualTo(rotated);
+  }
+
+  @ParameterizedTest(name = "the new file is {0}")
+  @ValueSource(strings = {"empty", "missing"})
+  void aFileThatWasSeenToMoveFarAwayIsFoundAfterARestart(String next) throws Exception {
+    write(5);
+    drain();
+    Path old = rotate("../far/away/fw.log.1");
+    if (next.equals("empty")) {
+      write(0);
+    }
+    drain();
+    restart();
+    written += 5;
+    dated(Files.writeString(old, lines(5, 10), APPEND));
+    write(5);
+    assertEachLineOnce();
+  }
+
   @ParameterizedTest(name = "line {0} is removed, the peer is down: {1}")
   @CsvSource({"0, false", "3, false", "50, false", "99, false", "0, true", "50, true"})
   void aRotatedFileIsEdited(int line, boolean down) throws Exception {
@@ -1972,12 +2054,6 @@ class ChangedFilesTest {
 
   private FileFollower follower(Path file, LogFormat format) {
     return new FileFollower(file, followed, format, options, store, status, Duration.ZERO);
-  }
-
-  /** Files are then made and rotated in that second, as they are amid true retries. */
-  private void liveInTheSecondOfTheBursts() throws IOException {
-    options = Findings.AS_LOGGED;
-    restart();
   }
 
   private void restart() throws IOException {

@@ -283,7 +283,7 @@ class FileHistoriesTest {
             live,
             List.of(live),
             LogFormat.NETFILTER,
-            Findings.AS_LOGGED,
+            Findings.OPTIONS,
             store,
             new SourceStatus("test"),
             Duration.ZERO);

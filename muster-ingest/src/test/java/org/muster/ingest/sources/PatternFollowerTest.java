@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
@@ -194,6 +195,28 @@ class PatternFollowerTest {
       assertComplete();
       stop();
     }
+  }
+
+  @ParameterizedTest(name = "it had {0} lines")
+  @ValueSource(ints = {0, 3})
+  void aWriterGoesOnInADeletedFile(int lines) throws Exception {
+    pattern = "*.log";
+    write("other.log");
+    written += lines;
+    Path log = append("fw.log", FirewallLog.lines("fw", 3, written));
+    try (OutputStream writer = Files.newOutputStream(log, APPEND)) {
+      run();
+      Files.delete(log);
+      for (int turn = 0; turn < 2; turn++) {
+        run();
+        run();
+        written += 3;
+        writer.write(FirewallLog.lines("fw", written - 3, written).getBytes(UTF_8));
+        assertComplete();
+      }
+    }
+    write("fw.log");
+    assertComplete();
   }
 
   @ParameterizedTest
