@@ -137,6 +137,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [While a site was away, a row that came back in a late record was not reported](late-repeat-missed-while-a-site-was-away.md)
+- [A late record was missed if a standing question's window was only in HAVING or FILTER](late-record-missed-without-a-window-in-where.md)
 - [Withdrawing a followed batch stored the cut form of its first line again](withdrawal-stored-a-cut-line-again.md)
 - [Dropped held records, and some removals by 0.2.0, can come back](some-removals-leave-no-bar.md)
 - [Withdrawn lines came back after their device was renamed and a backup restored](renamed-device-brought-withdrawn-lines-back.md)
@@ -501,6 +503,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [One late batch made a standing question spend most of an hourly budget](past-ticks-spent-the-hourly-budget.md)
 - [On the PostgreSQL port, preparing a question did not count against its deadline](preparing-was-outside-the-deadline.md)
 - [After a full disk, large questions got a 422 until a restart](full-disk-limited-later-spills.md)
 - [A question that fits got a 422 when others ran beside it](crowded-store-gave-a-422.md)
