@@ -641,17 +641,14 @@ final class FileFollower implements Closeable {
     return Files.exists(live) && Files.size(live) > 0;
   }
 
-  /**
-   * One of a pattern's names may never get another file. Half a line shows that its writer is not
-   * done.
-   */
+  /** One of a pattern's names may never get another file. */
   private boolean hasEnded(OpenLog log) throws IOException {
     Fingerprint own = log.start().fingerprint();
     return isOfPattern
         && Files.notExists(live)
         && (log.isCompressed()
             || System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
-            || (log.restSoFar() == null && !Rotations.startingWith(own, rotations.list()).isEmpty())
+            || !Rotations.startingWith(own, rotations.list()).isEmpty()
             || Rotations.startingWith(own, rotations.strays()).isEmpty());
   }
 

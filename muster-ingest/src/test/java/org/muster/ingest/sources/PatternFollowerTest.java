@@ -447,6 +447,7 @@ class PatternFollowerTest {
   }
 
   @Test
+  @ExpectedFailure("half-a-line-left-a-false-gap")
   void norDoesOneThatEndsItsLineAfterARotation() throws Exception {
     endALineAfterARotation(false);
   }

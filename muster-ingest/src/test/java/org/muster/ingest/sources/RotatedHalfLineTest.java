@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -28,7 +27,6 @@ class RotatedHalfLineTest {
   private static final Duration QUIET_TIME = Duration.ofSeconds(2);
 
   @Test
-  @ExpectedFailure("half-a-line-left-a-false-gap")
   void itsGapOutlastsARotation(@TempDir Path top) throws Exception {
     Path log = Files.createDirectory(top.resolve("logs")).resolve("fw.log");
     String line = FirewallLog.line("fw", 3, 3);
