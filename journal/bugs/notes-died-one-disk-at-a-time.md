@@ -53,3 +53,6 @@ that was killed as soon as it was ready, nor the last sites of a pact that had s
 **Verdict of an independent model reader.** The proof overlooked that A's marks usually outlive its state folder, and then the two histories need not leave the same bytes. That gave the copy above.
 It holds if A loses its whole machine. Holding S is then possible, but the same rule holds every sound site of a pact of three that was down while one disk died, and each acceptance marks that site's whole history as a gap.
 With more witnesses the copy was not made: it would double the syncs of the largest pacts, against a history of at least five faults.
+
+**Another attempt**, by an independent model tester of that copy. A batch that the site took during its check had only a provisional note, which was not copied, so the site was again counted without it.
+Such notes are now copied too, if the pact or the site's last note has at most two witnesses (`soDoesTheOnlyHolderOfAProvisionalNote`).

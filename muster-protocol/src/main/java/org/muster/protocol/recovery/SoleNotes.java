@@ -26,8 +26,8 @@ final class SoleNotes {
     return notebook.getNotesMap();
   }
 
-  void offer(String site, Note note) {
-    if (note.getWitnessesCount() <= MOST_WITNESSES
+  void offer(String site, Note note, int witnesses) {
+    if (witnesses <= MOST_WITNESSES
         && Notes.SUBSTANCE.compare(
                 note, notebook.getNotesOrDefault(site, Note.getDefaultInstance()))
             > 0) {

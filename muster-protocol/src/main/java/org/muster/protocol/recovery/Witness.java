@@ -186,6 +186,7 @@ final class Witness {
     }
     if (request.hasProvisional() && supersedes(site, request.getProvisional(), provisional)) {
       provisional.put(site, request.getProvisional());
+      soleNotes.offer(site, request.getProvisional(), witnessCountOf(site));
       writer.countNews();
       writer.changed(site);
     }
@@ -206,13 +207,20 @@ final class Witness {
     }
   }
 
+  /** A provisional note names no witnesses. */
+  private int witnessCountOf(String site) {
+    int others = overlay.roster().members().size() - 1;
+    Note last = notes.get(site);
+    return last == null ? others : Math.min(others, last.getWitnessesCount());
+  }
+
   private void keep(String site, Note note) {
     if (supersedes(site, note, notes)) {
       Note earlier = notes.put(site, note);
       if (earlier == null || Notes.SUBSTANCE.compare(note, earlier) > 0) {
         writer.countNews();
       }
-      soleNotes.offer(site, note);
+      soleNotes.offer(site, note, note.getWitnessesCount());
       passedTo.remove(site);
       provisional.computeIfPresent(
           site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);

@@ -1151,6 +1151,18 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theOnlyHolderOfANoteStillHasItAfterLosingItsStateFolder(boolean losesABatch) {
+    assertThat(afterTheHolderLostItsState(losesABatch, false))
+        .isEqualTo(losesABatch ? RECOVERING : INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesTheOnlyHolderOfAProvisionalNote(boolean losesABatch) {
+    assertThat(afterTheHolderLostItsState(losesABatch, true))
+        .isEqualTo(losesABatch ? RECOVERING : INTACT);
+  }
+
+  private Standing afterTheHolderLostItsState(boolean losesABatch, boolean isChecking) {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
     site.ingest();
@@ -1158,6 +1170,9 @@ class RecoveryTest {
     Site holder = site.witnesses().getLast();
     Backup image = site.backUp();
     absent.host.crash();
+    if (isChecking) {
+      assertThat(site.restart()).isEqualTo(CHECKING);
+    }
     if (losesABatch) {
       site.ingest();
     }
@@ -1170,7 +1185,7 @@ class RecoveryTest {
     holder.boot();
     absent.boot();
     world.runFor(10_000);
-    assertThat(site.restart()).isEqualTo(losesABatch ? RECOVERING : INTACT);
+    return site.restart();
   }
 
   /** Something shows the site that it has gone back, or that this witness has missed a batch. */
