@@ -28,7 +28,8 @@ The second makes every restart after a crash wait for the old lease, and stops t
 So a machine that holds the site's latest move stands in while the site is down. If it takes a batch, the site is then `recovering`. Running `muster site move` on the new machine, after the copy, prevents that.
 Without it, an old machine that cannot dial the new one at the site's address also stops it, since those are just the steps of a restore drill.
 [Between releases](twin-of-0-2-0-stopped-the-site.md), the neighbours still decide in two cases: a stand-in of 0.2.0 has every noted batch, and the member that reaches both runs 0.2.0 too; or the site runs 0.2.0, and its upgraded stand-in cannot dial it.
-They also decide if the upgraded site has itself been restored since its last move. In each, the peer of 0.2.0 says just what it would if it were the other machine.
+They also decide if the upgraded site has itself been restored since its last move, or cannot dial itself (`FenceTest.alsoIfThatCannotDialItself`, which is expected to fail). In each, the peer of 0.2.0 says just what it would if it were the other machine.
+By reading, an upgraded copy that 0.2.0 has started before stops a site of 0.2.0 if the site's address leads the copy to itself.
 
 **Rejected for the stand-in**, by reasoning. A copy that members can dial could sign a move by itself. But a second restore from the same backup would then lack that move, and exit.
 Or a copy that cannot be dialled could wait for `muster site move`. But a site behind NAT is restored without one today, and would stay down.

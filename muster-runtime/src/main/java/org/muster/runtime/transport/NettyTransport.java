@@ -61,7 +61,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
-    run = new Run(loop, credentials, this::position, this::legacyTwinHasAddress);
+    run = new Run(loop, credentials, this::position, this::ownAddress);
     handshaker = new Handshaker(loop, tls, credentials, run.number(), settings.handshakeMillis());
     ownAddress = new OwnAddress(loop, names, handshaker, settings, run.number());
     uplink = new Uplink(loop, settings.uplinkMegabits(), HeapAccounts.OF_THIS_PROCESS);
@@ -127,8 +127,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .setAddressLeadsToTwin(ownAddress.leadsToTwin());
   }
 
-  private boolean legacyTwinHasAddress() {
-    return ownAddress.seemsToLeadToLegacyTwin();
+  private OwnAddress ownAddress() {
+    return ownAddress;
   }
 
   private int linkedNeighbours() {

@@ -30,6 +30,7 @@ final class OwnAddress {
   private @Nullable Scope look;
   private @Nullable Dial dial;
   private boolean leadsToTwin;
+  private boolean leadsHere;
 
   OwnAddress(
       NettyLoop loop, HostNames names, Handshaker handshaker, LinkSettings settings, long run) {
@@ -43,6 +44,10 @@ final class OwnAddress {
   /** What the last look found. */
   boolean leadsToTwin() {
     return leadsToTwin;
+  }
+
+  boolean leadsHere() {
+    return leadsHere;
   }
 
   /**
@@ -82,6 +87,7 @@ final class OwnAddress {
     look = null;
     answer.ifPresent(socket -> socket.channel().close());
     leadsToTwin = answer.filter(socket -> socket.run() != run).isPresent();
+    leadsHere = answer.isPresent() && !leadsToTwin;
     List<Runnable> due = List.copyOf(waiting.values());
     waiting.clear();
     due.forEach(Runnable::run);

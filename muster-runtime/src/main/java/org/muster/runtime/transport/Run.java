@@ -7,7 +7,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
@@ -48,7 +47,7 @@ final class Run {
   private final Loop loop;
   private final Credentials credentials;
   private final Supplier<Claim.Builder> position;
-  private final BooleanSupplier legacyTwinHasAddress;
+  private final Supplier<OwnAddress> address;
   private final long number = RANDOM.nextLong(UNNUMBERED + 1, Long.MAX_VALUE);
   private final long startedMillis;
   private final Map<String, Challenge> challengesByMember = new HashMap<>();
@@ -63,11 +62,11 @@ final class Run {
       Loop loop,
       Credentials credentials,
       Supplier<Claim.Builder> position,
-      BooleanSupplier legacyTwinHasAddress) {
+      Supplier<OwnAddress> address) {
     this.loop = loop;
     this.credentials = credentials;
     this.position = position;
-    this.legacyTwinHasAddress = legacyTwinHasAddress;
+    this.address = address;
     startedMillis = loop.wallClock();
   }
 
@@ -159,16 +158,17 @@ final class Run {
 
   /**
    * A twin of 0.2.0 compares only logs and neighbours, so the rules before those are put in its
-   * terms.
+   * terms. That release counts no copies, so only a run at the site's address claims to be the
+   * original.
    *
    * @param holdsLatestMove whether a member has shown that this machine was not left behind
    */
   private Claim presentClaim(boolean holdsLatestMove) {
     Claim.Builder own = position.get().setRun(number).setStartedMillis(startedMillis);
     own.setLegacyNeighbours(own.getNeighbours()).setLegacyLogs(own.getLogs());
-    if (legacyTwinHasAddress.getAsBoolean()) {
+    if (address.get().seemsToLeadToLegacyTwin()) {
       own.setLegacyNeighbours(-1).setLegacyLogs(Claim.Logs.LOGS_LACKING);
-    } else if (own.hasTimesCopied() && own.getTimesCopied() == 0) {
+    } else if (own.hasTimesCopied() && own.getTimesCopied() == 0 && address.get().leadsHere()) {
       own.setLegacyNeighbours(holdsLatestMove ? Integer.MAX_VALUE : own.getNeighbours())
           .setLegacyLogs(Claim.Logs.LOGS_WHOLE);
     }

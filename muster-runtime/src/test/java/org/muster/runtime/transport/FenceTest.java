@@ -17,7 +17,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
+import org.muster.core.testing.ExpectedFailure;
 
 /** Several peers have the key of site 0. None listens at its address, as behind NAT. */
 class FenceTest {
@@ -115,11 +118,21 @@ class FenceTest {
 
   @Test
   void aCopyOfTheLastReleaseYieldsToItsUpgradedOriginal() throws Exception {
+    assertLegacyCopyYieldsToOriginalAt(0);
+  }
+
+  @Test
+  @ExpectedFailure("two-peers-with-one-key")
+  void alsoIfThatCannotDialItself() throws Exception {
+    assertLegacyCopyYieldsToOriginalAt(spareAddress++);
+  }
+
+  private void assertLegacyCopyYieldsToOriginalAt(int address) throws Exception {
     Endpoint member = network.start(1);
     Endpoint copy = startLegacyRun();
     link(copy, member);
 
-    startRun().send(member.site(), frame(1, 10), 0);
+    startRun(network.pact.key(name(0)), address).send(member.site(), frame(1, 10), 0);
 
     assertThat(next(yielded)).isSameAs(copy);
     assertThat(member.receive().number()).isEqualTo(1);
@@ -143,13 +156,15 @@ class FenceTest {
     assertThat(yielded).isEmpty();
   }
 
-  @Test
-  void anUpgradeGainsACopyNothingBehindNat() throws Exception {
+  /** Release 0.2.0 counts no copies, so one that it has started takes itself for the original. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anUpgradeGainsACopyNothingBehindNat(int counted) throws Exception {
     Endpoint member = network.start(1);
     Endpoint real = startLegacyRun();
     link(real, member);
     Endpoint copy = startRun();
-    timesCopied.put(copy, 1);
+    timesCopied.put(copy, counted);
 
     copy.send(member.site(), frame(1, 10), 0);
 
@@ -336,7 +351,11 @@ class FenceTest {
   }
 
   private Endpoint startRun(SigningKey key) throws IOException {
-    LinkSettings settings = LinkSettings.listeningOn(network.address(spareAddress++));
+    return startRun(key, spareAddress++);
+  }
+
+  private Endpoint startRun(SigningKey key, int address) throws IOException {
+    LinkSettings settings = LinkSettings.listeningOn(network.address(address));
     Endpoint run = network.start(0, key, Tls.create(), _ -> settings);
     List<String> neighbours = List.of(name(1), name(2), name(3));
     run.run(
