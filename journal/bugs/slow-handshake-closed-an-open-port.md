@@ -6,8 +6,10 @@
 
 **Cause.** Members reply four seconds after they have begun to dial back. A dial counted only once its handshake was over.
 
-**Fix.** A site concludes nothing while a handshake is under way at its port.
+**Fix.** A site concludes nothing while a handshake is under way at its port, for five checks at most. Those outlast a handshake.
 
-**Test.** `NettyTransportTest.aSlowHandshakeShowsThatThePortIsBeingDialled` tests what the transport reports. The verdict itself has no test, since the simulator has no slow handshakes.
+**Test.** `NettyTransportTest.aSlowHandshakeShowsThatThePortIsBeingDialled` tests what the transport reports. `PortCheckTest` tests the verdict.
 
-**Cost.** A port that only strangers can reach, and at which one always waits, is not found to be closed to members.
+**Cost.** A port at which handshakes begin and never end is found to be closed 30 s later.
+
+**Attempt to break it**, by an independent model tester. The wait had no end at first, so a site whose firewall let TCP connect and dropped TLS never became outbound-only. That gave the limit.

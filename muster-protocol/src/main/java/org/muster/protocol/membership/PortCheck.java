@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>The site is reachable if any member has dialled it since the last check. Otherwise it asks a
  * few members to dial it. If most of them reply that they have tried, and still no dial has come,
  * the site signs that it is outbound-only. So one honest helper is enough to prevent that, and a
- * site that is merely cut off, and hears no replies, concludes nothing. Nor does one whose
- * handshakes are slow.
+ * site that is merely cut off, and hears no replies, concludes nothing. Handshakes that are under
+ * way are given their time.
  */
 public final class PortCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PortCheck.class);
@@ -37,6 +37,9 @@ public final class PortCheck {
   private static final long GAP_WHEN_OPEN_MILLIS = 120_000;
   private static final int HELPERS = 3;
 
+  /** These checks outlast the 30 s that the first one's handshakes may take. */
+  private static final int MOST_POSTPONEMENTS = 5;
+
   private static final Procedure<Empty, Empty> DIAL_BACK =
       new Procedure<>("roster.dial", Empty.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
@@ -46,6 +49,7 @@ public final class PortCheck {
   private final Membership membership;
   private final Set<String> beingDialled = new HashSet<>();
   private long dialsSeen;
+  private int postponements;
 
   public PortCheck(Overlay overlay, Transport transport, Membership membership) {
     this.overlay = overlay;
@@ -104,13 +108,16 @@ public final class PortCheck {
   private void conclude(boolean mostHaveTried) {
     if (wasDialled()) {
       dialsSeen = transport.dialsAccepted();
+      postponements = 0;
       declare(false);
       loop.schedule(GAP_WHEN_OPEN_MILLIS, this::check);
-    } else if (mostHaveTried && !transport.isBeingDialled()) {
+    } else if (mostHaveTried
+        && (!transport.isBeingDialled() || postponements == MOST_POSTPONEMENTS)) {
       declare(true);
       membership.joinOverlay();
       loop.schedule(GAP_WHEN_CLOSED_MILLIS, this::check);
     } else {
+      postponements += mostHaveTried ? 1 : 0;
       loop.schedule(GAP_IN_DOUBT_MILLIS, this::check);
     }
   }
