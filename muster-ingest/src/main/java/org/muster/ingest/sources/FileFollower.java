@@ -227,12 +227,12 @@ final class FileFollower implements Closeable {
       gapOfLastLine = List.of();
       return true;
     }
+    if (!file.isNewLastLine(rest)) {
+      return true;
+    }
     if (!hasRested(file.log())) {
       gapOfLastLine = List.of();
       return false;
-    }
-    if (!file.isNewLastLine(rest)) {
-      return true;
     }
     RecordDraft draft = file.peekAt(rest);
     FileRecord record = draft.end(true);
