@@ -175,6 +175,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [checks-of-the-promises.md](checks-of-the-promises.md): an independent check of 86 promises on 34 real processes, with every run
 - [the-86-promises.md](the-86-promises.md): which of those promises hold after the fixes, and which known issue breaks each of the others
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the speed before and after the fixes for the review
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): the corner before and after a later round of fixes
 - [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
 - [modules.md](modules.md): twelve Maven modules, and a release without test machinery
 - [metrics.md](metrics.md): the Prometheus client, the query log, and what they cost
