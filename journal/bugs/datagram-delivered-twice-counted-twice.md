@@ -16,3 +16,5 @@
 
 **Unnumbered datagrams**, suspected by a model developer. Of A, B, A, B with equal headers, all four counted, since only the last message with each header was kept.
 Each is now kept, for twice the memory. See `andItsCopiesAreKnownAfterOtherMessages`.
+
+**The last change has a regression, which an independent model tester found.** A copy now advances the index by which a raw sFlow file's samples are known. So a second file that differs by one copy gave 9 rows for 8 samples. No fix has been tried.

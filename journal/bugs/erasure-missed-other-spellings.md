@@ -14,3 +14,5 @@
 
 **The erasures of 0.2.0** had left such rows too, as a model developer suspected. The upgrade's first start now erases the other form, as of the original's time.
 Like any repeat, it spares later batches, but for a file's lines that are dated before that time. See `WithdrawalTest.andTakesTheMappedFormThatItLeft`.
+
+**An independent model tester broke the upgrade's part.** If 0.2.0 had erased only the mapped form, the first start deleted the plain address's rows. It now spares them, as `butAnErasureOfTheMappedFormSparesThePlainOne` shows.

@@ -45,7 +45,8 @@ final class FormerErasures {
 
   /**
    * That release erased only the form that was named. Returns an erasure of the same time for each
-   * other form that the store has.
+   * mapped form that the store has. An erasure of that form alone may have been meant to spare the
+   * plain one.
    */
   static List<SavedWithdrawal> ofOtherForms(
       SiteStore store, List<SavedWithdrawal> found, List<SavedWithdrawal> completed)
@@ -55,7 +56,9 @@ final class FormerErasures {
       SavedWithdrawal saved = completed.get(i);
       Optional<IpAddress> other =
           isUndated(found.get(i))
-              ? IpAddress.of(saved.getAddress().toByteArray()).otherForm()
+              ? IpAddress.of(saved.getAddress().toByteArray())
+                  .otherForm()
+                  .filter(form -> form.family() == 6)
               : Optional.empty();
       if (other.isPresent() && HostErasure.isLogged(other.get(), store)) {
         SavedWithdrawal.Builder entry =

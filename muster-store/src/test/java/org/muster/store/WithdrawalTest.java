@@ -7,6 +7,7 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -395,6 +396,26 @@ class WithdrawalTest {
       assertThat(store.head().sequence()).isEqualTo(4);
       assertThat(store.withdrawals().includes(digest)).isTrue();
     }
+  }
+
+  @Test
+  void butAnErasureOfTheMappedFormSparesThePlainOne(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress plain = IpAddress.parse("203.0.113.7");
+    store.append(
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, plain, plain, 1, 2, 6, 1, 1, null))));
+    var saved = SavedWithdrawals.newBuilder();
+    saved
+        .addWithdrawalsBuilder()
+        .setId(1)
+        .setAddress(ByteString.copyFrom(IpAddress.parse("::ffff:203.0.113.7").toBytes()));
+    Files.write(journal, saved.build().toByteArray());
+    store.transact(null, old -> WithdrawalIds.add(old.connection(), 1));
+
+    store.withdrawals().open(journal);
+
+    assertThat(count(store, Table.FLOWS)).isOne();
   }
 
   @Test
