@@ -17,3 +17,5 @@ The protocol gives the peer no ID at that time, and the driver decodes the rows 
 `PostgresServerTest.theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry` is expected to fail.
 
 **Cost.** Each execution reads the answer once more to check its columns. This was not measured. A mistake in such a statement shows when it is run, and not when it is prepared.
+
+**Review.** An independent model tester tried to break the fix. In `coalesce(r, 0) > $2` the parameter was described as an integer, so asyncpg cut 2.25 to 2, and the rows were wrong. The types are now found again once the ID is known, which costs one more binding, and if they differ the driver is told to prepare again. Test: `PostgresServerTest.aParameterThatWasDescribedWronglyIsDescribedAgain`.

@@ -11,3 +11,5 @@
 **Test.** asyncpg in `PostgresClientsIT`.
 
 **Cost.** Such a statement is bound once more.
+
+**Review.** An independent model tester tried to break the fix. A long array failed beside `muster_answer($1)` or `INTERVAL $1`, since it was typed without the other values. It is now typed with them. Test: `PostgresServerTest.aLongArrayIsTypedWithTheValuesOfTheOtherParameters`.

@@ -2,6 +2,7 @@ package org.muster.peer.access;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.identity.Signatures;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /** TLS for the servers that a site's own clients talk to. */
@@ -114,6 +116,10 @@ public final class ClientTls {
   private static PrivateKey keyFor(PublicKey certified, Path file)
       throws IOException, GeneralSecurityException {
     String algorithm = certified.getAlgorithm();
+    Preconditions.checkArgument(
+        SIGNATURES.containsKey(algorithm)
+            || Signatures.isPublicKey(ByteString.copyFrom(certified.getEncoded())),
+        "the key must be RSA, ECDSA or Ed25519");
     PrivateKey key =
         KeyFactory.getInstance(algorithm)
             .generatePrivate(new PKCS8EncodedKeySpec(blocks(file, "PRIVATE KEY").getFirst()));

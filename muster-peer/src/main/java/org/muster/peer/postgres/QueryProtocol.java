@@ -194,17 +194,18 @@ final class QueryProtocol {
     }
     memory.awaitPeer();
     SqlText written = new SqlText(prepared.sql());
+    AnswerParameters answers = parameters.answersIn(written);
+    if (!interpreter.byDeadline(
+        () -> answers.confirm(written, prepared.types(), prepared.describedTypes(), interpreter))) {
+      answersToDescribe = answers;
+      throw SqlError.changedColumns();
+    }
     SqlText bound = interpreter.byDeadline(() -> parameters.bind(written, interpreter));
     memory.awaitClient();
     portals.put(
         name,
         new Portal(
-            bound,
-            parameters.lists(),
-            message.formats(),
-            0,
-            prepared.description(),
-            parameters.answersIn(written)));
+            bound, parameters.lists(), message.formats(), 0, prepared.description(), answers));
     output.signal(Signal.BOUND);
   }
 

@@ -832,6 +832,39 @@ class PostgresServerTest {
     }
   }
 
+  /** Without the ID, $2 seems to be an integer, to which a driver would cut its value. */
+  @Test
+  void aParameterThatWasDescribedWronglyIsDescribedAgain() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      for (int asked = 0; asked < 2; asked++) {
+        client.send('P', "\0SELECT 1 FROM muster_answer($1) WHERE coalesce(count, 0) > $2\0\0\0");
+        client.send('D', "S\0");
+        client.send('B', "\0\0\0\0\0\2\0\0\0\16answer_as_list\0\0\0\1" + "2\0\0");
+        client.send('E', "\0\0\0\0\0");
+        client.send('S', "");
+        client.readUntil('C');
+        assertThat(pact.asked).hasSize(asked);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'muster_answer(?) WHERE count', answer_as_list",
+    "flows WHERE ts > now() - INTERVAL ? AND bytes, 1 hour"
+  })
+  void aLongArrayIsTypedWithTheValuesOfTheOtherParameters(String rest, String value)
+      throws SQLException {
+    try (var connection = connect("secret", "");
+        var statement = connection.prepareStatement("SELECT 1 FROM " + rest + " = ANY (?)")) {
+      statement.setString(1, value);
+      statement.setString(2, "{" + "1,".repeat(1_500) + "2}");
+      statement.executeQuery().close();
+    }
+    assertThat(pact.asked.getFirst().lists().getFirst().columns().getFirst().type())
+        .isEqualTo("bigint");
+  }
+
   private static String describeAndReadAnAnswer(RawClient client) throws IOException {
     client.send('P', "\0SELECT * FROM muster_answer($1) WHERE yes\0\0\0");
     client.send('D', "S\0");
@@ -1265,6 +1298,18 @@ class PostgresServerTest {
     String cancel =
         "printf '\\0\\0\\0\\20\\4\\322\\26\\56some key' | openssl s_client -quiet -starttls postgres -connect 127.0.0.1:";
     assertThat(new ProcessBuilder("sh", "-c", cancel + server.port()).start().waitFor()).isZero();
+  }
+
+  @Test
+  void anEd448CertificateIsRejected(@TempDir Path folder) throws Exception {
+    Path both = folder.resolve("both.pem");
+    String openssl = "openssl req -x509 -newkey ed448 -nodes -subj /CN=peer -keyout - > " + both;
+    assertThat(new ProcessBuilder("sh", "-c", openssl).start().waitFor()).isZero();
+    HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
+    var api = new SiteConfiguration.Api(address, "", both, both, null, null);
+
+    assertThatThrownBy(() -> ClientTls.forServer(address, api))
+        .hasMessageContaining("RSA, ECDSA or Ed25519");
   }
 
   private PostgresServer listen(Optional<SSLContext> tls) throws IOException {

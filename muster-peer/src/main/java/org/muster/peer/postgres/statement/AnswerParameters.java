@@ -15,9 +15,9 @@ import org.muster.sql.syntax.Lexeme;
 /**
  * The IDs that one execution of a statement gave to {@code muster_answer($1)}.
  *
- * <p>Without them the answers' columns cannot be known. If the statement's own then turn out to
- * differ from what was described, its execution tells the driver to prepare it again, and it is
- * described with these IDs.
+ * <p>Without them the answers' columns cannot be known. If the statement's columns or parameters
+ * then turn out to differ from what was described, its execution tells the driver to prepare it
+ * again, and it is described with these IDs.
  */
 public final class AnswerParameters {
   public static final AnswerParameters NONE = new AnswerParameters(HashCode.fromInt(0), Map.of());
@@ -68,6 +68,31 @@ public final class AnswerParameters {
     SqlText.Edit edit = statement.edit();
     literalsByPlace.forEach((place, literal) -> edit.replace(place, place + 1, literal));
     return edit.result();
+  }
+
+  /**
+   * Whether the parameters, given these IDs, have the types to which the driver has converted their
+   * values. A text is not converted, so it suits any type.
+   */
+  public boolean confirm(
+      SqlText statement, List<Integer> declared, List<Integer> described, Interpreter interpreter)
+      throws SqlError {
+    int[] converted =
+        IntStream.range(0, declared.size())
+            .filter(
+                index ->
+                    declared.get(index) == 0
+                        && ParameterLiterals.castOf(described.get(index)).isPresent())
+            .toArray();
+    if (isEmpty() || converted.length == 0) {
+      return true;
+    }
+    List<Integer> actual = interpreter.describeParameters(writeInto(statement), declared);
+    return IntStream.of(converted)
+        .allMatch(
+            index ->
+                ParameterLiterals.castOf(described.get(index))
+                    .equals(ParameterLiterals.castOf(actual.get(index))));
   }
 
   private static int[] placesIn(SqlText statement) {

@@ -26,14 +26,15 @@ final class ParameterLiterals {
   /** Text stays untyped, so that a driver's string can be compared with an address or a time. */
   static String of(int oid, @Nullable String text) {
     String literal = text == null ? "NULL" : SqlText.quote(text);
-    return ValueType.withOid(oid)
-        .flatMap(ParameterLiterals::castTarget)
-        .map(type -> cast(literal, type))
-        .orElse(literal);
+    return castOf(oid).map(type -> cast(literal, type)).orElse(literal);
   }
 
   static String cast(String literal, String type) {
     return "CAST(" + literal + " AS " + type + ")";
+  }
+
+  static Optional<String> castOf(int oid) {
+    return ValueType.withOid(oid).flatMap(ParameterLiterals::castTarget);
   }
 
   static Optional<String> castTarget(ValueType type) {

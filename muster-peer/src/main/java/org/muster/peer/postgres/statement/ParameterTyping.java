@@ -57,8 +57,7 @@ final class ParameterTyping {
     Map<Integer, Optional<String>> open = new HashMap<>();
     for (int number = 1; number <= oids.size(); number++) {
       int oid = oids.get(number - 1);
-      if ((isRepeated(number) || hasOffset(number))
-          && ValueType.withOid(oid).flatMap(ParameterLiterals::castTarget).isEmpty()) {
+      if ((isRepeated(number) || hasOffset(number)) && ParameterLiterals.castOf(oid).isEmpty()) {
         open.put(number, withoutOffset(number));
         literals.add("$" + number);
       } else {

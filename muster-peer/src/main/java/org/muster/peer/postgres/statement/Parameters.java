@@ -132,15 +132,32 @@ public final class Parameters {
    */
   private String typeInUse(SqlText statement, int number, Interpreter interpreter) throws SqlError {
     List<Integer> declared =
-        types.stream()
-            .map(
-                oid ->
-                    ValueType.withOid(oid).flatMap(ParameterLiterals::castTarget).isPresent()
-                        ? oid
-                        : 0)
-            .toList();
-    return elementType(interpreter.describeParameters(statement, declared).get(number - 1))
+        types.stream().map(oid -> ParameterLiterals.castOf(oid).isPresent() ? oid : 0).toList();
+    SqlText written = withPlainValues(answersIn(statement).writeInto(statement));
+    return elementType(interpreter.describeParameters(written, declared).get(number - 1))
         .orElse("text");
+  }
+
+  /**
+   * Writes out the parameters but for searched arrays and those that need {@link ParameterTyping}.
+   */
+  private SqlText withPlainValues(SqlText statement) throws SqlError {
+    List<String> literals = new ArrayList<>(Collections.nCopies(types.size(), ""));
+    for (int place = 0; place < statement.size(); place++) {
+      if (statement.kind(place) == Lexeme.Kind.PARAMETER) {
+        int index = Integer.parseInt(statement.value(place)) - 1;
+        String text = texts.get(index);
+        boolean isPlain =
+            literals.get(index).isEmpty()
+                && searchAt(statement, place).isEmpty()
+                && text != null
+                && !TimeOffsets.hasOffset(text);
+        literals.set(
+            index, isPlain ? ParameterLiterals.of(types.get(index), text) : "$" + (index + 1));
+      }
+    }
+    SqlText.checkLength(statement.boundLength(literals));
+    return statement.bind(literals);
   }
 
   private static Optional<String> elementType(int oid) {
