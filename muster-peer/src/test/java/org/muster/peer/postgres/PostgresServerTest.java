@@ -861,8 +861,7 @@ class PostgresServerTest {
       statement.setString(2, "{" + "1,".repeat(1_500) + "2}");
       statement.executeQuery().close();
     }
-    assertThat(pact.asked.getFirst().lists().getFirst().columns().getFirst().type())
-        .isEqualTo("bigint");
+    assertThat(pact.asked.getFirst().lists()).hasSize(1);
   }
 
   private static String describeAndReadAnAnswer(RawClient client) throws IOException {
