@@ -36,8 +36,6 @@ public final class Calls {
 
   static final long NOTICE = 0;
 
-  private static final long LIFETIME_MILLIS = 12_000;
-
   private final Loop loop;
   private final Links links;
 
@@ -151,7 +149,7 @@ public final class Calls {
     return Frame.Request.newBuilder()
         .setCall(drawNumber())
         .setProcedure(procedure.name())
-        .setLifetimeMillis(LIFETIME_MILLIS)
+        .setLifetimeMillis(procedure.renewal().lifetimeMillis())
         .setOrder(order);
   }
 

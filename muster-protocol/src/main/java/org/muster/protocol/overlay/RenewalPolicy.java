@@ -11,7 +11,11 @@ public enum RenewalPolicy {
   CLOSE(150, 8, 1_000),
   NORMAL(200, 2, 4_000),
   /** Someone else watches the callee, or nobody waits; renewals only repair lost frames. */
-  PATIENT(1_500, 2, 4_000);
+  PATIENT(1_500, 2, 4_000),
+  /** The reply is known to take seconds, and every peer has such calls open. */
+  RARE(10_000, 1, 10_000);
+
+  private static final long SHORTEST_LIFETIME_MILLIS = 12_000;
 
   /** Only a query with an unusual deadline, in a pact that is far behind, has older calls. */
   private static final long OLD_MILLIS = 20_000;
@@ -26,6 +30,11 @@ public enum RenewalPolicy {
     this.shortestMillis = shortestMillis;
     this.ageDivisor = ageDivisor;
     this.longestMillis = longestMillis;
+  }
+
+  /** How long a callee holds a call that is not renewed. */
+  long lifetimeMillis() {
+    return Math.max(SHORTEST_LIFETIME_MILLIS, 3 * longestMillis);
   }
 
   /** How long a callee must hold a call of this age, at least, to see some more renewals. */

@@ -8,7 +8,8 @@ import org.muster.core.runtime.Loop;
  *
  * <p>Renewals and retries thin out with time, which suits a slow pact. But only a renewal repairs a
  * loss, and a query is a dozen calls in a row, each as slow as the unluckiest of many. So while
- * losses go on, nothing thins out.
+ * losses go on, nothing thins out. Starved peers are the exception: their calls lapse because
+ * renewals are late, and more renewals would be later still.
  *
  * <p>When every query waits seconds in queues, a stall that is noticed half a second sooner gains
  * nothing, and the probes would be most of the frames.
@@ -47,7 +48,7 @@ final class Tempo {
   }
 
   long quicken(long gapMillis) {
-    return loop.now() - lastButOneAt < MEMORY_MILLIS
+    return loop.now() - lastButOneAt < MEMORY_MILLIS && !mostAreStarved.getAsBoolean()
         ? Math.min(gapMillis, LONGEST_GAP_MILLIS)
         : gapMillis;
   }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.ReplyListener;
 
 /** Tells the witnesses about one snapshot, and reports when enough of them have it on disk. */
@@ -82,6 +83,14 @@ final class Announcement {
     return note.equals(other) && (!expired || isQuorum.test(holders));
   }
 
+  /** Whether slow witnesses are still writing a note that differs from that one by its edition. */
+  boolean isBeingWrittenLike(Note other) {
+    return pace.lagMillis() > 0
+        && !expired
+        && !awaited.isEmpty()
+        && Notes.withoutEdition(note).equals(Notes.withoutEdition(other));
+  }
+
   /** Runs the task once a quorum has the note, or never. */
   void whenQuorumHasIt(Runnable task) {
     awaitingQuorum.add(task);
@@ -114,7 +123,9 @@ final class Announcement {
   private void tell(String site, boolean isSpare) {
     NoteRequest request =
         NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
-    var procedure = pace.lagMillis() > 0 ? Witness.UNHURRIED_NOTE : Witness.NOTE;
+    var procedure =
+        new Procedure<>(
+            Witness.NOTE.name(), NoteRequest.parser(), NoteReply.parser(), pace.renewal());
     calls.add(overlay.calls().call(site, procedure, request, Calls.URGENT, listener(site)));
   }
 

@@ -139,7 +139,8 @@ final class Announcer {
 
   private Announcement current() {
     Note note = note();
-    return lastAnnouncement != null && lastAnnouncement.serves(note)
+    return lastAnnouncement != null
+            && (lastAnnouncement.serves(note) || lastAnnouncement.isBeingWrittenLike(note))
         ? lastAnnouncement
         : announce(note);
   }
@@ -159,6 +160,9 @@ final class Announcer {
       return;
     }
     Note note = note();
+    if (lastAnnouncement != null && lastAnnouncement.isBeingWrittenLike(note)) {
+      return;
+    }
     boolean repeatIsDue = loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS;
     if (repeatIsDue || (!note.equals(lastNoted) && !followUp(note))) {
       announce(note);

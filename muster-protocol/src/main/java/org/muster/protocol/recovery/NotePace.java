@@ -3,6 +3,7 @@ package org.muster.protocol.recovery;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Links;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.RenewalPolicy;
 
 /**
  * How long this site's notes have lately taken to reach other members' disks. If the whole vicinity
@@ -32,6 +33,14 @@ final class NotePace {
       lagMillis = Math.clamp(loop.now() - sentAt, lagMillis() * 3 / 4, LONGEST_LAG_MILLIS);
       measuredAt = loop.now();
     }
+  }
+
+  /** A note's calls are renewed seldom if they are slow, but once at least before they end. */
+  RenewalPolicy renewal() {
+    if (lagMillis() >= Announcement.LIFETIME_MILLIS) {
+      return RenewalPolicy.RARE;
+    }
+    return lagMillis() > 0 ? RenewalPolicy.PATIENT : RenewalPolicy.NORMAL;
   }
 
   /** Zero unless a recent note was too late for an acknowledgement, or most peers are starved. */

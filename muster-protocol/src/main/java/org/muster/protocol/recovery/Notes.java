@@ -44,6 +44,10 @@ final class Notes {
         : note;
   }
 
+  static Note withoutEdition(Note note) {
+    return note.toBuilder().clearEdition().clearSignature().build();
+  }
+
   private static ByteString content(Note note) {
     return note.toBuilder().clearSignature().build().toByteString();
   }

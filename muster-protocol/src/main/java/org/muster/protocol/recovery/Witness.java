@@ -33,10 +33,6 @@ final class Witness {
   static final Procedure<NoteRequest, NoteReply> NOTE =
       new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.NORMAL);
 
-  /** The same call, for when replies are known to be slow. */
-  static final Procedure<NoteRequest, NoteReply> UNHURRIED_NOTE =
-      new Procedure<>(NOTE.name(), NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.PATIENT);
-
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 

@@ -208,6 +208,18 @@ class RecoveryTest {
   }
 
   @Test
+  void disksThatAreKnownToBeSlowDrawNoMoreFramesThanQuickOnes() {
+    roster = SeededPact.of(48).roster();
+    startPact();
+    world.runFor(60_000);
+    long quick = framesInTwoMinutesOfBatches();
+    sites.values().forEach(site -> site.host.loop().slowDisk(4_000));
+    framesInTwoMinutesOfBatches();
+
+    assertThat(framesInTwoMinutesOfBatches()).isLessThanOrEqualTo(quick);
+  }
+
+  @Test
   @ExpectedFailure("slow-disk-multiplied-its-own-work")
   void slowDisksDrawNoMoreFramesThanQuickOnes() {
     roster = SeededPact.of(48).roster();
