@@ -16,4 +16,12 @@ class TempoTest {
 
     assertThat(tempo.quicken(4_000)).isEqualTo(gapMillis);
   }
+
+  @ParameterizedTest
+  @CsvSource({"false, 200", "true, 1000"})
+  void starvedPeersRenewSlowly(boolean mostAreStarved, long gapMillis) {
+    Tempo tempo = new Tempo(new World(1).addHost("a").loop(), () -> mostAreStarved);
+
+    assertThat(tempo.relax(200)).isEqualTo(gapMillis);
+  }
 }

@@ -63,4 +63,15 @@ class TimeoutEstimatorTest {
     assertThat(starved.millis(new Contact("z"), 0)).isGreaterThan(4_000);
     assertThat(starved.repliesArePrompt(0)).isFalse();
   }
+
+  @Test
+  void amongStarvedPeersSilenceIsAwaitedLongerAndIsNoNews() {
+    TimeoutEstimator starved = new TimeoutEstimator(() -> true);
+    TimeoutEstimator calm = new TimeoutEstimator(() -> false);
+
+    assertThat(starved.millis(new Contact("b"), 0)).isGreaterThan(3_000);
+    assertThat(calm.millis(new Contact("b"), 0)).isLessThan(3_000);
+    assertThat(starved.repliesArePrompt(0)).isFalse();
+    assertThat(calm.repliesArePrompt(0)).isTrue();
+  }
 }
