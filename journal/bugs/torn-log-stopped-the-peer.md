@@ -7,7 +7,7 @@ whole.
 
 **Cause.** DuckDB forgives a write-ahead log that ends early, but not an entry with a bad checksum.
 
-**Fix.** `TornLog` keeps a copy as `logs.duckdb.wal.torn`, cuts the log at that entry, and the store opens again. It does so only if no
+**Fix.** `TornLog` cuts the log at that entry, and the store opens again. It does so only if no
 later transaction follows, since the entry had otherwise been synced, and cutting would drop acknowledged batches. Damage to the last
 acknowledged batch looks like a tear, and is cut too. [The store's note of its confirmed batches](damaged-log-dropped-batches-unnoticed.md), the mark beside the site's key
 and the witnesses then report the loss.

@@ -119,6 +119,7 @@ final class Database {
   private static void cutUnsoundTransactions(
       StoreFolder folder, StoreLimits limits, LogChecksums checksums)
       throws IOException, SQLException {
+    TornLog.deleteFormerCopy(folder.writeAheadLog());
     OptionalLong unsound = checksums.firstUnsound();
     if (unsound.isPresent()) {
       if (TornLog.hasLaterTransaction(folder.writeAheadLog(), unsound.getAsLong())) {

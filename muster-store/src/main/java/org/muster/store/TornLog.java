@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedInputStream;
@@ -35,7 +34,7 @@ final class TornLog {
   private TornLog() {}
 
   /**
-   * Cuts the log before the entry that a failed opening names, and keeps a copy of the whole.
+   * Cuts the log before the entry that a failed opening names.
    *
    * @return false if the failure is another, or a later transaction follows. The entry had then
    *     been synced, so this is damage to acknowledged batches, and cutting would lose them
@@ -53,23 +52,18 @@ final class TornLog {
     return true;
   }
 
-  /** Cuts the log there, and keeps a copy of the whole if the disk has room for one. */
+  /** No copy is kept, since neither an erasure nor retention would reach its rows. */
   static void cutAt(Path log, long start) throws IOException {
-    Path copy = log.resolveSibling(log.getFileName() + ".torn");
-    try {
-      Files.copy(log, copy, REPLACE_EXISTING);
-    } catch (IOException noRoom) {
-      Files.deleteIfExists(copy);
-    }
     try (FileChannel file = FileChannel.open(log, WRITE)) {
       file.truncate(start);
       file.force(true);
     }
-    LOG.warn(
-        "{} is torn or damaged from byte {} on, and is cut there.{}",
-        log,
-        start,
-        Files.exists(copy) ? " " + copy + " is a copy." : "");
+    LOG.warn("{} is torn or damaged from byte {} on, and is cut there.", log, start);
+  }
+
+  /** Deletes the copy that releases up to 0.2.0 made of a log that they cut. */
+  static void deleteFormerCopy(Path log) throws IOException {
+    Files.deleteIfExists(log.resolveSibling(log.getFileName() + ".torn"));
   }
 
   /** The entries' lengths cannot be trusted beyond the damage, so this looks at every byte. */

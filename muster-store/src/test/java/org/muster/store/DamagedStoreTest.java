@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -89,6 +90,25 @@ class DamagedStoreTest {
       assertThat(store.append(flows(10, 10)).sequence()).isEqualTo(2);
       assertThat(store.trouble()).isEmpty();
       assertThat(folder.resolve("lock")).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCopyOfATornLogKeepsItsRows(boolean anEarlierReleaseLeftOne) throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      takeCopy();
+    }
+    Path log = copy.resolve(StoreFolder.WRITE_AHEAD_LOG);
+    if (anEarlierReleaseLeftOne) {
+      Files.copy(log, copy.resolve("logs.duckdb.wal.torn"));
+    } else {
+      Files.write(log, new byte[100], StandardOpenOption.APPEND);
+    }
+    try (SiteStore afterCrash = SiteStore.open(copy, "site")) {
+      assertThat(count(afterCrash, Table.FLOWS)).isEqualTo(10);
+      assertThat(copy).isDirectoryNotContaining("glob:**.torn");
     }
   }
 

@@ -64,7 +64,8 @@ class TornLogIT {
 
       Answer answer = site.client().ask(Question.of("SELECT count(*) FROM flows"));
       assertThat(answer.rows().getFirst().getFirst().asLong()).isEqualTo(1000);
-      assertThat(log.resolveSibling("logs.duckdb.wal.torn")).exists();
+      assertThat(Path.of(site.logFile())).content().contains("is torn or damaged");
+      assertThat(log.resolveSibling("logs.duckdb.wal.torn")).doesNotExist();
     }
   }
 
