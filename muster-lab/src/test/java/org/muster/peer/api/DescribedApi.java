@@ -55,6 +55,19 @@ final class DescribedApi {
     return calls;
   }
 
+  List<String> callsThatTakeJson() {
+    return describedCalls().stream()
+        .filter(call -> operation(call).at("/requestBody/content").has("application/json"))
+        .toList();
+  }
+
+  private JsonNode operation(String described) {
+    return description
+        .path("paths")
+        .path(path(described))
+        .path(method(described).toLowerCase(Locale.ROOT));
+  }
+
   /**
    * @param headers names and values in turn
    */
@@ -101,12 +114,7 @@ final class DescribedApi {
     JsonNode response = description.at("/components/responses/Error");
     for (String described : describedCalls()) {
       if (call.replaceFirst("\\?.*", "").matches(described.replaceAll("\\{.*}", "[^/]+"))) {
-        JsonNode responses =
-            description
-                .path("paths")
-                .path(path(described))
-                .path(method(call).toLowerCase(Locale.ROOT))
-                .path("responses");
+        JsonNode responses = operation(described).path("responses");
         response = responses.path(responses.has("" + status) ? "" + status : "default");
       }
     }

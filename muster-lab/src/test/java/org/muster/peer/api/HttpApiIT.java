@@ -7,16 +7,20 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
@@ -68,6 +72,19 @@ class HttpApiIT {
         assertThat(api.call(call, "").status()).as(call).isEqualTo(200);
       }
     }
+  }
+
+  /** They begin as UTF-32 does, with an odd byte order, no such character, and half of one. */
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {"\0\0{\0", "\0\0\0{\0\21\0\0", "\0\0\0{\0\0"})
+  void aBodyThatCannotBeDecodedIsTheClientsMistake(String body) throws Exception {
+    DescribedApi api = api(0);
+    Map<String, Integer> statuses = new TreeMap<>();
+    for (String call : api.callsThatTakeJson()) {
+      statuses.put(call, api.call(call.replaceAll("\\{.*}", "anything"), body).status());
+    }
+    assertThat(statuses).containsEntry(ASK, 400);
+    assertThat(Maps.filterValues(statuses, status -> status / 100 != 4)).isEmpty();
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.muster.peer.api;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -195,22 +194,16 @@ public final class BatchCalls {
   /** A misspelt name is refused, since leaving it out would widen what is taken away. */
   private static Map<String, String> fields(Call call, List<String> names)
       throws HttpException, IOException {
-    HttpException malformed =
-        HttpException.badRequest(
-            "The body must be a JSON object, with texts under no other names than "
-                + String.join(" and ", names)
-                + ".");
-    try {
-      JsonNode body = JSON.readTree(call.exchange().body());
-      if (!body.isObject()
-          || !body.propertyStream()
-              .allMatch(field -> names.contains(field.getKey()) && field.getValue().isTextual())) {
-        throw malformed;
-      }
-      return JSON.readerForMapOf(String.class).readValue(body);
-    } catch (JsonProcessingException notJson) {
-      throw malformed;
+    JsonNode body = call.exchange().readJson(JSON::readTree);
+    if (!body.isObject()
+        || !body.propertyStream()
+            .allMatch(field -> names.contains(field.getKey()) && field.getValue().isTextual())) {
+      throw HttpException.badRequest(
+          "The body must be a JSON object, with texts under no other names than "
+              + String.join(" and ", names)
+              + ".");
     }
+    return JSON.readerForMapOf(String.class).readValue(body);
   }
 
   private static long number(Exchange exchange, String name, long usual, long most)

@@ -3,7 +3,6 @@ package org.muster.peer.api;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -90,16 +89,12 @@ public final class ImportCalls {
   }
 
   private static List<String> names(Exchange exchange) throws HttpException, IOException {
-    try {
-      return JSON.readTree(exchange.body())
-          .path("logs")
-          .valueStream()
-          .map(JsonNode::asText)
-          .filter(ImportedRecords::mayAskFor)
-          .toList();
-    } catch (JsonProcessingException malformed) {
-      throw HttpException.badRequest("The body is not JSON.");
-    }
+    JsonNode body = exchange.readJson(JSON::readTree);
+    return body.path("logs")
+        .valueStream()
+        .map(JsonNode::asText)
+        .filter(ImportedRecords::mayAskFor)
+        .toList();
   }
 
   private static ObjectNode find(KnownLog.Finder logs, List<String> names) {

@@ -76,7 +76,7 @@ public final class QueryCalls {
   /** Long lists are read in turn, and the deadline may come first. */
   private void queue(Call call, long arrivedAt) throws HttpException, IOException {
     Exchange exchange = call.exchange();
-    Duration allowed = QuestionReader.deadlineIn(exchange.body());
+    Duration allowed = exchange.readJson(QuestionReader::deadlineIn);
     Future<?> expiry =
         exchange.replyAfter(PROMPT.plus(allowed).minus(since(arrivedAt)), QueryCalls::unread);
     large.serve(
@@ -98,7 +98,7 @@ public final class QueryCalls {
 
   private static Question read(Call call) throws HttpException, IOException {
     try {
-      Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
+      Question question = QuestionReader.read(call);
       if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
         throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
       }

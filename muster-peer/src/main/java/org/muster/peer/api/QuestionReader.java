@@ -65,6 +65,10 @@ public final class QuestionReader {
     this.body = body;
   }
 
+  static Question read(Routes.Call call) throws HttpException, IOException {
+    return call.exchange().readJson(body -> read(call.caller().name(), body));
+  }
+
   public static Question read(String analyst, InputStream input) throws HttpException, IOException {
     byte[] bytes = input.readAllBytes();
     try (JsonParser parser = Replies.JSON.createParser(bytes)) {

@@ -3,7 +3,6 @@ package org.muster.peer.context;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.muster.peer.api.Replies.JSON;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,11 +49,8 @@ public final class ContextCalls {
   private static void serve(Routes.Call call, List<DatabaseFile> files)
       throws HttpException, IOException {
     try {
-      call.exchange()
-          .reply(describe(BOUNDED_JSON.readTree(call.exchange().body()).path("addresses"), files));
-    } catch (JacksonException malformed) {
-      throw new HttpException(
-          400, "bad_request", "The body is not JSON: " + malformed.getOriginalMessage());
+      JsonNode body = call.exchange().readJson(BOUNDED_JSON::readTree);
+      call.exchange().reply(describe(body.path("addresses"), files));
     } catch (IllegalArgumentException unusable) {
       throw new HttpException(
           400, "bad_request", "No context can be given: " + unusable.getMessage() + ".");

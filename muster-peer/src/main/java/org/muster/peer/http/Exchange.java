@@ -2,6 +2,7 @@ package org.muster.peer.http;
 
 import static com.google.common.collect.Comparators.min;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -145,6 +147,22 @@ public final class Exchange {
    */
   public InputStream body() throws IOException {
     return body.read();
+  }
+
+  /** Makes something of a body in JSON. */
+  public interface JsonReader<T> {
+    T read(InputStream body) throws HttpException, IOException;
+  }
+
+  /** Reads the body, and throws a 400 if it is not JSON, or not even text. */
+  public <T> T readJson(JsonReader<T> reader) throws HttpException, IOException {
+    try {
+      return reader.read(body());
+    } catch (JacksonException malformed) {
+      throw HttpException.badRequest("The body is not JSON: " + malformed.getOriginalMessage());
+    } catch (CharConversionException undecodable) {
+      throw HttpException.badRequest("The body is not JSON: " + undecodable.getMessage());
+    }
   }
 
   public long bodyLength() {

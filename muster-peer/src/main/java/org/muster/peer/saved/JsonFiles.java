@@ -2,7 +2,6 @@ package org.muster.peer.saved;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.api.QuestionReader;
@@ -42,11 +42,16 @@ public final class JsonFiles<T> {
   /** Reads a request's body as a record, all of whose fields may be left out. */
   public static <R extends Record> R readRequest(Exchange exchange, Class<R> type)
       throws HttpException, IOException {
+    return exchange.readJson(body -> readRecord(body, type));
+  }
+
+  private static <R extends Record> R readRecord(InputStream body, Class<R> type)
+      throws HttpException, IOException {
     try {
       R request =
           JSON.readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .readValue(exchange.body());
+              .readValue(body);
       if (request == null) {
         throw HttpException.badRequest("The body must be a JSON object.");
       }
@@ -63,8 +68,6 @@ public final class JsonFiles<T> {
               ? "The body must be a JSON object."
               : "The value of \"%s\" is malformed, or of the wrong kind."
                   .formatted(misfit.getPath().getFirst().getFieldName()));
-    } catch (JacksonException malformed) {
-      throw HttpException.badRequest("The body is not JSON: " + malformed.getOriginalMessage());
     }
   }
 
