@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent model tester tried to break the fix. An Ed448 pair was taken too, and then every handshake failed, for a reason that was not traced. It is rejected again. Test: `PostgresServerTest.anEd448CertificateIsRejected`.
+**Review.** An independent model tester tried to break the fix. An Ed448 pair was taken too, and then every handshake failed, for a reason that was not traced. It is rejected again. Test: `PostgresServerTest.aCertificateWithAnotherKindOfKeyIsRejectedByName`.

@@ -2,7 +2,6 @@ package org.muster.peer.access;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -16,11 +15,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -30,7 +31,6 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.identity.Signatures;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /** TLS for the servers that a site's own clients talk to. */
@@ -99,6 +99,11 @@ public final class ClientTls {
               .sslProvider(SslProvider.JDK);
       return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile()))
           .build();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IOException(
+          "%s is for a key of the kind %s, which the peer does not support. Use plain RSA, ECDSA or Ed25519."
+              .formatted(certificate, e.getMessage()),
+          e);
     } catch (IllegalArgumentException | IOException | GeneralSecurityException e) {
       throw new IOException(
           "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
@@ -116,10 +121,10 @@ public final class ClientTls {
   private static PrivateKey keyFor(PublicKey certified, Path file)
       throws IOException, GeneralSecurityException {
     String algorithm = certified.getAlgorithm();
-    Preconditions.checkArgument(
-        SIGNATURES.containsKey(algorithm)
-            || Signatures.isPublicKey(ByteString.copyFrom(certified.getEncoded())),
-        "the key must be RSA, ECDSA or Ed25519");
+    String kind = certified instanceof EdECKey edwards ? edwards.getParams().getName() : algorithm;
+    if (!SIGNATURES.containsKey(algorithm) && !kind.equals("Ed25519")) {
+      throw new NoSuchAlgorithmException(kind);
+    }
     PrivateKey key =
         KeyFactory.getInstance(algorithm)
             .generatePrivate(new PKCS8EncodedKeySpec(blocks(file, "PRIVATE KEY").getFirst()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.DataOutputStream;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,6 +62,8 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.sql.Planner;
+import org.muster.sql.lists.AttachedList;
+import org.postgresql.core.Oid;
 
 /** Real clients against the real server, with a scripted pact behind it. */
 @SuppressWarnings("NullAway.Init")
@@ -835,42 +840,46 @@ class PostgresServerTest {
   /** Without the ID, $2 seems to be an integer, to which a driver would cut its value. */
   @Test
   void aParameterThatWasDescribedWronglyIsDescribedAgain() throws IOException {
+    String sql = "SELECT 1 FROM muster_answer($1) WHERE coalesce(mean, 0) > $2";
     try (RawClient client = new RawClient(server.port(), "secret")) {
-      for (int asked = 0; asked < 2; asked++) {
-        client.send('P', "\0SELECT 1 FROM muster_answer($1) WHERE coalesce(count, 0) > $2\0\0\0");
-        client.send('D', "S\0");
-        client.send('B', "\0\0\0\0\0\2\0\0\0\16answer_as_list\0\0\0\1" + "2\0\0");
-        client.send('E', "\0\0\0\0\0");
-        client.send('S', "");
-        client.readUntil('C');
-        assertThat(pact.asked).hasSize(asked);
-      }
+      assertThat(client.prepare(sql)).containsExactly(Oid.TEXT, Oid.INT4);
+      assertThat(client.execute("answer_as_list", "2")).contains("RevalidateCachedQuery");
+      assertThat(pact.asked).isEmpty();
+
+      assertThat(client.prepare(sql)).containsExactly(Oid.TEXT, Oid.FLOAT8);
+      client.execute("answer_as_list", "2.25");
     }
+    assertThat(pact.asked).map(Question::sql).singleElement().asString().contains("'2.25'");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "'muster_answer(?) WHERE count', answer_as_list",
-    "flows WHERE ts > now() - INTERVAL ? AND bytes, 1 hour"
+    "'muster_answer(?) WHERE count', answer_as_list, bigint",
+    "'muster_answer(?) WHERE mean', answer_as_list, double precision",
+    "'muster_answer(?) WHERE rule', answer_as_list, text",
+    "flows WHERE ts > now() - INTERVAL ? AND bytes, 1 hour, bigint",
+    "firewall WHERE ts > now() - INTERVAL ? AND rule, 1 hour, text"
   })
-  void aLongArrayIsTypedWithTheValuesOfTheOtherParameters(String rest, String value)
-      throws SQLException {
-    try (var connection = connect("secret", "");
-        var statement = connection.prepareStatement("SELECT 1 FROM " + rest + " = ANY (?)")) {
-      statement.setString(1, value);
-      statement.setString(2, "{" + "1,".repeat(1_500) + "2}");
-      statement.executeQuery().close();
+  void aLongArrayIsTypedWithTheValuesOfTheOtherParameters(String rest, String value, String type)
+      throws IOException {
+    List<String> numbers = IntStream.range(0, 1_500).mapToObj("%04d"::formatted).toList();
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('P', "\0SELECT 1 FROM " + rest.replace("?", "$1") + " = ANY ($2)\0\0\0");
+      assertThat(client.execute(value, "{" + String.join(",", numbers) + "}")).contains("SELECT 3");
     }
-    assertThat(pact.asked.getFirst().lists()).hasSize(1);
+    AttachedList list = Iterables.getOnlyElement(pact.asked.getFirst().lists());
+    assertThat(list.columnTypes()).map(Object::toString).containsExactly(type);
+    assertThat(list)
+        .isEqualTo(
+            AttachedList.of(
+                list.reference().getName(),
+                List.of(new AttachedList.Column(list.columnNames().getFirst(), type)),
+                numbers.stream().map(Collections::<@Nullable String>singletonList).toList()));
   }
 
   private static String describeAndReadAnAnswer(RawClient client) throws IOException {
-    client.send('P', "\0SELECT * FROM muster_answer($1) WHERE yes\0\0\0");
-    client.send('D', "S\0");
-    client.send('B', "\0\0\0\0\0\1\0\0\0\16answer_as_list\0\0");
-    client.send('E', "\0\0\0\0\0");
-    client.send('S', "");
-    return client.readUntil('C');
+    client.prepare("SELECT * FROM muster_answer($1) WHERE yes");
+    return client.execute("answer_as_list");
   }
 
   @ParameterizedTest
@@ -1299,16 +1308,20 @@ class PostgresServerTest {
     assertThat(new ProcessBuilder("sh", "-c", cancel + server.port()).start().waitFor()).isZero();
   }
 
-  @Test
-  void anEd448CertificateIsRejected(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"ed448, Ed448", "rsa-pss, RSASSA-PSS"})
+  void aCertificateWithAnotherKindOfKeyIsRejectedByName(
+      String kind, String name, @TempDir Path folder) throws Exception {
     Path both = folder.resolve("both.pem");
-    String openssl = "openssl req -x509 -newkey ed448 -nodes -subj /CN=peer -keyout - > " + both;
+    String openssl =
+        "openssl req -x509 -newkey %s -nodes -subj /CN=peer -keyout - > %s".formatted(kind, both);
     assertThat(new ProcessBuilder("sh", "-c", openssl).start().waitFor()).isZero();
     HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
     var api = new SiteConfiguration.Api(address, "", both, both, null, null);
 
     assertThatThrownBy(() -> ClientTls.forServer(address, api))
-        .hasMessageContaining("RSA, ECDSA or Ed25519");
+        .hasMessageContainingAll(name, "RSA, ECDSA or Ed25519")
+        .hasMessageNotContaining("PKCS");
   }
 
   private PostgresServer listen(Optional<SSLContext> tls) throws IOException {

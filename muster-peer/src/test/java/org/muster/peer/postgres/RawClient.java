@@ -2,7 +2,10 @@ package org.muster.peer.postgres;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,6 +13,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sends PostgreSQL's messages one by one, in orders that no driver would choose. */
 final class RawClient implements Closeable {
@@ -27,6 +32,38 @@ final class RawClient implements Closeable {
   void send(char type, String body) throws IOException {
     socket.getOutputStream().write(type);
     sendBody(body);
+  }
+
+  /** Waits for the statement's description, as asyncpg does. Returns its parameters' types. */
+  List<Integer> prepare(String sql) throws IOException {
+    send('P', "\0" + sql + "\0\0\0");
+    send('H', "");
+    readUntil('1');
+    send('D', "S\0");
+    send('S', "");
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    assertThat((char) input.readUnsignedByte()).isEqualTo('t');
+    input.skipNBytes(Integer.BYTES);
+    List<Integer> types = new ArrayList<>();
+    for (int count = input.readUnsignedShort(); count > 0; count--) {
+      types.add(input.readInt());
+    }
+    readUntil('Z');
+    return types;
+  }
+
+  /** Runs the unnamed statement. Returns what came up to its end, or up to an error. */
+  String execute(String... values) throws IOException {
+    ByteArrayDataOutput bind = ByteStreams.newDataOutput();
+    bind.writeShort(values.length);
+    for (String value : values) {
+      bind.writeInt(value.length());
+      bind.write(value.getBytes(ISO_8859_1));
+    }
+    send('B', "\0\0\0\0" + new String(bind.toByteArray(), ISO_8859_1) + "\0\0");
+    send('E', "\0\0\0\0\0");
+    send('S', "");
+    return readUntil('C');
   }
 
   /** The bodies of the messages up to one of this type, or up to an error. */
