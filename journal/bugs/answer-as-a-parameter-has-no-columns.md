@@ -13,6 +13,10 @@ and it is then described with the ID that it was given.
 **What is left.** A statement that selects the answer's own columns needs that second try, which asyncpg does not make in a transaction, or after its own `prepare`. A parameter that is compared with such a column needs a cast.
 The protocol gives the peer no ID at that time, and the driver decodes the rows by the description that it has. Both give an error, and no wrong row.
 
+**Why that has no fix.** Two clients prepare `SELECT * FROM muster_answer($1)`, and wait for its description. One will name an answer with one `inet` column, and the other one with two `bigint` columns.
+Until it has replied, the peer has had the same bytes from both, and no description suits both. Reading ahead to the ID would help only a client that sends it without waiting, which asyncpg does not.
+The test used to send it so, and now waits as asyncpg does.
+
 **Test.** `PostgresServerTest.aParameterBesideAnUnknownAnswerHasItsType` and `aStatementIsDescribedAgainWithTheAnswerThatItWasGiven`, and asyncpg in `PostgresClientsIT`.
 `PostgresServerTest.theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry` is expected to fail.
 

@@ -40,7 +40,7 @@ to `recordsThatAreAlwaysLateAreAllReportedWithinHalfOfTheBudget`.
 
 **Cost.** Flows are dated by their start, so in a busy pact some are always late. A cheap question is then asked three times as often, and one that its budgets had slowed gets half as fast.
 A count is reported again for each past tick that it changes in. A site that has stored anything runs two more statements for each log of a tick. A question's file can grow by about a megabyte.
-A site of 0.2.0 tells nothing. As the root, it also dropped what the others told, and 16 of 20 late records were missed in a rolling upgrade. Now the sites are asked again once another is the root.
+A site of 0.2.0 [tells nothing](late-record-missed-at-a-site-of-the-last-release.md). As the root, it also dropped what the others told, and 16 of 20 late records were missed in a rolling upgrade. Now the sites are asked again once another is the root.
 
 **Attempt to break this fix.** An independent model tester found three bugs, all now fixed: [a window only in `HAVING`](late-record-missed-without-a-window-in-where.md),
 [a late repeat while a site is away](late-repeat-missed-while-a-site-was-away.md), and [past ticks that overspent a budget](past-ticks-spent-the-hourly-budget.md).

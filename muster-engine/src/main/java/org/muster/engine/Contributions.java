@@ -97,7 +97,11 @@ final class Contributions {
         }
         covered = snapshot.covered();
       } else if (query.getEarlierTickMillis() != 0) {
-        covered = covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
+        covered =
+            covered.toBuilder()
+                .setTellsLateRecords(true)
+                .addAllLateRecords(lateRecords.of(snapshot, query))
+                .build();
       }
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);

@@ -13,12 +13,16 @@ import java.util.function.LongConsumer;
 final class Backlog {
   static final long OLDEST_MILLIS = Duration.ofHours(1).toMillis();
 
-  /** Missed ticks are asked one after another, and the present waits for them. */
+  /**
+   * Missed ticks are asked one after another, and the present waits for them. So once more than
+   * these have been waiting at one time, no more than these are asked.
+   */
   static final int MOST_IN_A_ROW = 30;
 
   private final State state;
   private final LongConsumer reportSkippedSince;
   private int madeUp;
+  private boolean hasBeenTooLong;
 
   Backlog(State state, LongConsumer reportSkippedSince) {
     this.state = state;
@@ -38,7 +42,8 @@ final class Backlog {
       state.unreportedAsOfMillis = due;
     }
     long age = now - state.unreportedAsOfMillis;
-    if (age < 0 || age >= OLDEST_MILLIS || madeUp >= MOST_IN_A_ROW) {
+    hasBeenTooLong |= age > MOST_IN_A_ROW * intervalMillis;
+    if (age < 0 || age >= OLDEST_MILLIS || (hasBeenTooLong && madeUp >= MOST_IN_A_ROW)) {
       abandon();
       return OptionalLong.empty();
     }
@@ -59,5 +64,6 @@ final class Backlog {
     }
     state.unreportedAsOfMillis = 0;
     madeUp = 0;
+    hasBeenTooLong = false;
   }
 }

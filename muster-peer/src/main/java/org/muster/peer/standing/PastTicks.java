@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,9 @@ import org.muster.peer.standing.ReportedRows.Values;
  * What a standing question's latest ticks have found, and which of them lacked records that are
  * there now: those that a site has stored since, and those of a site that has come back. They are
  * asked again, oldest first. If one is no longer remembered, it is reported as skipped.
+ *
+ * <p>A site of 0.2.0 does not tell the times of what it stores. Once it has stored anything, any
+ * tick may lack it. All are then asked again in turn, after those that are known to lack records.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class PastTicks {
@@ -54,6 +58,12 @@ final class PastTicks {
   /** The ticks from this time on are to be asked again. */
   private long doubtedFrom = Long.MAX_VALUE;
 
+  /** The last batch of each site that has told nothing. */
+  private final Map<String, Long> untoldBatches = new HashMap<>();
+
+  /** The ticks that may lack such a site's records, in the order in which they are to be asked. */
+  private final LinkedHashSet<Long> unsure = new LinkedHashSet<>();
+
   private long lastForgotten;
 
   private long first;
@@ -69,13 +79,16 @@ final class PastTicks {
 
   OptionalLong next() {
     Long asOf = byAsOf.ceilingKey(doubtedFrom);
-    return asOf == null ? OptionalLong.empty() : OptionalLong.of(asOf);
+    return asOf == null
+        ? unsure.stream().mapToLong(Long::longValue).findFirst()
+        : OptionalLong.of(asOf);
   }
 
   /** Notes a tick that has been answered for the first time. */
   void add(long asOf, Answer answer, Map<Long, Group> groups, LongConsumer reportSkippedSince) {
     // There are later ticks only if the clock has been set back.
     byAsOf.tailMap(asOf).clear();
+    unsure.retainAll(byAsOf.keySet());
     lastForgotten = lastForgotten < asOf ? lastForgotten : 0;
     first = toldUntil == 0 ? asOf : Math.min(asOf, first);
     long earlier = earlierThan(asOf);
@@ -83,13 +96,14 @@ final class PastTicks {
         Math.min(
             Math.min(doubtedFrom, earlier + 1),
             firstLackingRecords(answer, Math.max(first, lastForgotten + 1)));
-    if (next().isEmpty()) {
+    if (byAsOf.ceilingKey(doubtedFrom) == null) {
       doubtedFrom = Long.MAX_VALUE;
     }
+    noteUntoldBatches(answer.manifest().covered());
     note(asOf, Math.min(earlier, asOf - 1), answer, groups);
     forgetOldest();
     Set<String> missing = new HashSet<>(ReportedRows.missingFrom(answer));
-    if (answer.manifest().covered().stream().anyMatch(site -> site.lateRecords() == null)) {
+    if (answer.manifest().covered().stream().allMatch(site -> site.lateRecords() == null)) {
       missing.add(WORD_OF_SITES);
       awaySince.merge(WORD_OF_SITES, earlier, Math::min);
     }
@@ -107,6 +121,21 @@ final class PastTicks {
       lossReportedAt = asOf;
     }
     doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
+  }
+
+  private void noteUntoldBatches(List<Answer.Covered> sites) {
+    boolean hasAnyStored = false;
+    for (Answer.Covered site : sites) {
+      if (site.lateRecords() != null || byAsOf.isEmpty()) {
+        untoldBatches.remove(site.site());
+      } else {
+        Long before = untoldBatches.put(site.site(), site.sequence());
+        hasAnyStored |= before == null || before != site.sequence();
+      }
+    }
+    if (hasAnyStored) {
+      unsure.addAll(byAsOf.keySet());
+    }
   }
 
   /**
@@ -130,6 +159,9 @@ final class PastTicks {
             || byAsOf.higherKey(byAsOf.firstKey()) < byAsOf.lastKey() - Backlog.OLDEST_MILLIS)) {
       lastForgotten = byAsOf.firstKey();
       weight -= byAsOf.pollFirstEntry().getValue().weight();
+      if (unsure.remove(lastForgotten)) {
+        lostFrom = Math.min(lostFrom, lastForgotten);
+      }
     }
   }
 
@@ -191,12 +223,17 @@ final class PastTicks {
   /** Notes a tick that has been answered again. */
   void replace(long asOf, Answer answer, Map<Long, Group> groups) {
     note(asOf, asOf - 1, answer, groups);
-    doubtedFrom = asOf + 1;
+    moveBeyond(asOf);
   }
 
   void giveUp(long asOf) {
     lostFrom = Math.min(lostFrom, asOf);
-    doubtedFrom = asOf + 1;
+    moveBeyond(asOf);
+  }
+
+  private void moveBeyond(long asOf) {
+    doubtedFrom = Math.max(doubtedFrom, asOf + 1);
+    unsure.remove(asOf);
   }
 
   private void note(long asOf, long before, Answer answer, Map<Long, Group> groups) {

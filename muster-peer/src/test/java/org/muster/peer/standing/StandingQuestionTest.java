@@ -77,6 +77,10 @@ class StandingQuestionTest {
     final List<Long> lateRecords = new ArrayList<>();
     String[] missing = {};
     boolean hasOldRoot;
+
+    /** The last batch of a site that tells of no late records; 0 if there is no such site. */
+    long oldSitesBatch;
+
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -124,6 +128,9 @@ class StandingQuestionTest {
                     .put("from", Timestamps.format(time))
                     .put("to", Timestamps.format(time + MINUTE)));
         lateRecords.clear();
+      }
+      if (oldSitesBatch != 0) {
+        covered.addObject().put("site", "old").put("sequence", oldSitesBatch);
       }
       return covered;
     }
@@ -561,6 +568,47 @@ class StandingQuestionTest {
   }
 
   @Test
+  void ticksAreAskedAgainOnceASiteThatTellsNothingHasStoredAnything() throws Exception {
+    pact.oldSitesBatch = 1;
+    pass(2);
+    catchUp();
+    pass(3);
+    restart();
+    pact.oldSitesBatch++;
+    pact.rowsAsOf.put(now - 2 * MINUTE, SCAN);
+    pass(1);
+    restart();
+    pass(1);
+    catchUp();
+    assertThat(values("type")).containsExactly("rows");
+
+    pact.asOfs.clear();
+    pass(70);
+    catchUp();
+    assertThat(pact.asOfs).hasSize(70).isSorted();
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aBusySiteThatTellsNothingHoldsUpNoOtherNewsAndItsOwnIsReported() throws Exception {
+    for (int minute = 0; minute < 90; minute++) {
+      pact.oldSitesBatch++;
+      if (minute == 20) {
+        pact.rowsAsOf.put(now - 5 * MINUTE, SCAN);
+      } else if (minute == 50) {
+        pact.rowsAsOf.put(now, "['192.0.2.2', 5, 1]");
+        pact.lateRecords.add(now);
+      } else if (minute == 51) {
+        assertThat(values("type")).containsExactly("rows", "rows");
+      }
+      pass(1);
+      catchUp();
+    }
+
+    assertThat(values("code")).filteredOn("skipped"::equals).hasSize(1);
+  }
+
+  @Test
   void aRowThatAPastTickFindsFirstIsNoNewsToTheNextTick() throws Exception {
     pass(2);
     pact.lateRecords.add(now);
@@ -687,6 +735,28 @@ class StandingQuestionTest {
 
     assertThat(values("type")).containsExactly("rows");
     assertThat(pact.asOfs).hasSize(11).isSorted().endsWith(now);
+  }
+
+  @Test
+  void aQuestionThatIsNeverFarBehindSkipsNothingHoweverSlowlyItCatchesUp() throws Exception {
+    pass(1);
+    pact.rowsAsOf.put(now + 32 * MINUTE, SCAN);
+    now += 10 * MINUTE;
+    pact.whileAsked = () -> now += 50_000;
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aQuestionThatKeepsFallingBehindSkipsToThePresent() throws Exception {
+    pact.whileAsked = () -> now += 2 * MINUTE + 1;
+    for (int tick = 0; tick < 40; tick++) {
+      question.tick();
+      assertThat(now - pact.asOfs.getLast()).isLessThanOrEqualTo(35 * MINUTE);
+    }
+
+    assertThat(status().findValuesAsText("code")).containsExactly("skipped");
   }
 
   @Test

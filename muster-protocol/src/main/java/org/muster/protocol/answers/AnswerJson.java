@@ -155,7 +155,7 @@ public final class AnswerJson {
       if (site.getGapsCount() > 0) {
         writeGaps("gaps", site.getGapsList(), json);
       }
-      if (isTick) {
+      if (isTick && site.getTellsLateRecords()) {
         writeGaps("late_records", site.getLateRecordsList(), json);
       }
       json.writeEndObject();
