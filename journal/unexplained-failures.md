@@ -26,3 +26,6 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | Three 503s on the PostgreSQL port came 1.4 to 2.4 s late, with seed 7368 of the check of promises | [Preparing was not counted](bugs/preparing-was-outside-the-deadline.md), which fits 0.6 to 1.6 s of each. But that time may have passed before the socket was read, which that port still does not count. The other 0.6 to 0.9 s passed within the peers' own count |
 | A second peer logged nothing and had not exited after 40 s, in that run | It was still starting. By its files' access times, it read its configuration after 35 s and its store after 40, so it had dialled nobody. Other peers served after 24 to 30 s. It alone shared the checker's scheduling group, which is inferred to be the difference |
 | A joiner was ready after 49 s, where 45 are allowed, in that run | All three joiners took 38 or 39 s to serve, and measured themselves as slowed 15 to 18 times. The late one had logged its joining by then. Why it needed 11 s more to be ready, and the others at most 3, is unknown |
+| Three cases of `PostgresServerTest` missed deadlines on busy cores | All passed on one core beside three busy loops. Beside twelve, three got a right `53000` after 20 s: two while the catalogue's process started, and `coverageComesAsRowsToo` while the engine loaded its classes. Engine threads have a niceness of 10, and beside three loops one got 3.4% of the core, where other threads get 25%. Whether these are the first run's three is unknown. Nothing was changed, so it can come again |
+| A case of `StandingQuestionsIT` failed on busy cores | On one core beside three busy loops, two failed. One had [skipped ticks while it caught up](bugs/ticks-were-skipped-while-catching-up.md), which is fixed. In `itReportsScansThroughTheLossOfASiteAndACrashOfItsPeer`, two peers that had just restarted missed a deadline of 5 s, one of them slowed 17 times. The refusal was rightly posted, and the test allows none. That can come again |
+| `checks/standing` had a scan reported after 36 s, where 30 are allowed | It passed on two cores beside a busy loop. With ten sites and a loop on one core, seed 4 took 36 s again. The asker was killed twice in a row, and answered its first tick 10 s after it listened again. Every scan was reported. Two other expectations failed, since a tick lacked a second site, and the first was refused. Nothing was changed |

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
 import org.muster.core.transport.Messages;
 import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
@@ -33,6 +34,10 @@ public interface Questions {
    */
   record Tick(long earlierMillis, boolean isPast) {
     static final Tick NONE = new Tick(0, false);
+    private static final Warning PAST =
+        Warnings.of(
+            "past_tick",
+            "This is a standing question's tick that was asked after its time. It read no record that is dated after its as_of.");
   }
 
   /**
@@ -103,7 +108,8 @@ public interface Questions {
     }
 
     public Question as(Tick other) {
-      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other);
+      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other)
+          .warning(other.isPast() ? List.of(Tick.PAST) : List.of());
     }
 
     public Question reading(AnswerTable table) {

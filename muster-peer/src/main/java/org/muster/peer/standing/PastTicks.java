@@ -123,6 +123,18 @@ final class PastTicks {
     doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
   }
 
+  /** Notes a tick that was refused. It is asked again once another has been answered. */
+  void addRefused(long asOf) {
+    // It lacks what no answered tick does, so no row counts as having gone in it.
+    byAsOf.putIfAbsent(asOf, new Found(Set.of(WORD_OF_SITES), Map.of()));
+    doubtedFrom = Math.min(doubtedFrom, asOf);
+    forgetOldest();
+  }
+
+  boolean hasHadAnAnswer() {
+    return toldUntil != 0;
+  }
+
   private void noteUntoldBatches(List<Answer.Covered> sites) {
     boolean hasAnyStored = false;
     for (Answer.Covered site : sites) {

@@ -416,7 +416,13 @@ final class StandingQuestion {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
       case Verdict.Local _ -> throw new IllegalStateException("It was for the pact");
       case Verdict.Unstored _ -> answered(tick, null);
-      case Verdict.Refused(Refusal refusal) -> fail(tick, events().refused(refusal));
+      case Verdict.Refused(Refusal refusal) -> {
+        // One that is being made up stays in the backlog.
+        if (tick.kind == Kind.PRESENT) {
+          state.past.addRefused(tick.asOf);
+        }
+        fail(tick, events().refused(refusal));
+      }
       case Verdict.Invalid(var problem) ->
           fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));
       case Verdict.Unavailable(String message) ->
@@ -448,7 +454,8 @@ final class StandingQuestion {
     if (state.hasReportedOutage) {
       state.outbox.add(events().recovered());
     }
-    if (!state.reported.isAbout(draft, tick.terms) || !usesNow(draft.sql())) {
+    if ((state.past.hasHadAnAnswer() && !state.reported.isAbout(draft, tick.terms))
+        || !usesNow(draft.sql())) {
       state.past = new PastTicks();
     }
     report(id, draft, news);

@@ -1164,7 +1164,7 @@ components:
                   held_records: {type: integer, minimum: 1, description: "Records of any time that the site holds in doubt, and that are in no answer."}
                   late_records:
                     type: array
-                    description: Only in a standing question's answer, and not signed by the site. The times of earlier ticks whose records it has only just stored.
+                    description: Only in a standing question's answer, for a site that has looked, and not signed by the site. The times of earlier ticks whose records it has only just stored.
                     items:
                       type: object
                       required: [from, to]

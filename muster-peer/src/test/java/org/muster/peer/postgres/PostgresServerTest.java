@@ -420,7 +420,8 @@ class PostgresServerTest {
       })
   void whatWouldMeanSomethingElseOfAManifestIsRejected(String condition) throws IOException {
     assertThat(psql("").run("SELECT site FROM muster_manifest('answer-1') WHERE " + condition))
-        .startsWith("ERROR");
+        .startsWith("ERROR")
+        .doesNotContain("deadline");
   }
 
   @ParameterizedTest
@@ -834,6 +835,42 @@ class PostgresServerTest {
   void theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       assertThat(describeAndReadAnAnswer(client)).contains("9007199254740993");
+    }
+  }
+
+  @Test
+  void aSettingIsChangedAndReadThroughParameters() throws SQLException {
+    try (var connection = connect("secret", "");
+        var change = connection.prepareStatement("SELECT set_config('muster.min_coverage', ?, ?)");
+        var read = connection.prepareStatement("SELECT current_setting(?)")) {
+      for (boolean isLocal : List.of(false, true)) {
+        change.setString(1, isLocal ? "0.25" : "0.75");
+        change.setBoolean(2, isLocal);
+        change.execute();
+      }
+      assertThat(read.getMetaData().getColumnName(1)).isEqualTo("current_setting");
+      read.setString(1, "muster.min_coverage");
+      assertThat(column(read.executeQuery(), "current_setting")).containsExactly("0.75");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("ordinary-parameters-were-rejected")
+  void aShortArrayOfTimesMayHaveOffsets() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('P', "\0SELECT 1 FROM flows WHERE ts = ANY ($1)\0\0\0");
+      client.execute("{2027-01-09T12:00:00+01:00}");
+      // The scripted pact plans nothing, but describing its question does.
+      assertThat(client.prepare(pact.asked.getFirst().sql())).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("ordinary-parameters-were-rejected")
+  void aParameterOfTheCatalogueHasTheTypeOfItsUse() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      assertThat(client.prepare("SELECT typname FROM pg_type WHERE oid = $1"))
+          .containsAnyOf(Oid.OID, Oid.INT4, Oid.INT8);
     }
   }
 

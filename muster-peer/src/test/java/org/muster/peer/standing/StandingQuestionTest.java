@@ -71,6 +71,7 @@ class StandingQuestionTest {
     /** As in a real pact, a question that is asked again for the same time finds the same rows. */
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
+    final List<String> warningCodes = new ArrayList<>();
     String rows = "";
     String warnings = "";
     final List<Questions.Tick> ticks = new ArrayList<>();
@@ -102,6 +103,7 @@ class StandingQuestionTest {
       asOfs.add(asked.asOfMillis());
       terms.add(asked.terms());
       ticks.add(asked.tick());
+      asked.warnings().forEach(warning -> warningCodes.add(warning.getCode()));
       whileAsked.run();
       ArrayNode covered = tellOfLateRecords();
       if (failure != null) {
@@ -243,6 +245,48 @@ class StandingQuestionTest {
 
     assertThat(values("type")).containsExactly("rows", "unanswered", "recovered");
     assertThat(posted.get(1).toString()).contains("answer-1", "8 of 9 sites", "unreachable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void refusedTicksAreAskedAgainOnceOneIsAnswered(int answeredBefore) throws Exception {
+    pact.rows = "['192.0.2.9', 5, 1]";
+    pass(answeredBefore);
+    pact.failure = new Verdict.Refused(Refusal.getDefaultInstance());
+    pass(3);
+    pact.rowsAsOf.put(now - MINUTE, SCAN + ", " + pact.rows);
+    restart();
+    pact.failure = null;
+    pass(1);
+    catchUp();
+
+    assertThat(posted)
+        .filteredOn(event -> event.has("appeared"))
+        .map(event -> event.path("appeared").toString())
+        .containsExactly("[[\"192.0.2.9\",5,1]]", "[[\"192.0.2.1\",5,1]]");
+    assertThat(values("code")).containsOnlyOnce("refused").doesNotContain("skipped");
+  }
+
+  @Test
+  void refusedTicksThatAreNoLongerRememberedAreReportedAsSkipped() throws Exception {
+    pass(1);
+    pact.failure = new Verdict.Refused(Refusal.getDefaultInstance());
+    pass(70);
+    pact.failure = null;
+    pass(1);
+
+    assertThat(values("code")).containsOnlyOnce("refused", "skipped");
+  }
+
+  @Test
+  void aPastTicksAnswerSaysWhereItsLogsEnd() throws Exception {
+    pass(1);
+    pact.lateRecords.add(now);
+    pass(1);
+    assertThat(pact.warningCodes).isEmpty();
+
+    catchUp();
+    assertThat(pact.warningCodes).containsExactly("past_tick", "past_tick");
   }
 
   @Test

@@ -187,16 +187,21 @@ final class SessionCommands {
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); index++) {
       if (statement.has(index, "set_config", "(")) {
+        // A boolean parameter is written as CAST('f' AS boolean).
+        boolean isCast =
+            statement.has(index + 6, "cast", "(") && statement.has(index + 9, "as", "boolean", ")");
+        int flag = index + (isCast ? 8 : 6);
+        int end = flag + (isCast ? 4 : 1);
         if (!statement.has(index + 3, ",")
             || !statement.has(index + 5, ",")
-            || !statement.has(index + 7, ")")) {
+            || !statement.has(end, ")")) {
           throw new SqlError(State.UNSUPPORTED, "Write set_config('name', 'value', false).");
         }
         String value = statement.has(index + 4, "null") ? null : statement.value(index + 4);
         if (takesEffect) {
-          change(statement.value(index + 2), value, isLocal(statement.value(index + 6)));
+          change(statement.value(index + 2), value, isLocal(statement.value(flag)));
         }
-        edit.replace(index + 2, index + 7, SqlText.quote(Objects.requireNonNullElse(value, "")));
+        edit.replace(index + 2, end, SqlText.quote(Objects.requireNonNullElse(value, "")));
       }
     }
     return edit.result();

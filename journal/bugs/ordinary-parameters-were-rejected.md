@@ -1,0 +1,15 @@
+# Some ordinary parameters were rejected on the PostgreSQL port
+
+**Partly fixed.** Owed answer. An independent model tester of the clients found it.
+
+**How it showed.** These got an error, and never a wrong row: `current_setting($1)` with asyncpg, `set_config` with a boolean parameter, a short array of times with offsets in `ts = ANY ($1)`, and `pg_type WHERE oid = $1` with asyncpg and a number.
+
+**Cause.** A statement is described with NULL for its parameters, which `current_setting` took for a name. `set_config` took no cast. Offsets are looked for only in single values. The catalogue's queries are not typed by the planner, so most of their parameters are described as text.
+
+**Fix.** `current_setting(NULL)` is NULL, and `set_config` takes a cast boolean.
+
+**What is left.** The last two, for which no fix has been tried. Give the times in UTC. With asyncpg, pass texts to the catalogue and to `set_config`.
+
+**Test.** `PostgresServerTest.aSettingIsChangedAndReadThroughParameters`. `aShortArrayOfTimesMayHaveOffsets` and `aParameterOfTheCatalogueHasTheTypeOfItsUse` are expected to fail.
+
+**Cost.** None.
