@@ -843,11 +843,11 @@ class PostgresServerTest {
     try (var connection = connect("secret", "");
         var change = connection.prepareStatement("SELECT set_config('muster.min_coverage', ?, ?)");
         var read = connection.prepareStatement("SELECT current_setting(?)")) {
-      for (boolean isLocal : List.of(false, true)) {
-        change.setString(1, isLocal ? "0.25" : "0.75");
-        change.setBoolean(2, isLocal);
-        change.execute();
-      }
+      change.setString(1, "0.75");
+      change.setBoolean(2, true);
+      assertThatThrownBy(change::execute).hasMessageContaining("outside a transaction");
+      change.setBoolean(2, false);
+      change.execute();
       assertThat(read.getMetaData().getColumnName(1)).isEqualTo("current_setting");
       read.setString(1, "muster.min_coverage");
       assertThat(column(read.executeQuery(), "current_setting")).containsExactly("0.75");
