@@ -6,10 +6,11 @@
 
 **Cause.** A statement is described with NULL for its parameters, which `current_setting` took for a name. `set_config` took no cast. Offsets are looked for only in single values. The catalogue's queries are not typed by the planner, so most of their parameters are described as text.
 
-**Fix.** `current_setting(NULL)` is NULL, and `set_config` takes a cast boolean.
+**Fix.** `set_config` takes a cast boolean.
 
-**What is left.** The last two, for which no fix has been tried. Give the times in UTC. With asyncpg, pass texts to the catalogue and to `set_config`.
+**What is left.** The other three. Making `current_setting(NULL)` NULL was tried and undone: the column is named after the value that replaces the call, so its name would change between description and execution.
+No fix has been tried for the last two. Write out the setting's name, and give the times in UTC. With asyncpg, pass texts to the catalogue and to `set_config`.
 
-**Test.** `PostgresServerTest.aSettingIsChangedAndReadThroughParameters`. `aShortArrayOfTimesMayHaveOffsets` and `aParameterOfTheCatalogueHasTheTypeOfItsUse` are expected to fail.
+**Test.** `PostgresServerTest.setConfigTakesABooleanParameter`. `aSettingsNameMayBeAParameter`, `aShortArrayOfTimesMayHaveOffsets` and `aParameterOfTheCatalogueHasTheTypeOfItsUse` are expected to fail.
 
 **Cost.** None.

@@ -839,18 +839,26 @@ class PostgresServerTest {
   }
 
   @Test
-  void aSettingIsChangedAndReadThroughParameters() throws SQLException {
+  void setConfigTakesABooleanParameter() throws SQLException {
+    String sql = "SELECT set_config('muster.min_coverage', ?, ?)";
     try (var connection = connect("secret", "");
-        var change = connection.prepareStatement("SELECT set_config('muster.min_coverage', ?, ?)");
-        var read = connection.prepareStatement("SELECT current_setting(?)")) {
+        var change = connection.prepareStatement(sql)) {
       change.setString(1, "0.75");
       change.setBoolean(2, true);
       assertThatThrownBy(change::execute).hasMessageContaining("outside a transaction");
       change.setBoolean(2, false);
       change.execute();
-      assertThat(read.getMetaData().getColumnName(1)).isEqualTo("current_setting");
-      read.setString(1, "muster.min_coverage");
-      assertThat(column(read.executeQuery(), "current_setting")).containsExactly("0.75");
+      connection.createStatement().execute("SELECT * FROM flows");
+    }
+    assertThat(pact.asked.getFirst().terms().getMinCoverage()).isEqualTo(0.75);
+  }
+
+  @Test
+  @ExpectedFailure("ordinary-parameters-were-rejected")
+  void aSettingsNameMayBeAParameter() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.prepare("SELECT current_setting($1)");
+      assertThat(client.execute("muster.min_coverage")).contains("SELECT 1");
     }
   }
 

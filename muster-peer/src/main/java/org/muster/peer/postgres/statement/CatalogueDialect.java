@@ -64,8 +64,6 @@ final class CatalogueDialect {
       return new Replacement(1, "standard");
     } else if (statement.has(index, "json_build_object", "(")) {
       return new Replacement(1, "json_object");
-    } else if (statement.has(index, "current_setting", "(", "null", ")")) {
-      return new Replacement(4, "CAST(NULL AS TEXT)");
     } else if (statement.has(index, "current_setting", "(") && isLoneLiteral(index + 2)) {
       return new Replacement(
           1 + statement.bracketed(index + 1), quote(settings.show(statement.value(index + 2))));
