@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.DataOutputStream;
@@ -912,7 +911,8 @@ class PostgresServerTest {
       client.send('P', "\0SELECT 1 FROM " + rest.replace("?", "$1") + " = ANY ($2)\0\0\0");
       assertThat(client.execute(value, "{" + String.join(",", numbers) + "}")).contains("SELECT 3");
     }
-    AttachedList list = Iterables.getOnlyElement(pact.asked.getFirst().lists());
+    assertThat(pact.asked.getFirst().lists()).hasSize(1);
+    AttachedList list = pact.asked.getFirst().lists().getFirst();
     assertThat(list.columnTypes()).map(Object::toString).containsExactly(type);
     assertThat(list)
         .isEqualTo(
