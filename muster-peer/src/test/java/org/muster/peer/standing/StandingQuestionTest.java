@@ -71,12 +71,17 @@ class StandingQuestionTest {
     /** As in a real pact, a question that is asked again for the same time finds the same rows. */
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
+    final List<String> warningCodes = new ArrayList<>();
     String rows = "";
     String warnings = "";
     final List<Questions.Tick> ticks = new ArrayList<>();
     final List<Long> lateRecords = new ArrayList<>();
     String[] missing = {};
     boolean hasOldRoot;
+
+    /** The last batch of a site that tells of no late records; 0 if there is no such site. */
+    long oldSitesBatch;
+
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -98,6 +103,7 @@ class StandingQuestionTest {
       asOfs.add(asked.asOfMillis());
       terms.add(asked.terms());
       ticks.add(asked.tick());
+      asked.warnings().forEach(warning -> warningCodes.add(warning.getCode()));
       whileAsked.run();
       ArrayNode covered = tellOfLateRecords();
       if (failure != null) {
@@ -124,6 +130,9 @@ class StandingQuestionTest {
                     .put("from", Timestamps.format(time))
                     .put("to", Timestamps.format(time + MINUTE)));
         lateRecords.clear();
+      }
+      if (oldSitesBatch != 0) {
+        covered.addObject().put("site", "old").put("sequence", oldSitesBatch);
       }
       return covered;
     }
@@ -236,6 +245,48 @@ class StandingQuestionTest {
 
     assertThat(values("type")).containsExactly("rows", "unanswered", "recovered");
     assertThat(posted.get(1).toString()).contains("answer-1", "8 of 9 sites", "unreachable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void refusedTicksAreAskedAgainOnceOneIsAnswered(int answeredBefore) throws Exception {
+    pact.rows = "['192.0.2.9', 5, 1]";
+    pass(answeredBefore);
+    pact.failure = new Verdict.Refused(Refusal.getDefaultInstance());
+    pass(3);
+    pact.rowsAsOf.put(now - MINUTE, SCAN + ", " + pact.rows);
+    restart();
+    pact.failure = null;
+    pass(1);
+    catchUp();
+
+    assertThat(posted)
+        .filteredOn(event -> event.has("appeared"))
+        .map(event -> event.path("appeared").toString())
+        .containsExactly("[[\"192.0.2.9\",5,1]]", "[[\"192.0.2.1\",5,1]]");
+    assertThat(values("code")).containsOnlyOnce("refused").doesNotContain("skipped");
+  }
+
+  @Test
+  void refusedTicksThatAreNoLongerRememberedAreReportedAsSkipped() throws Exception {
+    pass(1);
+    pact.failure = new Verdict.Refused(Refusal.getDefaultInstance());
+    pass(70);
+    pact.failure = null;
+    pass(1);
+
+    assertThat(values("code")).containsOnlyOnce("refused", "skipped");
+  }
+
+  @Test
+  void aPastTicksAnswerSaysWhereItsLogsEnd() throws Exception {
+    pass(1);
+    pact.lateRecords.add(now);
+    pass(1);
+    assertThat(pact.warningCodes).isEmpty();
+
+    catchUp();
+    assertThat(pact.warningCodes).containsExactly("past_tick", "past_tick");
   }
 
   @Test
@@ -561,6 +612,47 @@ class StandingQuestionTest {
   }
 
   @Test
+  void ticksAreAskedAgainOnceASiteThatTellsNothingHasStoredAnything() throws Exception {
+    pact.oldSitesBatch = 1;
+    pass(2);
+    catchUp();
+    pass(3);
+    restart();
+    pact.oldSitesBatch++;
+    pact.rowsAsOf.put(now - 2 * MINUTE, SCAN);
+    pass(1);
+    restart();
+    pass(1);
+    catchUp();
+    assertThat(values("type")).containsExactly("rows");
+
+    pact.asOfs.clear();
+    pass(70);
+    catchUp();
+    assertThat(pact.asOfs).hasSize(70).isSorted();
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aBusySiteThatTellsNothingHoldsUpNoOtherNewsAndItsOwnIsReported() throws Exception {
+    for (int minute = 0; minute < 90; minute++) {
+      pact.oldSitesBatch++;
+      if (minute == 20) {
+        pact.rowsAsOf.put(now - 5 * MINUTE, SCAN);
+      } else if (minute == 50) {
+        pact.rowsAsOf.put(now, "['192.0.2.2', 5, 1]");
+        pact.lateRecords.add(now);
+      } else if (minute == 51) {
+        assertThat(values("type")).containsExactly("rows", "rows");
+      }
+      pass(1);
+      catchUp();
+    }
+
+    assertThat(values("code")).filteredOn("skipped"::equals).hasSize(1);
+  }
+
+  @Test
   void aRowThatAPastTickFindsFirstIsNoNewsToTheNextTick() throws Exception {
     pass(2);
     pact.lateRecords.add(now);
@@ -687,6 +779,28 @@ class StandingQuestionTest {
 
     assertThat(values("type")).containsExactly("rows");
     assertThat(pact.asOfs).hasSize(11).isSorted().endsWith(now);
+  }
+
+  @Test
+  void aQuestionThatIsNeverFarBehindSkipsNothingHoweverSlowlyItCatchesUp() throws Exception {
+    pass(1);
+    pact.rowsAsOf.put(now + 32 * MINUTE, SCAN);
+    now += 10 * MINUTE;
+    pact.whileAsked = () -> now += 50_000;
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aQuestionThatKeepsFallingBehindSkipsToThePresent() throws Exception {
+    pact.whileAsked = () -> now += 2 * MINUTE + 1;
+    for (int tick = 0; tick < 40; tick++) {
+      question.tick();
+      assertThat(now - pact.asOfs.getLast()).isLessThanOrEqualTo(35 * MINUTE);
+    }
+
+    assertThat(status().findValuesAsText("code")).containsExactly("skipped");
   }
 
   @Test
