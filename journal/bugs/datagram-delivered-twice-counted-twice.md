@@ -17,4 +17,11 @@
 **Unnumbered datagrams**, suspected by a model developer. Of A, B, A, B with equal headers, all four counted, since only the last message with each header was kept.
 Each is now kept, for twice the memory. See `andItsCopiesAreKnownAfterOtherMessages`.
 
-**The last change has a regression, which an independent model tester found.** A copy now advances the index by which a raw sFlow file's samples are known. So a second file that differs by one copy gave 9 rows for 8 samples. No fix has been tried.
+**That change had a regression**, which an independent model tester found. A raw sFlow file's samples were known by their places in the file, which a copy advances. So a second file that differed by one copy gave 9 rows for 8 samples.
+Joined files, pieces and a file with one more datagram had always doubled samples in the same way.
+
+A sample is now known by its datagram, as in a capture. `RawSamples` keeps the old name of one that the site has under it. Not counting the copies was rejected: a file that had grown since 0.2.0 imported it would have lost as many new samples as it had copies.
+In `OverlappingImportsTest`, see `rawSflowFilesStoreEachSampleOnceWhereverItLies` and `aRawSflowFileOfTheLastReleaseIsKnown`.
+
+This costs one more search of the hashes for each batch of raw sFlow. If a file with copies is longer than the one that 0.2.0 imported, as many samples as it has copies are held, since it may have grown or only gained the copies.
+What 0.2.0 imported is still known only by its places.

@@ -12,6 +12,9 @@ public interface RecordSink {
   /** Gives the text of the record that the next rows come from, which no option changes. */
   default void begin(Supplier<String> record) {}
 
+  /** Gives the bytes that tell the next sFlow datagram from all others. */
+  default void datagram(Supplier<String> header) {}
+
   /** Says that the record began with a piece of another, and gives the line that follows it. */
   default void afterPiece(String line) {}
 

@@ -24,6 +24,7 @@ final class ImportedLog extends RecordDraft {
   private final Sender site;
   private long formerRows;
   private int bytes;
+  private SentRecord names = SentRecord.getDefaultInstance();
 
   /** The rows that were skipped as a copy of a log whose end has yet to be compared. */
   private long presumedCopies;
@@ -45,9 +46,16 @@ final class ImportedLog extends RecordDraft {
     this.site = site;
   }
 
+  /** Gives the present record the other texts that a sample of a raw sFlow file has. */
+  void nameSample(String own, String withoutCopies) {
+    names = SentRecord.newBuilder().setOwnText(own).setTextWithoutCopies(withoutCopies).build();
+  }
+
   /** Ends the present record. A full batch waits for the next, so that the last is never empty. */
   void endRecord(boolean cut) throws IOException {
     FileRecord record = end(cut);
+    SentRecord named = names;
+    names = SentRecord.getDefaultInstance();
     if (record == null) {
       return;
     }
@@ -60,7 +68,7 @@ final class ImportedLog extends RecordDraft {
     if ((bytes >= BATCH_BYTES && !cut) || (batch.getOfFormerLog() && !isFormer)) {
       send();
     }
-    SentRecord sent = ImportedRecords.encode(record);
+    SentRecord sent = ImportedRecords.encode(record).toBuilder().mergeFrom(named).build();
     batch.setOfFormerLog(isFormer).addRecords(sent);
     bytes += sent.getSerializedSize();
   }

@@ -96,6 +96,9 @@ public final class Importer implements RecordSink {
   private final ImportedTotals totals = new ImportedTotals(this::sendTotals);
   private String text = "";
   private int rowsOfText;
+  private int copiesOfText;
+  private String datagram = "";
+  private int rowsOfDatagram;
 
   /**
    * @param problems hears of the first few malformed records of each reason, and of logs that give
@@ -275,7 +278,14 @@ public final class Importer implements RecordSink {
     text = record.get();
     wording.begin(text);
     rowsOfText = 0;
+    copiesOfText = 0;
     beginIn(present(), text);
+  }
+
+  @Override
+  public void datagram(Supplier<String> header) {
+    datagram = header.get();
+    rowsOfDatagram = 0;
   }
 
   @Override
@@ -305,7 +315,12 @@ public final class Importer implements RecordSink {
     }
     if (format == LogFormat.SFLOW) {
       // One text stands for all the samples of a raw file, which may grow.
-      beginIn(log, text + " " + rowsOfText++);
+      beginIn(log, text + " " + (rowsOfText + copiesOfText));
+      if (rowsOfText > rowsOfDatagram || !datagram.equals(text)) {
+        log.nameSample(datagram + " " + rowsOfDatagram, text + " " + rowsOfText);
+      }
+      rowsOfText++;
+      rowsOfDatagram++;
     }
     present().row(row);
   }
@@ -349,7 +364,7 @@ public final class Importer implements RecordSink {
   @Override
   public void skippedInPlace() {
     endRecord(present());
-    rowsOfText += format == LogFormat.SFLOW ? 1 : 0;
+    copiesOfText++;
     present().skippedInPlace();
     skipped();
   }

@@ -35,9 +35,6 @@ public final class LogFiles {
   private static final int LARGEST_RAW_FILE_BYTES = 64 << 20;
   private static final String PARQUET_MAGIC = "PAR1";
 
-  /** These hold the agent's address, the datagram's number and the uptime. */
-  private static final int SFLOW_HEADER_BYTES = 64;
-
   private final LogFormat format;
   private final RecordSink sink;
   private final NetflowDecoder netflow;
@@ -179,12 +176,7 @@ public final class LogFiles {
       String sender, int port, String place, ByteBuffer datagrams, long arrivalMillis) {
     if (format == LogFormat.SFLOW) {
       // The rows' time may be the file's, so they cannot stand for the datagrams.
-      sink.begin(
-          () ->
-              ISO_8859_1
-                  .decode(
-                      datagrams.slice().limit(Math.min(datagrams.remaining(), SFLOW_HEADER_BYTES)))
-                  .toString());
+      sink.begin(() -> SflowDecoder.textOf(datagrams));
       sflow.decode(sender, place, datagrams, arrivalMillis);
     } else {
       netflow.decode(sender, port, place, datagrams, filesRead);

@@ -26,6 +26,7 @@ import org.muster.store.TimeSettings;
 /** A {@link RecordBatch} that a client has sent, once it has been checked. */
 public record ImportedRecords(
     Offer offer,
+    RawSamples samples,
     TotalsBatch totals,
     List<Gap> gaps,
     boolean isDryRun,
@@ -100,6 +101,7 @@ public record ImportedRecords(
             timeSettings(batch),
             records,
             batch.getEnds()),
+        new RawSamples(batch.getRecordsList()),
         totals,
         gaps,
         batch.getDryRun(),
@@ -133,6 +135,7 @@ public record ImportedRecords(
   ImportedRecords inPlaceOfOldRows(boolean mayHaveOtherTimes) {
     return new ImportedRecords(
         offer.asNewSinceUpgrade(mayHaveOtherTimes),
+        samples,
         totals,
         gaps,
         false,

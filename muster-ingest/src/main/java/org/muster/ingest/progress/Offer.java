@@ -97,6 +97,10 @@ public record Offer(
     return new Offer(kind, device, log, origin, informed, timeSettings, records, ends);
   }
 
+  Offer with(List<FileRecord> others) {
+    return new Offer(kind, device, log, origin, reader, timeSettings, others, ends);
+  }
+
   long scope() {
     return scopeOf(device);
   }

@@ -99,7 +99,8 @@ public final class RecordIntake {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
     } else if (request.totals().isEmpty()) {
       Dating dating = new Dating(formerError(request, transaction), request.fileMillis());
-      admit(request.offer(), dating, List.of(), transaction, outcome);
+      Offer offer = request.samples().name(request.offer(), new RecordHashes(transaction));
+      admit(offer, dating, List.of(), transaction, outcome);
     } else {
       request
           .totals()

@@ -1,5 +1,6 @@
 package org.muster.ingest.sflow;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -46,6 +47,9 @@ public final class SflowDecoder {
   /** A datagram's agent, number and uptime lie within so many bytes. */
   private static final int NUMBERED_BYTES = 36;
 
+  /** Hashes of so many of a datagram's bytes are stored, so this must never change. */
+  private static final int TEXT_BYTES = 64;
+
   /**
    * @param id the agent's address and the sub-agent's number
    */
@@ -71,6 +75,11 @@ public final class SflowDecoder {
   public SflowDecoder(RecordSink sink, Consumer<SequenceLoss> gaps) {
     this.sink = sink;
     this.gaps = gaps;
+  }
+
+  /** Returns the text that stands for the buffer's next datagram. */
+  public static String textOf(ByteBuffer bytes) {
+    return ISO_8859_1.decode(bytes.slice().limit(Math.min(bytes.remaining(), TEXT_BYTES))).toString();
   }
 
   /** Reports the datagrams that were missed before this time, and have not come since. */
@@ -106,6 +115,7 @@ public final class SflowDecoder {
 
   private void datagram(String sender, String place, ByteBuffer bytes, long timeMillis) {
     int start = bytes.position();
+    sink.datagram(() -> textOf(bytes));
     long samples = header(sender, bytes, timeMillis);
     try {
       samples(place, samples, bytes, timeMillis);

@@ -1,5 +1,7 @@
 package org.muster.ingest.files;
 
+import org.muster.ingest.progress.RecordBatch;
+import org.muster.ingest.progress.ImportedRecords;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -279,6 +281,62 @@ class OverlappingImportsTest {
     load(lines(0, 1).repeat(stored));
     load(lines(0, 1).repeat(100_000));
     assertThat(rows()).isEqualTo(100_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12345678, 123345678",
+    "123345678, 12345678",
+    "1123456, 12345678",
+    "1245678, 12345678",
+    "5678, 12345678",
+    "12345678, 345"
+  })
+  void rawSflowFilesStoreEachSampleOnceWhereverItLies(String first, String second)
+      throws Exception {
+    format = LogFormat.SFLOW;
+    for (String datagrams : List.of(first, second, second, first)) {
+      load(rawSflow(datagrams));
+    }
+    assertThat(count(store, Table.FLOWS)).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1234, 1234, 4, 0",
+    "1234, 123456, 6, 0",
+    "12234, 12234, 5, 0",
+    "1234, 12234, 4, 1",
+    "12234, 1223456, 6, 1"
+  })
+  void aRawSflowFileOfTheLastReleaseIsKnown(String first, String second, int stored, int inDoubt)
+      throws Exception {
+    format = LogFormat.SFLOW;
+    Path file = rawSflow(first);
+    String start = new String(Files.readAllBytes(file), 0, 64, ISO_8859_1);
+    Findings found = new Findings();
+    new Lookahead(format).read(file, options, found);
+    RecordBatch.Builder batch =
+        RecordBatch.newBuilder().setKind(format.kindOfLog()).setImportId("old").setLog(1);
+    for (int i = 0; i < first.length(); i++) {
+      batch.addRecords(
+          ImportedRecords.encode(
+              new FileRecord(i, start + " " + i, false, found.rows.subList(0, 1), List.of())));
+    }
+    new LocalSite(store).send(batch.setEnds(true).build());
+
+    load(rawSflow(second));
+    load(rawSflow(second));
+    assertThat(count(store, Table.FLOWS)).isEqualTo(stored);
+    assertThat(held(store)).isEqualTo(inDoubt);
+  }
+
+  /** Each digit is the number of a datagram with one sample. */
+  private Path rawSflow(String datagrams) throws IOException {
+    String sample = SflowDatagrams.sample(SflowDatagrams.SUMMARY);
+    byte[][] all =
+        datagrams.chars().mapToObj(n -> SflowDatagrams.numbered(n, 1, sample)).toArray(byte[][]::new);
+    return Files.write(folder.resolve("sflow"), Bytes.concat(all));
   }
 
   @Test
