@@ -1,5 +1,7 @@
 package org.muster.ingest.files;
 
+import org.muster.ingest.progress.ImportedRecords;
+import java.util.Map;
 import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,7 +82,9 @@ public final class Importer implements RecordSink {
   private long doubtfulCopies;
   private boolean unterminated;
   private boolean hasGaps;
+  private boolean onlyTries;
   private boolean siteHasAList;
+  private boolean siteKeepsOptions;
   private boolean tablesLackEntries;
   private @Nullable ListEndings endings;
   private ListWording wording = new ListWording();
@@ -109,6 +113,7 @@ public final class Importer implements RecordSink {
     this.site = site;
     this.problems = problems;
     reader = new LogFiles(format, this);
+    reader.netflow().recallImports(this::recallOptions);
     lookahead = new Lookahead(format);
     about.setMayBeReworded(
         format == LogFormat.NFDUMP || (format.isTable() && format != LogFormat.AWS_VPC));
@@ -124,6 +129,7 @@ public final class Importer implements RecordSink {
 
   /** Has the site only say what it would store. The files are not compared with each other. */
   public void onlyTry() {
+    onlyTries = true;
     about.setDryRun(true);
   }
 
@@ -234,6 +240,7 @@ public final class Importer implements RecordSink {
     lateRecords.finish(false);
     doubtfulCopies += log.doubtfulCopies() + supplements.doubtfulCopies();
     totals.flush();
+    saveOptions();
     // A file that gives no row has not been imported, as its operator is told.
     if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {
       log.sendGaps(Files.getLastModifiedTime(path).toMillis());
@@ -412,6 +419,30 @@ public final class Importer implements RecordSink {
       changedRecords += former.filter(FormerLog::hasOtherTimes).isPresent() ? rows : 0;
     }
     return rows;
+  }
+
+  /** A peer of release 0.2.0 keeps none, and does not answer. */
+  private String recallOptions(String address) {
+    String name = ImportedRecords.OPTIONS_OF + address;
+    try {
+      Map<String, String> saved = site.positions(List.of(name));
+      siteKeepsOptions = saved.containsKey(name);
+      return saved.getOrDefault(name, "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void saveOptions() throws IOException {
+    RecordBatch.Builder batch = about.clone().setLog(UUID.randomUUID().getLeastSignificantBits());
+    reader
+        .netflow()
+        .saveForImports()
+        .forEach((address, saved) -> batch.putExporters(ImportedRecords.OPTIONS_OF + address, saved));
+    // What a file shows of its exporter is true even if its replacement is refused.
+    if (siteKeepsOptions && batch.getExportersCount() > 0 && !onlyTries) {
+      site.send(batch.setDryRun(false).setReplaces(false).build());
+    }
   }
 
   private ImportedLog present() {

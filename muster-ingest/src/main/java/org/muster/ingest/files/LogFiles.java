@@ -95,6 +95,10 @@ public final class LogFiles {
     netflow.learnFrom(other.netflow);
   }
 
+  NetflowDecoder netflow() {
+    return netflow;
+  }
+
   void nameExporter(String address) {
     exporter = address;
   }

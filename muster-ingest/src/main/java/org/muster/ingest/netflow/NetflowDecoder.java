@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -80,6 +81,7 @@ public final class NetflowDecoder {
   private final ExporterTemplates templates;
   private final Announcements announcements;
   private final FirstOptions first;
+  private final EarlierImports earlier;
   private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
@@ -121,6 +123,7 @@ public final class NetflowDecoder {
     runs = new Runs(collector != null);
     templates = new ExporterTemplates(runs);
     announcements = new Announcements(runs);
+    earlier = new EarlierImports(announcements);
     replies = new Replies(collector != null);
     first = new FirstOptions(collector != null, settled::add);
     numbering =
@@ -132,7 +135,7 @@ public final class NetflowDecoder {
                         ExporterOptions.bootSubject(sender), ExporterOptions.rateSubject(sender))));
     dataSets =
         new DataSets(
-            new ExporterOptions(announcements, numbering, templates, first, settled::add), replies);
+            new ExporterOptions(announcements, numbering, templates, first, earlier, settled::add), replies);
     waiting = new WaitingSets(sink);
   }
 
@@ -249,6 +252,18 @@ public final class NetflowDecoder {
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
+  }
+
+  /**
+   * @param saved gives what {@link #saveForImports} last had for an address, or else an empty text
+   */
+  public void recallImports(UnaryOperator<String> saved) {
+    earlier.recallFrom(saved);
+  }
+
+  /** Returns what later imports need to know, for each address for which that has changed. */
+  public Map<String, String> saveForImports() {
+    return earlier.save();
   }
 
   /** Takes over what another decoder has found further on: who sends replies, and who options. */
@@ -486,6 +501,7 @@ public final class NetflowDecoder {
       announcements.voidBoot(header.sender());
     }
     MessageStream stream = numbering.add(header, count, now);
+    earlier.note(header, count, stream);
     FileSpan file = null;
     if (header.exporter().sender().isEmpty()) {
       FileSpan.Builder span =
@@ -505,7 +521,7 @@ public final class NetflowDecoder {
   private void await(HeldRecord record) {
     if (collector != null) {
       sink.remark(record);
-    } else if (awaiting.size() >= MOST_AWAITING) {
+    } else if (awaiting.size() >= MOST_AWAITING || record.subject().equals(EarlierImports.SUBJECT)) {
       DataSets.passOnAsHeld(record, sink);
     } else {
       awaiting.put(record.subject(), record);

@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -29,11 +30,15 @@ public record ImportedRecords(
     RawSamples samples,
     TotalsBatch totals,
     List<Gap> gaps,
+    Map<String, String> exporters,
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
     boolean mayBeRedated,
     long fileMillis) {
+  /** Begins the name of the bookmark that has the options in an exporter's imported files. */
+  public static final String OPTIONS_OF = "imported options of ";
+
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -46,6 +51,7 @@ public record ImportedRecords(
   public static boolean mayAskFor(String name) {
     return name.startsWith(Bookmark.intactPartOf(FormerLog.PREFIX))
         || name.startsWith(FormerLog.PREFIX)
+        || name.startsWith(OPTIONS_OF)
         || name.equals(ListEndings.OF_IMPORTS);
   }
 
@@ -65,8 +71,11 @@ public record ImportedRecords(
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty()) == 1,
-        "it needs either records, totals or gaps");
+        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty(), batch.getExportersCount() > 0) == 1,
+        "it needs either records, totals, gaps or exporters");
+    checkArgument(
+        batch.getExportersMap().keySet().stream().allMatch(name -> name.startsWith(OPTIONS_OF)),
+        "an exporter's name is malformed");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
     List<FileRecord> records = new ArrayList<>();
     long next = 0;
@@ -104,6 +113,7 @@ public record ImportedRecords(
         new RawSamples(batch.getRecordsList()),
         totals,
         gaps,
+        batch.getExportersMap(),
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
@@ -138,6 +148,7 @@ public record ImportedRecords(
         samples,
         totals,
         gaps,
+        exporters,
         false,
         true,
         hasFormerLog,

@@ -1,0 +1,148 @@
+package org.muster.ingest.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.ingest.Exports.flowSets;
+import static org.muster.ingest.Exports.ipfix;
+import static org.muster.ingest.Exports.optionSets;
+import static org.muster.ingest.Exports.version9;
+import static org.muster.ingest.Exports.version9FlowSets;
+import static org.muster.ingest.Exports.version9OptionSets;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** An exporter repeats its options less often than its captures are rotated and imported. */
+class SeparateImportsTest {
+  private static final int NOON = 1_799_000_000;
+
+  @TempDir Path folder;
+  private SiteStore store;
+  private String exporter = "192.0.2.1";
+  private boolean isIpfix = true;
+  private int domain;
+
+  @BeforeEach
+  void open() throws IOException {
+    store = SiteStore.open(folder.resolve("store"), "site");
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatGoOnKeepTheRateAlsoWhenImportedAgain(boolean inIpfix) throws Exception {
+    isIpfix = inIpfix;
+    for (int turn = 0; turn < 2; turn++) {
+      load(rate(0, 10), flow(1));
+      load(flow(2));
+      close();
+      open();
+      load(flow(3));
+      load(flow(4), rate(5, 20), flow(6));
+      load(flow(7));
+    }
+    assertThat(column("sampling")).isEqualTo("[10, 10, 10, 10, 20, 20]");
+    assertThat(store.head().heldRecords()).isZero();
+    long batches = store.head().sequence();
+    load(flow(3));
+    assertThat(store.head().sequence()).isEqualTo(batches);
+  }
+
+  @Test
+  void theyKeepTheBootTimeToo() throws Exception {
+    load(message(0, optionSets(Map.of(160, 1_000L * (NOON - 600)))), flow(1));
+    load(message(2, flowSets(Map.of(1, 900, 22, 1_000, 21, 2_000))));
+    assertThat(column("epoch_ms(ts)")).endsWith(1_000L * (NOON - 599) + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aFileThatDoesNotGoOnIsHeldOnce(int number) throws Exception {
+    load(rate(10, 10), flow(11));
+    load(flow(number));
+    load(flow(number));
+    assertThat(column("sampling")).isEqualTo("[10]");
+    assertThat(store.head().heldRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void aReplacementGivesItTheRateOnceTheFileBeforeItHasCome() throws Exception {
+    load(rate(0, 10), flow(1));
+    load(flow(3));
+    load(flow(2));
+    LocalSite.replacing(importer(), Findings.OPTIONS, Files.write(folder.resolve("raw"), flow(3)));
+    load(flow(4));
+    assertThat(column("sampling")).isEqualTo("[10, 10, 10, 10]");
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @Test
+  void unsampledExportersAreNotHeld() throws Exception {
+    load(rate(0, 10), flow(1));
+    load(flow(100));
+    domain = 1;
+    load(flow(2));
+    domain = 0;
+    exporter = "192.0.2.2";
+    load(flow(3));
+    assertThat(column("sampling")).isEqualTo("[10, NULL, NULL, NULL]");
+  }
+
+  private byte[] rate(int number, int rate) {
+    return message(
+        number, isIpfix ? optionSets(Map.of(34, rate)) : version9OptionSets(Map.of(34, rate)));
+  }
+
+  private byte[] flow(int number) {
+    Map<Integer, Integer> fields = Map.of(1, 60 + number);
+    return message(number, isIpfix ? flowSets(fields) : version9FlowSets(fields));
+  }
+
+  /** One is sent each minute. */
+  private byte[] message(int number, byte[] sets) {
+    int seconds = NOON + 60 * number;
+    return isIpfix ? ipfix(seconds, number, domain, sets) : version9(seconds, number, domain, sets);
+  }
+
+  private Importer importer() {
+    Importer importer = new Importer(LogFormat.NETFLOW, new LocalSite(store), _ -> {});
+    importer.nameExporter(IpAddress.parse(exporter));
+    return importer;
+  }
+
+  private void load(byte[]... messages) throws IOException {
+    Importer importer = importer();
+    importer.read(Files.write(folder.resolve("raw"), Bytes.concat(messages)), Findings.OPTIONS);
+    importer.finish();
+    assertThat(importer.changedRecords()).isZero();
+  }
+
+  private String column(String value) throws Exception {
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement();
+        ResultSet values =
+            statement.executeQuery("SELECT list(" + value + " ORDER BY bytes)::TEXT FROM flows")) {
+      assertThat(values.next()).isTrue();
+      return values.getString(1);
+    }
+  }
+}
