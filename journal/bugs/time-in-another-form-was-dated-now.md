@@ -16,7 +16,11 @@ The gap of such a record reaches back over all earlier times. Before, it covered
 - Prompt lines with a Unix time in milliseconds or in brackets, or with `09 Jan 2027`, were held: their time was found, but could not be read.
 - Late lines in eight more forms, such as `20270109T115431Z`, `ts=1799495671` and `[Jan 9 11:54]`, were still dated now.
 
-`TimeSpellings` rewrites all these forms before the header is searched, so each is both found and read. A header with a form that neither knows still counts as having no time.
+`TimeSpellings` rewrites all these forms before the header is searched, so each is both found and read.
+
+**Forms that neither knows** were still dated now, as a model developer showed with seven, such as `09.01.2027 10:45` and `2027年1月9日 10時45分43秒`. So the test is now also made the other way round.
+Names, addresses, an uptime and a counter are taken out of what precedes the firewall's tag. If two numbers are left, the line is held.
+A time that could be a host's name, as a lone `270109-104543` could, still counts as none. So does an unknown form in a line without a tag, where a rule's prefix may be any text.
 
 **Test.** `OtherTimeFormsTest`.
 

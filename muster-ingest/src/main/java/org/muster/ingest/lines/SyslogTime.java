@@ -58,6 +58,23 @@ final class SyslogTime {
               + PRIORITY
               + "\\[?|\": ?\"?)1\\d{9}|\\b1\\d{9}\\.\\d");
 
+  /** A header ends at the firewall's tag. In RFC 5424, a dash says that there is no time. */
+  private static final Pattern HEADER =
+      Pattern.compile(
+          "(?!\\{|<\\d{1,3}>1 - )"
+              + PRIORITY
+              + "(.{0,300}?)(?:\\b(?:kernel|klogd|ulogd2?|filterlog)[:\\[]|%[A-Z]{3,4}-|\\bfirewall,)");
+
+  /** The words of a header that are no time: names, addresses, an uptime and Cisco's counter. */
+  private static final Pattern TIMELESS =
+      Pattern.compile(
+          "(?<!\\S)(?:[\\[(]?\\d*+[A-Za-z]\\S*+|[\\d._-]++[A-Za-z][\\w.-]*+:?|\\d++:)(?!\\S)"
+              + "|(?:\\d{1,3}\\.){3}\\d{1,3}(?::\\d++)?|\\S*::\\S*+|(?:\\p{XDigit}++:){5}\\S++"
+              + "|\\[ *+\\d++\\.\\d++]");
+
+  private static final Pattern ONLY_A_HOST = Pattern.compile(" *+[\\w.-]++:? *+");
+  private static final Pattern TWO_NUMBERS = Pattern.compile("\\d\\D++\\d");
+
   /** A line that is sent at once is no further than this from the time that it states. */
   private static final long PROMPT_MILLIS = 60_000;
 
@@ -87,8 +104,7 @@ final class SyslogTime {
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
       if (options.live()) {
-        return ofOtherHeader(
-            line.startsWith("{") ? line : TimeSpellings.usual(line.substring(0, message)), parsed);
+        return ofOtherHeader(line, message, parsed);
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
@@ -111,9 +127,10 @@ final class SyslogTime {
   /**
    * The reading of a time in an unknown form is a guess, so the line's delivery must confirm it.
    */
-  private long ofOtherHeader(String header, ParsedRecord parsed) {
+  private long ofOtherHeader(String line, int message, ParsedRecord parsed) {
+    String header = line.startsWith("{") ? line : TimeSpellings.usual(line.substring(0, message));
     long delivered = ofUndatedLine(parsed);
-    if (!ANY_TIME.matcher(header).find()) {
+    if (!ANY_TIME.matcher(header).find() && !hasUnexplainedNumbers(line, message)) {
       return delivered;
     }
     OptionalLong stated = new StatedTimes(options).of(header.replaceFirst(PRIORITY, ""));
@@ -122,6 +139,15 @@ final class SyslogTime {
     }
     parsed.doubt(HoldCause.UNKNOWN_TIME, "");
     return stated.orElse(delivered);
+  }
+
+  /** The forms of a time cannot all be listed, but the other parts of a header can. */
+  private static boolean hasUnexplainedNumbers(String line, int message) {
+    Matcher header = HEADER.matcher(line);
+    return header.lookingAt()
+        && header.end(1) <= message
+        && !ONLY_A_HOST.matcher(header.group(1)).matches()
+        && TWO_NUMBERS.matcher(TIMELESS.matcher(header.group(1)).replaceAll(" ")).find();
   }
 
   private long ofUndatedLine(ParsedRecord parsed) {

@@ -42,6 +42,13 @@ class OtherTimeFormsTest {
           {"log":"@ ","time":"2027-01-09T10:45:43Z"} | 10:45:43
           janv. 09 10:45:43 fw @                    | 12:45:50
           09.01.2027 9:45:43 fw @                   | 12:45:50
+          09.01.2027 10:45 fw @                     | 12:45:50
+          <4>fw 1/9/27 10:45 AM @                   | 12:45:50
+          Jan  9 10:45 fw @                         | 12:45:50
+          2027年1月9日 10時45分43秒 fw @                  | 12:45:50
+          2027-01-09_10-45-43 fw @                  | 12:45:50
+          270109 104543 fw @                        | 12:45:50
+          [2027-009/10h45] @                        | 12:45:50
           """)
   void aBacklogIsHeld(String line, String time) {
     RowList parsed = parse(LogFormat.NETFILTER, line);
@@ -60,6 +67,13 @@ class OtherTimeFormsTest {
           NETFILTER | @
           NETFILTER | vm-20250109115431 @
           NETFILTER | node-1699491543 @
+          NETFILTER | <4>3f2a9c104543 @
+          NETFILTER | 192.0.2.1 fw-104 kern.warn @
+          NETFILTER | 192.0.2.1:514 [2001:db8::1] @
+          NETFILTER | [ 1045.431234] fw @
+          NETFILTER | <189>104543: 3com-104 @
+          NETFILTER | <4>1 - fw kernel 1045 - - @
+          NETFILTER | 1045 DROP rule: IN=eth0 OUT= SRC=::1 DST=::2 PROTO=TCP SPT=9 DPT=1
           NETFILTER | 2001.0101.1230 @
           NETFILTER | <4>2001:db8::10:20:30 @
           NETFILTER | <4>fw 2027-01-09T12:45:43Z @
