@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import com.google.common.base.Ascii;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -22,12 +23,32 @@ final class SyslogTime {
   private static final String PRIORITY = "(?:<\\d{1,3}>(?:1 |: ?)?)?";
   private static final String TIME = "\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?";
 
-  /** A zone as a word of its own. Cisco's punctuation tells an abbreviation from a host's name. */
+  private static final String OFFSET = "[-+]\\d\\d(?::?\\d\\d)?+(?!\\d)";
+  private static final String YEAR = "(?:19|20)\\d\\d";
+  private static final String PLAIN_ZONE =
+      "(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?)?|" + OFFSET + ")(?=[:,\\s])";
+
+  /** A word before one of these is no host's name. */
+  private static final String MORE_OF_A_HEADER =
+      " (?:%s|(?:[A-Z]{3,5} )?%s |[\\w.-]{1,255}+ (?:kernel:|filterlog[:\\[]|(?:: )?%%))"
+          .formatted(PLAIN_ZONE, YEAR);
+
+  /** What may follow the seconds. A year or Cisco's punctuation tells a zone from a host's name. */
   private static final String ZONE =
-      "(?: (?=[-+A-Z])(?<zone>(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?)?|[-+]\\d\\d:?\\d\\d)(?=[: ])"
+      "(?::\\d{3,9}+(?=[-+ ]))?(?<attached>Z\\b|"
+          + OFFSET
+          + ")?(?: ?(?:(?<half>[AP]M|[ap]m)(?="
+          + MORE_OF_A_HEADER
+          + ")))?(?= ?(?<halfOrHost>[AP]M)[:\\s]|)"
+          + "(?: (?=[-+A-Z])(?<zone>"
+          + PLAIN_ZONE
           + "|(?:"
           + ZoneNames.PATTERN
-          + ")(?=:| \\S{1,255}+ : %)))?";
+          + ")(?=:| \\S{1,255}+ : %| "
+          + YEAR
+          + " )))?";
+
+  private static final String UNREAD_OFFSET = "(?=(?<unread> ?[-+]\\d)|)";
 
   private static final Pattern ISO =
       Pattern.compile(
@@ -35,7 +56,8 @@ final class SyslogTime {
               + "(?<time>\\d{4}-\\d\\d-\\d\\d[T ]"
               + TIME
               + "(?:,\\d{1,9})?(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)"
-              + ZONE);
+              + ZONE
+ + UNREAD_OFFSET);
 
   /** Cisco puts a year before the time. OpenWrt begins with the weekday, and ends in the year. */
   private static final Pattern TRADITIONAL =
@@ -48,7 +70,7 @@ final class SyslogTime {
               + TIME
               + ")"
               + ZONE
-              + "(?: (?<lastYear>(?:19|20)\\d\\d)(?= |:(?![\\p{XDigit}:]*:)))?");
+              + "(?: (?<lastYear>" + YEAR + ")(?= |:(?![\\p{XDigit}:]*:))(?: (?<lastZone>" + PLAIN_ZONE + "))?)?" + UNREAD_OFFSET);
 
   /** A time of day that is no part of an address, or a Unix time that is no part of a name. */
   private static final Pattern ANY_TIME =
@@ -99,7 +121,8 @@ final class SyslogTime {
   long millis(String line, int message, ParsedRecord parsed) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
-      return ofField(iso.group("time").replace(',', '.'), iso.group("zone"), parsed);
+      String time = in24Hours(iso, "2000-01-01T".length(), parsed);
+      return ofField(time.replace(',', '.'), zoneOf(iso, null), parsed);
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
@@ -108,12 +131,12 @@ final class SyslogTime {
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
-    String zone = traditional.group("zone");
+    String zone = zoneOf(traditional, traditional.group("lastZone"));
     String year = traditional.group(traditional.group("year") == null ? "lastYear" : "year");
     try {
       int month = MONTHS.indexOf(traditional.group("month")) + 1;
       MonthDay day = MonthDay.of(month, Integer.parseInt(traditional.group("day")));
-      LocalTime time = timeOfDay(traditional.group("time"));
+      LocalTime time = timeOfDay(in24Hours(traditional, 0, parsed));
       return inZone(
           year == null ? inLatestYear(day, time) : day.atYear(Integer.parseInt(year)).atTime(time),
           zone,
@@ -122,6 +145,32 @@ final class SyslogTime {
       throw new MalformedException(
           DropReason.BAD_VALUE, "'" + traditional.group() + "' is no time");
     }
+  }
+
+  private static @Nullable String zoneOf(Matcher header, @Nullable String otherwise) {
+    if (header.group("unread") != null) {
+      throw new MalformedException(DropReason.BAD_VALUE, "the offset after '" + header.group() + "' cannot be read");
+    }
+    String zone = header.group(header.group("attached") == null ? "zone" : "attached");
+    return zone == null ? otherwise : zone;
+  }
+
+  /**
+   * @param at where the hour is in the header's time
+   */
+  private static String in24Hours(Matcher header, int at, ParsedRecord parsed) {
+    String time = header.group("time");
+    boolean mayBeAHost = header.group("half") == null;
+    String half = header.group(mayBeAHost ? "halfOrHost" : "half");
+    int stated = Integer.parseInt(time, at, at + 2, 10);
+    if (half == null || stated == 0 || stated > 12) {
+      return time;
+    }
+    int hour = stated % 12 + (Ascii.equalsIgnoreCase(half, "PM") ? 12 : 0);
+    if (mayBeAHost && hour != stated) {
+      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    }
+    return time.substring(0, at) + hour / 10 + hour % 10 + time.substring(at + 2);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.Findings;
 import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,10 @@ class OtherTimeFormsTest {
           Jan  9 10:45 fw @                         | 12:45:50
           2027年1月9日 10時45分43秒 fw @                  | 12:45:50
           2027-01-09_10-45-43 fw @                  | 12:45:50
+          20270109-104543 fw @                      | 12:45:50
+          20270109_104543 fw @                      | 12:45:50
+          2027-01-09:10:45:43 fw @                  | 12:45:50
+          09.01.2027 10.45.43 fw @                  | 12:45:50
           270109 104543 fw @                        | 12:45:50
           [2027-009/10h45] @                        | 12:45:50
           """)
@@ -83,6 +88,41 @@ class OtherTimeFormsTest {
           """)
   void aLineWithNoTimeOrThePresentOneIsStored(LogFormat format, String line) {
     assertThat(parse(format, line).rows).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Fri Jan  8 03:01:01 PM UTC 2027 fw    | 15:01:01
+          2027-01-08 03:01:01 PM fw             | 15:01:01
+          2027-01-08 12:01:01 am fw             | 00:01:01
+          Jan  8 12:01:01 PM fw                 | 12:01:01
+          Jan  8 03:01:01 pm                    | 03:01:01
+          Jan  8 15:01:01 PM                    | 15:01:01
+          Jan  8 15:01:01 CET                   | 15:01:01
+          Jan  8 2027 20:01:01+05:00 fw         | 15:01:01
+          Fri Jan  8 20:01:01 2027 +0500 fw     | 15:01:01
+          Fri Jan  8 20:01:01 +05 2027 fw       | 15:01:01
+          2027-01-08 20:01:01 +05 fw            | 15:01:01
+          Fri Jan  8 16:01:01 CET 2027 fw       | 15:01:01
+          2027-01-08T16:01:01:000+01:00 fw      | 15:01:01
+          2027-01-08 16:01:01 +0100, fw         | 15:01:01
+          """)
+  void whatFollowsTheSecondsIsRead(String header, String time) {
+    assertThat(parse(LogFormat.NETFILTER, header + " @").rows)
+        .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
+        .containsExactly(Instant.parse("2027-01-08T" + time + "Z"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Jan  8 03:01:01 PM @", "Jan  8 20:01:01 +5 fw @"})
+  void orElseItIsNotPassedOver(String line) {
+    Findings found = new Findings();
+    LogFormat.NETFILTER.newParser("", Findings.OPTIONS).accept(line.replace("@", PACKET), () -> "", found);
+    assertThat(found.rows).isEmpty();
+    assertThat(found.held.size() + found.problems.size()).isOne();
   }
 
   @Test
