@@ -58,3 +58,6 @@ A setting could replace the inference, and has not been built. Until it was set,
 
 **Attempt to break it**, by an independent model tester of the fixes. Under load, a batch could end between a request and its reply, so a withdrawal missed replies, or took those of kept requests.
 `RowQueue` now takes whole datagrams, and with equal replies it takes all waiting rows, up to 200,000. `NetflowCollectorTest.equalRepliesShareTheirRequestsBatchInABusyQueue`.
+
+**Removing the bound was tried, and is worse.** The expected failure then passed. But 300,000 flows with repeated counts, as a FortiGate sends them, grew the store by 19.2 MB, where as many without them took 3.0 MB.
+Every such site would fill its disk several times as fast, for replies that can never be proved.

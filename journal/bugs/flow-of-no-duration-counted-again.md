@@ -39,3 +39,6 @@ So do `aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove`, `aFlowThatB
 `anIdleFlowThatMayHaveResumedOnAnotherRouteIsHeld` and `aConnectionThatEndsOnTwoInterfacesAtOnceCountsForEach` show the third case and its ordinary twin.
 
 **The attempt to break it.** An independent model tester of the fixes found that [one connection that was metered twice got true retries held](retries-held-after-one-doubtful-pair.md).
+
+**Doubting before any proof was tried, and is worse.** A trial build held the first total wherever a lasting flow followed it at the same interface, which spares polls and unanswered retries. The expected failure then passed.
+But each retry that succeeded had its first packet held, at ordinary exporters and for good: two cases of `aRetryCountsInFullWhereStartsDoNotMove` stored 1,000 bytes for 1,060.

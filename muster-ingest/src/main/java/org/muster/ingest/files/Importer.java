@@ -1,7 +1,5 @@
 package org.muster.ingest.files;
 
-import org.muster.ingest.progress.ImportedRecords;
-import java.util.Map;
 import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -27,6 +26,7 @@ import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.FormerLog;
+import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.ListWording;
@@ -438,7 +438,8 @@ public final class Importer implements RecordSink {
     reader
         .netflow()
         .saveForImports()
-        .forEach((address, saved) -> batch.putExporters(ImportedRecords.OPTIONS_OF + address, saved));
+        .forEach(
+            (address, saved) -> batch.putExporters(ImportedRecords.OPTIONS_OF + address, saved));
     // What a file shows of its exporter is true even if its replacement is refused.
     if (siteKeepsOptions && batch.getExportersCount() > 0 && !onlyTries) {
       site.send(batch.setDryRun(false).setReplaces(false).build());

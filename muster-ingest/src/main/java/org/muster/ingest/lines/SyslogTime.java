@@ -57,7 +57,7 @@ final class SyslogTime {
               + TIME
               + "(?:,\\d{1,9})?(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)"
               + ZONE
- + UNREAD_OFFSET);
+              + UNREAD_OFFSET);
 
   /** Cisco puts a year before the time. OpenWrt begins with the weekday, and ends in the year. */
   private static final Pattern TRADITIONAL =
@@ -70,7 +70,12 @@ final class SyslogTime {
               + TIME
               + ")"
               + ZONE
-              + "(?: (?<lastYear>" + YEAR + ")(?= |:(?![\\p{XDigit}:]*:))(?: (?<lastZone>" + PLAIN_ZONE + "))?)?" + UNREAD_OFFSET);
+              + "(?: (?<lastYear>"
+              + YEAR
+              + ")(?= |:(?![\\p{XDigit}:]*:))(?: (?<lastZone>"
+              + PLAIN_ZONE
+              + "))?)?"
+              + UNREAD_OFFSET);
 
   /** A time of day that is no part of an address, or a Unix time that is no part of a name. */
   private static final Pattern ANY_TIME =
@@ -149,7 +154,8 @@ final class SyslogTime {
 
   private static @Nullable String zoneOf(Matcher header, @Nullable String otherwise) {
     if (header.group("unread") != null) {
-      throw new MalformedException(DropReason.BAD_VALUE, "the offset after '" + header.group() + "' cannot be read");
+      throw new MalformedException(
+          DropReason.BAD_VALUE, "the offset after '" + header.group() + "' cannot be read");
     }
     String zone = header.group(header.group("attached") == null ? "zone" : "attached");
     return zone == null ? otherwise : zone;

@@ -88,12 +88,16 @@ final class EarlierImports {
       SavedTemplates options = announcements.savedOf(last.sender());
       List<Span> all = spansAt(last.exporter());
       if (options.equals(SavedTemplates.getDefaultInstance())
-          || all.stream().anyMatch(span -> span.getOptions().equals(options) && covers(span, last))) {
+          || all.stream()
+              .anyMatch(span -> span.getOptions().equals(options) && covers(span, last))) {
         continue;
       }
       Span old = reading.span();
-      Span.Builder span = Span.newBuilder().setFromMillis(last.exportMillis()).setFromSequence(last.sequence());
-      if (old != null && old.getOptions().equals(options) && old.getLast().getExportMillis() <= last.exportMillis()) {
+      Span.Builder span =
+          Span.newBuilder().setFromMillis(last.exportMillis()).setFromSequence(last.sequence());
+      if (old != null
+          && old.getOptions().equals(options)
+          && old.getLast().getExportMillis() <= last.exportMillis()) {
         span = old.toBuilder();
         all.remove(old);
       }
@@ -138,7 +142,8 @@ final class EarlierImports {
     int first = span.getFromSequence();
     return span.getFromMillis() <= header.exportMillis()
         && header.exportMillis() <= span.getLast().getExportMillis()
-        && Integer.compareUnsigned(header.sequence() - first, span.getLast().getSequence() - first) <= 0;
+        && Integer.compareUnsigned(header.sequence() - first, span.getLast().getSequence() - first)
+            <= 0;
   }
 
   private static boolean isNear(Span span, Header header) {
@@ -152,7 +157,9 @@ final class EarlierImports {
 
   /** Raw files that name no exporter may be of different devices. */
   private boolean isKept(Exporter exporter) {
-    return site != null && !exporter.sender().isEmpty() && exporter.version() != Exporter.NETFLOW_V5;
+    return site != null
+        && !exporter.sender().isEmpty()
+        && exporter.version() != Exporter.NETFLOW_V5;
   }
 
   private Announcements optionsOf(Span span) {

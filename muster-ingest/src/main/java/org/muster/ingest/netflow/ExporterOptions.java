@@ -111,7 +111,9 @@ final class ExporterOptions {
       boolean lacksAnEarlierOne =
           found.awaited() == null
               && ((found.rate() == null && earlier.hadRate(header, flow))
-                  || (found.bootMillis() == 0 && FlowTimes.needsBoot(flow, header) && earlier.hadBoot(header)));
+                  || (found.bootMillis() == 0
+                      && FlowTimes.needsBoot(flow, header)
+                      && earlier.hadBoot(header)));
       return lacksAnEarlierOne ? found.awaiting(EarlierImports.SUBJECT) : found;
     }
 

@@ -1,6 +1,5 @@
 package org.muster.ingest.netflow;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -135,7 +135,8 @@ public final class NetflowDecoder {
                         ExporterOptions.bootSubject(sender), ExporterOptions.rateSubject(sender))));
     dataSets =
         new DataSets(
-            new ExporterOptions(announcements, numbering, templates, first, earlier, settled::add), replies);
+            new ExporterOptions(announcements, numbering, templates, first, earlier, settled::add),
+            replies);
     waiting = new WaitingSets(sink);
   }
 
@@ -521,7 +522,8 @@ public final class NetflowDecoder {
   private void await(HeldRecord record) {
     if (collector != null) {
       sink.remark(record);
-    } else if (awaiting.size() >= MOST_AWAITING || record.subject().equals(EarlierImports.SUBJECT)) {
+    } else if (awaiting.size() >= MOST_AWAITING
+        || record.subject().equals(EarlierImports.SUBJECT)) {
       DataSets.passOnAsHeld(record, sink);
     } else {
       awaiting.put(record.subject(), record);

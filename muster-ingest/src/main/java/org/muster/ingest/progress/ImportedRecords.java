@@ -1,6 +1,5 @@
 package org.muster.ingest.progress;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -71,7 +71,12 @@ public record ImportedRecords(
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty(), batch.getExportersCount() > 0) == 1,
+        Booleans.countTrue(
+                batch.getRecordsCount() > 0,
+                !totals.isEmpty(),
+                !gaps.isEmpty(),
+                batch.getExportersCount() > 0)
+            == 1,
         "it needs either records, totals, gaps or exporters");
     checkArgument(
         batch.getExportersMap().keySet().stream().allMatch(name -> name.startsWith(OPTIONS_OF)),

@@ -26,7 +26,8 @@ final class RawSamples {
     for (SentRecord sent : records) {
       if (!sent.getOwnText().isEmpty()) {
         byNumber.put(
-            sent.getNumber(), new Texts(sent.getText(), sent.getTextWithoutCopies(), sent.getOwnText()));
+            sent.getNumber(),
+            new Texts(sent.getText(), sent.getTextWithoutCopies(), sent.getOwnText()));
       }
     }
   }
@@ -51,7 +52,8 @@ final class RawSamples {
         continue;
       }
       FileRecord own =
-          new FileRecord(record.number(), texts.own(), record.cut(), record.rows(), record.remarks());
+          new FileRecord(
+              record.number(), texts.own(), record.cut(), record.rows(), record.remarks());
       // Either the file has grown by this sample, or the stored one lacked only the copies.
       boolean mayRepeat = hashes(offer, texts.withoutCopies()).anyMatch(known::contains);
       named.add(mayRepeat ? own.heldAs(HoldCause.REPEATED_RECORDS, "") : own);

@@ -1,6 +1,7 @@
 package org.muster.ingest.sflow;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -79,7 +80,9 @@ public final class SflowDecoder {
 
   /** Returns the text that stands for the buffer's next datagram. */
   public static String textOf(ByteBuffer bytes) {
-    return ISO_8859_1.decode(bytes.slice().limit(Math.min(bytes.remaining(), TEXT_BYTES))).toString();
+    return ISO_8859_1
+        .decode(bytes.slice().limit(Math.min(bytes.remaining(), TEXT_BYTES)))
+        .toString();
   }
 
   /** Reports the datagrams that were missed before this time, and have not come since. */

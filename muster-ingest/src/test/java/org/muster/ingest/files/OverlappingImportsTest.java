@@ -1,7 +1,5 @@
 package org.muster.ingest.files;
 
-import org.muster.ingest.progress.RecordBatch;
-import org.muster.ingest.progress.ImportedRecords;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +41,9 @@ import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
@@ -335,7 +335,10 @@ class OverlappingImportsTest {
   private Path rawSflow(String datagrams) throws IOException {
     String sample = SflowDatagrams.sample(SflowDatagrams.SUMMARY);
     byte[][] all =
-        datagrams.chars().mapToObj(n -> SflowDatagrams.numbered(n, 1, sample)).toArray(byte[][]::new);
+        datagrams
+            .chars()
+            .mapToObj(n -> SflowDatagrams.numbered(n, 1, sample))
+            .toArray(byte[][]::new);
     return Files.write(folder.resolve("sflow"), Bytes.concat(all));
   }
 

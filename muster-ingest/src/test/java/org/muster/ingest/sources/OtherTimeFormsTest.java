@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.Findings;
 import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.HeldRecord;
@@ -120,7 +120,9 @@ class OtherTimeFormsTest {
   @ValueSource(strings = {"Jan  8 03:01:01 PM @", "Jan  8 20:01:01 +5 fw @"})
   void orElseItIsNotPassedOver(String line) {
     Findings found = new Findings();
-    LogFormat.NETFILTER.newParser("", Findings.OPTIONS).accept(line.replace("@", PACKET), () -> "", found);
+    LogFormat.NETFILTER
+        .newParser("", Findings.OPTIONS)
+        .accept(line.replace("@", PACKET), () -> "", found);
     assertThat(found.rows).isEmpty();
     assertThat(found.held.size() + found.problems.size()).isOne();
   }
