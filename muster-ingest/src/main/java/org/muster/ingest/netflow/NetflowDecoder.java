@@ -256,6 +256,8 @@ public final class NetflowDecoder {
   }
 
   /**
+   * Lets files go on from those of earlier imports.
+   *
    * @param saved gives what {@link #saveForImports} last had for an address, or else an empty text
    */
   public void recallImports(UnaryOperator<String> saved) {
