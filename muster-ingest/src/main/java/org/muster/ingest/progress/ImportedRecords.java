@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -26,13 +27,18 @@ import org.muster.store.TimeSettings;
 /** A {@link RecordBatch} that a client has sent, once it has been checked. */
 public record ImportedRecords(
     Offer offer,
+    RawSamples samples,
     TotalsBatch totals,
     List<Gap> gaps,
+    Map<String, String> exporters,
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
     boolean mayBeRedated,
     long fileMillis) {
+  /** Begins the name of the bookmark that has the options in an exporter's imported files. */
+  public static final String OPTIONS_OF = "imported options of ";
+
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -45,6 +51,7 @@ public record ImportedRecords(
   public static boolean mayAskFor(String name) {
     return name.startsWith(Bookmark.intactPartOf(FormerLog.PREFIX))
         || name.startsWith(FormerLog.PREFIX)
+        || name.startsWith(OPTIONS_OF)
         || name.equals(ListEndings.OF_IMPORTS);
   }
 
@@ -64,8 +71,16 @@ public record ImportedRecords(
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty()) == 1,
-        "it needs either records, totals or gaps");
+        Booleans.countTrue(
+                batch.getRecordsCount() > 0,
+                !totals.isEmpty(),
+                !gaps.isEmpty(),
+                batch.getExportersCount() > 0)
+            == 1,
+        "it needs either records, totals, gaps or exporters");
+    checkArgument(
+        batch.getExportersMap().keySet().stream().allMatch(name -> name.startsWith(OPTIONS_OF)),
+        "an exporter's name is malformed");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
     List<FileRecord> records = new ArrayList<>();
     long next = 0;
@@ -100,8 +115,10 @@ public record ImportedRecords(
             timeSettings(batch),
             records,
             batch.getEnds()),
+        new RawSamples(batch.getRecordsList()),
         totals,
         gaps,
+        batch.getExportersMap(),
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
@@ -133,8 +150,10 @@ public record ImportedRecords(
   ImportedRecords inPlaceOfOldRows(boolean mayHaveOtherTimes) {
     return new ImportedRecords(
         offer.asNewSinceUpgrade(mayHaveOtherTimes),
+        samples,
         totals,
         gaps,
+        exporters,
         false,
         true,
         hasFormerLog,

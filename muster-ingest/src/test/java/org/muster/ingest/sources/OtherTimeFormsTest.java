@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.HeldRecord;
@@ -42,6 +43,17 @@ class OtherTimeFormsTest {
           {"log":"@ ","time":"2027-01-09T10:45:43Z"} | 10:45:43
           janv. 09 10:45:43 fw @                    | 12:45:50
           09.01.2027 9:45:43 fw @                   | 12:45:50
+          09.01.2027 10:45 fw @                     | 12:45:50
+          <4>fw 1/9/27 10:45 AM @                   | 12:45:50
+          Jan  9 10:45 fw @                         | 12:45:50
+          2027年1月9日 10時45分43秒 fw @                  | 12:45:50
+          2027-01-09_10-45-43 fw @                  | 12:45:50
+          20270109-104543 fw @                      | 12:45:50
+          20270109_104543 fw @                      | 12:45:50
+          2027-01-09:10:45:43 fw @                  | 12:45:50
+          09.01.2027 10.45.43 fw @                  | 12:45:50
+          270109 104543 fw @                        | 12:45:50
+          [2027-009/10h45] @                        | 12:45:50
           """)
   void aBacklogIsHeld(String line, String time) {
     RowList parsed = parse(LogFormat.NETFILTER, line);
@@ -60,6 +72,13 @@ class OtherTimeFormsTest {
           NETFILTER | @
           NETFILTER | vm-20250109115431 @
           NETFILTER | node-1699491543 @
+          NETFILTER | <4>3f2a9c104543 @
+          NETFILTER | 192.0.2.1 fw-104 kern.warn @
+          NETFILTER | 192.0.2.1:514 [2001:db8::1] @
+          NETFILTER | [ 1045.431234] fw @
+          NETFILTER | <189>104543: 3com-104 @
+          NETFILTER | <4>1 - fw kernel 1045 - - @
+          NETFILTER | 1045 DROP rule: IN=eth0 OUT= SRC=::1 DST=::2 PROTO=TCP SPT=9 DPT=1
           NETFILTER | 2001.0101.1230 @
           NETFILTER | <4>2001:db8::10:20:30 @
           NETFILTER | <4>fw 2027-01-09T12:45:43Z @
@@ -69,6 +88,43 @@ class OtherTimeFormsTest {
           """)
   void aLineWithNoTimeOrThePresentOneIsStored(LogFormat format, String line) {
     assertThat(parse(format, line).rows).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Fri Jan  8 03:01:01 PM UTC 2027 fw    | 15:01:01
+          2027-01-08 03:01:01 PM fw             | 15:01:01
+          2027-01-08 12:01:01 am fw             | 00:01:01
+          Jan  8 12:01:01 PM fw                 | 12:01:01
+          Jan  8 03:01:01 pm                    | 03:01:01
+          Jan  8 15:01:01 PM                    | 15:01:01
+          Jan  8 15:01:01 CET                   | 15:01:01
+          Jan  8 2027 20:01:01+05:00 fw         | 15:01:01
+          Fri Jan  8 20:01:01 2027 +0500 fw     | 15:01:01
+          Fri Jan  8 20:01:01 +05 2027 fw       | 15:01:01
+          2027-01-08 20:01:01 +05 fw            | 15:01:01
+          Fri Jan  8 16:01:01 CET 2027 fw       | 15:01:01
+          2027-01-08T16:01:01:000+01:00 fw      | 15:01:01
+          2027-01-08 16:01:01 +0100, fw         | 15:01:01
+          """)
+  void whatFollowsTheSecondsIsRead(String header, String time) {
+    assertThat(parse(LogFormat.NETFILTER, header + " @").rows)
+        .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
+        .containsExactly(Instant.parse("2027-01-08T" + time + "Z"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Jan  8 03:01:01 PM @", "Jan  8 20:01:01 +5 fw @"})
+  void orElseItIsNotPassedOver(String line) {
+    Findings found = new Findings();
+    LogFormat.NETFILTER
+        .newParser("", Findings.OPTIONS)
+        .accept(line.replace("@", PACKET), () -> "", found);
+    assertThat(found.rows).isEmpty();
+    assertThat(found.held.size() + found.problems.size()).isOne();
   }
 
   @Test
