@@ -137,6 +137,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Captures that were imported by separate commands lost their sampling rate](separate-imports-lost-the-sampling-rate.md)
+- [A header's PM or offset was passed over](pm-and-offsets-were-passed-over.md)
+- [A past tick's answer did not say that its logs ended early](past-ticks-answer-hid-its-end.md)
+- [A standing question missed a late record at a site of 0.2.0](late-record-missed-at-a-site-of-the-last-release.md)
 - [While a site was away, a row that came back in a late record was not reported](late-repeat-missed-while-a-site-was-away.md)
 - [A late record was missed if a standing question's window was only in HAVING or FILTER](late-record-missed-without-a-window-in-where.md)
 - [Withdrawing a followed batch stored the cut form of its first line again](withdrawal-stored-a-cut-line-again.md)
@@ -451,6 +455,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [The copy of a torn log kept erased rows](copy-of-a-torn-log-kept-erased-rows.md)
 - [A recipe sent a private question to the whole pact](recipe-reset-the-scope.md)
 - [A question by kind showed an earlier answer to a site that it was not for](scoped-answer-shown-to-a-newcomer.md)
 - [An erasure left held records that spelt its IPv6 address otherwise](erasure-missed-other-spellings.md)
@@ -503,6 +508,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A certificate for an RSA-PSS key was refused for the wrong reason](unsupported-key-was-blamed-on-its-file.md)
+- [A JSON body that could not be decoded got a 500 or a 507](undecodable-json-body-got-a-500.md)
+- [A standing question skipped ticks although it was catching up](ticks-were-skipped-while-catching-up.md)
+- [A standing question's refused ticks were never asked again](refused-ticks-were-never-asked-again.md)
+- [Some ordinary parameters were rejected on the PostgreSQL port](ordinary-parameters-were-rejected.md)
 - [One late batch made a standing question spend most of an hourly budget](past-ticks-spent-the-hourly-budget.md)
 - [On the PostgreSQL port, preparing a question did not count against its deadline](preparing-was-outside-the-deadline.md)
 - [After a full disk, large questions got a 422 until a restart](full-disk-limited-later-spills.md)
