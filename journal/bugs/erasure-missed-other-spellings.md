@@ -12,7 +12,4 @@
 
 **Cost.** One more look-up, and at times a second batch.
 
-**The erasures of 0.2.0** had left such rows too, as a model developer suspected. The upgrade's first start now erases the other form, as of the original's time.
-Like any repeat, it spares later batches, but for a file's lines that are dated before that time. See `WithdrawalTest.andTakesTheMappedFormThatItLeft`.
-
-**An independent model tester broke the upgrade's part.** If 0.2.0 had erased only the mapped form, the first start deleted the plain address's rows. It now spares them, as `butAnErasureOfTheMappedFormSparesThePlainOne` shows.
+**The erasures of 0.2.0** left such rows too: erase those addresses again. Doing that at the upgrade [lost data](upgrade-erased-later-mapped-rows.md), and was undone.

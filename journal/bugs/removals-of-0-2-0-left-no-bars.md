@@ -20,6 +20,7 @@ If the store is lost before that start, nothing is left that names those lines.
 
 **Attempt to break it**, by an independent model tester of the fixes. A backup that had those lines in another batch brought them back, since nothing was left of their rows to compare.
 `StretchRows` now finds the stretch among the backup's own hashes, which have each line's second and 16 bits of a digest of its rows. A second with no other lines loses all its rows, and in any other the digests decide.
-If two different lines of such a second share one, both stay. See `andReachesItsLinesInAnotherBackupsBatch` and `andTellsThemFromOtherConnectionsOfTheirSecond`.
+See `andReachesItsLinesInAnotherBackupsBatch` and `andTellsThemFromOtherConnectionsOfTheirSecond`.
 
-**Checked.** An independent model tester showed the collisions: at 1,500 lines a second, 27 to 46 of 1,000 withdrawn lines came back. No fix has been tried.
+**Checked.** An independent model tester showed the collisions: at 1,500 lines a second, 27 to 46 of 1,000 withdrawn lines came back.
+Rows that a withdrawn line and another may both have given are now held as `possibly_erased`, so some good rows are held too. See `andHoldsTheRowsOfABusySecondThatItCannotTellApart`.

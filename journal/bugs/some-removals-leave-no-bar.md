@@ -1,6 +1,6 @@
 # Dropped held records, and some removals by 0.2.0, can come back
 
-**Open.** Wrong answer. An independent model tester of the fixes to removals found it.
+**Partly fixed.** Wrong answer. An independent model tester of the fixes to removals found it.
 
 **How it showed.**
 
@@ -9,8 +9,24 @@
 - A blocklist that 0.2.0 had withdrawn was in force again when its file was rewritten.
 - Raw sFlow that 0.2.0 had erased was stored by another import, once its file had a new date.
 
-**Cause.** Drops are not in the journal of withdrawals. The upgrade makes bars only from the bookmarks of 0.2.0's followers.
+**Cause.** Drops were not in the journal of withdrawals. The upgrade made bars only from the bookmarks of 0.2.0's followers.
 
-**Fix.** None has been tried yet.
+**Fix.**
 
-**Test.** Three cases of `RemovalHistoriesTest` are expected to fail. The sFlow has no test.
+- An operator's drop is now an entry of the journal. It names the held records, and bars their followed lines in the same values. A suspected copy gets no bar, which would fit its original.
+- 0.2.0 deleted a withdrawn list's entries. If the list's files are unchanged, their loader reads them again for the bar.
+- An imported record that states no time is held as `possibly_erased` if its address was erased without hashes of its rows.
+
+**Test.** In `RemovalHistoriesTest`, `droppedRecordsAreNotReleasedFromABackupThatStillHoldsThem`, `droppedLinesStayOutWhenTheirFileIsReadAgain` and `aBlocklistThatTheLastReleaseWithdrewStaysOut`.
+Also `CorrectedImportsTest.erasedSamplesStayOutThoughTheirFileHasAnotherDate`.
+
+**Cost.** A drop takes 8 or 16 bytes of the journal for each record, until retention has passed them. It is refused if the journal cannot be written, and its loss counts as `withdrawals_lost`.
+New raw sFlow of an address that 0.2.0 erased is held too, until retention has passed the erasure.
+
+**What remains** is where 0.2.0 deleted what named the records.
+
+- Lines that 0.1.0 followed and 0.2.0 withdrew come back if their file is read again: 0.2.0 cleared that batch's bookmark. The next bookmark of the same file could place them, but a file's last batch has none. That was not built.
+  `unhashedLinesThatTheLastReleaseWithdrewStayOut` is expected to fail.
+- A withdrawn list is loaded again if its file is rewritten before the upgrade's first start, as 0.2.0 itself would have done. It then looks like a corrected list.
+  `andIfItsFileWasRewrittenBeforeTheUpgrade` is expected to fail.
+- What 0.2.0 dropped is held again after the restore of a backup that holds it.

@@ -141,16 +141,32 @@ public final class ErasedRows {
   /** Tests some rows that state no time, and so are dated anew at each reading, by all else. */
   public static Predicate<Row> atAnyTime(Transaction transaction, Stream<Row> undated)
       throws SQLException {
+    return barredBy(event -> Stream.of(event.atAnyTime()), transaction, undated);
+  }
+
+  /**
+   * As {@link #atAnyTime}, for a file, which may be of any age. Where an erasure left no hashes of
+   * its rows, their address is enough.
+   */
+  public static Predicate<Row> ofAnyAge(Transaction transaction, Stream<Row> undated)
+      throws SQLException {
+    return barredBy(
+        event -> Stream.of(event.atAnyTime(), event.source(), event.destination()),
+        transaction,
+        undated);
+  }
+
+  private static Predicate<Row> barredBy(
+      Function<Event, Stream<Long>> hashes, Transaction transaction, Stream<Row> undated)
+      throws SQLException {
     if (Bars.lastMillis(transaction.connection(), true) == Head.NEVER) {
       return _ -> false;
     }
     Set<Row> rows = undated.collect(toSet());
     Map<Long, Long> barred =
         Bars.among(
-            transaction.connection(),
-            rows.stream().flatMap(Event::of).map(Event::atAnyTime).toList());
-    return row ->
-        rows.contains(row) && Event.of(row).map(Event::atAnyTime).anyMatch(barred::containsKey);
+            transaction.connection(), rows.stream().flatMap(Event::of).flatMap(hashes).toList());
+    return row -> rows.contains(row) && Event.of(row).flatMap(hashes).anyMatch(barred::containsKey);
   }
 
   public boolean includes(Row row) {

@@ -2,17 +2,13 @@ package org.muster.store;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import org.muster.core.schema.IpAddress;
 import org.muster.store.BatchEntry.Kind;
 import org.muster.store.WithdrawalMessages.Bar;
@@ -41,33 +37,6 @@ final class FormerErasures {
                     ? at(saved, times.getOrDefault(saved.getId(), writtenMillis))
                     : saved)
         .toList();
-  }
-
-  /**
-   * That release erased only the form that was named. Returns an erasure of the same time for each
-   * mapped form that the store has. An erasure of that form alone may have been meant to spare the
-   * plain one.
-   */
-  static List<SavedWithdrawal> ofOtherForms(
-      SiteStore store, List<SavedWithdrawal> found, List<SavedWithdrawal> completed)
-      throws StoreException {
-    List<SavedWithdrawal> added = new ArrayList<>();
-    for (int i = 0; i < found.size(); i++) {
-      SavedWithdrawal saved = completed.get(i);
-      Optional<IpAddress> other =
-          isUndated(found.get(i))
-              ? IpAddress.of(saved.getAddress().toByteArray())
-                  .otherForm()
-                  .filter(form -> form.family() == 6)
-              : Optional.empty();
-      if (other.isPresent() && HostErasure.isLogged(other.get(), store)) {
-        SavedWithdrawal.Builder entry =
-            SavedWithdrawal.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
-        entry.setAddress(ByteString.copyFrom(other.get().toBytes()));
-        added.add(at(entry.build(), saved.getAtMillis()));
-      }
-    }
-    return added;
   }
 
   private static boolean isUndated(SavedWithdrawal saved) {

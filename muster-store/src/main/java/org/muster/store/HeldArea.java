@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -18,6 +19,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
 import org.muster.store.RemarkMessages.EncodedRows;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /** The table of {@link HeldRecord}s. The caller must have begun a transaction to change it. */
 record HeldArea(DuckDBConnection connection, String table) {
@@ -53,6 +55,10 @@ record HeldArea(DuckDBConnection connection, String table) {
       HoldCause cause = selection.cause();
       filter = source == null ? filter : filter.and("source = ?", source);
       return cause == null ? filter : filter.and("cause = ?", cause.name());
+    }
+
+    static Filter marked(List<Long> marks) {
+      return where(ReleasedRecords.MARK + " IN " + Sql.numbers(marks));
     }
 
     static Filter where(String condition) {
@@ -125,6 +131,18 @@ record HeldArea(DuckDBConnection connection, String table) {
         connection,
         "DELETE FROM " + table + " WHERE " + filter.condition(),
         filter.parameters().toArray());
+  }
+
+  /** Returns the journal's entry for records that the operator is about to drop. */
+  SavedWithdrawal dropping(Filter filter) throws SQLException {
+    String marks =
+        "SELECT %s FROM held WHERE %s".formatted(ReleasedRecords.MARK, filter.condition());
+    return SavedWithdrawal.newBuilder()
+        .setId(UUID.randomUUID().getLeastSignificantBits())
+        .addAllDropped(
+            Sql.list(connection, marks, row -> row.getLong(1), filter.parameters().toArray()))
+        .addBars(WithdrawnLines.barOfHeld(connection, filter))
+        .build();
   }
 
   /** Drops one record for each of the marks, and returns how many there were. */

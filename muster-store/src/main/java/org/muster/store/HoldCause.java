@@ -23,7 +23,7 @@ public enum HoldCause {
   POSSIBLY_CUT("Each record may have lost the end of its last value."),
 
   POSSIBLY_ERASED(
-      "Each is either an erased record that was read in another zone or year, or a similar one."),
+      "Each is either an erased or withdrawn record, perhaps with another date, or a similar one."),
   UNMATCHED_MAPPING(
       "The map names a field that no record has had. If it is misspelt, correct it, drop these, and import their file. If it is only rare, add |: and store these."),
 

@@ -117,6 +117,14 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.repeat(saved));
   }
 
+  void settleWithdrawals() throws StoreException {
+    storage.exclusively(
+        open -> {
+          withdrawals.settle(open.database().writer());
+          return true;
+        });
+  }
+
   void uphold(List<SavedWithdrawal> carriedOut) throws StoreException {
     commit(
         null,
@@ -140,7 +148,11 @@ public final class SiteStore implements Closeable {
         null,
         stores,
         transaction -> {
-          if (!transaction.settleHeld(HeldArea.Filter.of(selection), stores)) {
+          HeldArea.Filter filter = HeldArea.Filter.of(selection);
+          if (!stores) {
+            transaction.journal(new HeldArea(transaction.connection()).dropping(filter));
+          }
+          if (!transaction.settleHeld(filter, stores)) {
             throw new NoSuchBatchException("such held records");
           }
         });

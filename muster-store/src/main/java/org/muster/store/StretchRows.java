@@ -11,17 +11,19 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.store.HeldArea.Filter;
 import org.muster.store.WithdrawalMessages.Bar;
 import org.muster.store.WithdrawalMessages.ReadingEnd;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
@@ -35,8 +37,9 @@ final class StretchRows {
   private record Log(String name, String source, ReadingEnd end) {}
 
   private final TableReader reader;
-  private final Connection connection;
+  private final DuckDBConnection connection;
   private final SavedWithdrawal.Builder described;
+  private final Set<Row> doubtful = new HashSet<>();
 
   private StretchRows(Transaction transaction, SavedWithdrawal saved) throws SQLException {
     connection = transaction.connection();
@@ -44,10 +47,9 @@ final class StretchRows {
     described = saved.toBuilder().setFirstSecond(Long.MAX_VALUE).setLastSecond(0);
   }
 
-  static SavedWithdrawal addedTo(SavedWithdrawal saved, Transaction transaction)
-      throws SQLException {
+  static WithdrawnRows addedTo(SavedWithdrawal saved, Transaction transaction) throws SQLException {
     if (saved.getStretchesCount() == 0) {
-      return saved;
+      return new WithdrawnRows(transaction, saved, Set.of());
     }
     StretchRows rows = new StretchRows(transaction, saved);
     for (Log log :
@@ -61,7 +63,7 @@ final class StretchRows {
         rows.add(stretch, log);
       }
     }
-    return rows.described.build();
+    return new WithdrawnRows(transaction, rows.described.build(), rows.doubtful);
   }
 
   private void add(Stretch stretch, Log log) throws SQLException {
@@ -89,7 +91,7 @@ final class StretchRows {
     }
   }
 
-  /** Rows stay if a line that was not withdrawn may have given them. */
+  /** Rows are in doubt if a line that was not withdrawn may have given them. */
   private void add(long batch, List<RecordHash> withdrawn, long scope, long newestMillis)
       throws SQLException {
     Multiset<Long> all =
@@ -97,6 +99,12 @@ final class StretchRows {
             Lists.transform(WithdrawnRows.linesOf(connection, batch), RecordHash::seconds));
     ListMultimap<Long, Row> stored =
         Multimaps.index(StoredRows.of(reader, List.of(batch), row -> row), StretchRows::secondsOf);
+    // If a line's own rows are held, another's must not pass for them.
+    Filter near =
+        Filter.where("(batch = %d OR subject = '%s')".formatted(batch, WithdrawnRows.REMAINDER));
+    ListMultimap<Long, Row> held =
+        Multimaps.index(
+            new HeldArea(connection).newestRows(near, Integer.MAX_VALUE), StretchRows::secondsOf);
     for (var second : Multimaps.index(withdrawn, RecordHash::seconds).asMap().entrySet()) {
       List<Row> rows = stored.get(second.getKey());
       List<Row> early = rows.stream().filter(row -> eventOf(row).millis() <= newestMillis).toList();
@@ -104,7 +112,8 @@ final class StretchRows {
         name(second.getValue(), rows.stream());
         continue;
       }
-      ListMultimap<Short, List<Row>> possible = possibleLines(early, scope);
+      ListMultimap<Short, List<Row>> possible =
+          possibleLines(Iterables.concat(early, held.get(second.getKey())), scope);
       Multimaps.index(second.getValue(), line -> (short) line.content())
           .asMap()
           .forEach(
@@ -113,6 +122,9 @@ final class StretchRows {
                 if (!found.isEmpty()
                     && (found.size() <= lines.size() || Set.copyOf(found).size() == 1)) {
                   name(lines, found.stream().limit(lines.size()).flatMap(List::stream));
+                } else if (!found.isEmpty()) {
+                  name(lines, Stream.empty());
+                  found.forEach(doubtful::addAll);
                 }
               });
     }
@@ -129,7 +141,7 @@ final class StretchRows {
   }
 
   /** A line gave one row, or a flow and its reply. The store may have added their direction. */
-  private static ListMultimap<Short, List<Row>> possibleLines(List<Row> rows, long scope) {
+  private static ListMultimap<Short, List<Row>> possibleLines(Iterable<Row> rows, long scope) {
     ListMultimap<ErasedRows.Event, Flow> flows =
         Multimaps.index(Iterables.filter(rows, Flow.class), StretchRows::eventOf);
     ListMultimap<Short, List<Row>> possible = ArrayListMultimap.create();

@@ -141,7 +141,12 @@ public final class Transaction {
 
   /** Carries out a withdrawal that another copy of this store has made. */
   void repeat(SavedWithdrawal saved) throws SQLException, StoreException {
-    WithdrawnRows found = new WithdrawnRows(this, StretchRows.addedTo(saved, this));
+    if (saved.getDroppedCount() > 0) {
+      settleHeld(Filter.marked(saved.getDroppedList()), false);
+      uphold(saved);
+      return;
+    }
+    WithdrawnRows found = StretchRows.addedTo(saved, this);
     new Withdrawing(open.ledger(), connection(), head)
         .repeat(saved, found.wholeBatches())
         .ifPresent(this::add);
@@ -154,7 +159,7 @@ public final class Transaction {
     uphold(saved);
   }
 
-  private void journal(SavedWithdrawal saved) throws SQLException {
+  void journal(SavedWithdrawal saved) throws SQLException {
     withdrawals.add(saved);
     uphold(saved);
   }

@@ -1,18 +1,21 @@
 package org.muster.store;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
+import org.muster.core.schema.Row;
+import org.muster.store.WithdrawalMessages.Bar;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 import org.muster.store.WithdrawalMessages.Stretch;
@@ -46,7 +49,7 @@ public final class WithdrawalJournal {
     this.file = file;
     sequenceAtOpening = store.head().sequence();
     isSettled = false;
-    settle(store.onWriter(WithdrawalIds::all));
+    store.settleWithdrawals();
     for (SavedWithdrawal withdrawal : upgrade(file)) {
       store.recentErasures().note(withdrawal);
       if (!carriedOut.contains(withdrawal.getId())) {
@@ -60,6 +63,25 @@ public final class WithdrawalJournal {
   /** What release 0.2.0 withdrew of followed files. */
   public List<Stretch> formerStretches() {
     return formerStretches;
+  }
+
+  /** Whether a source's last blocklist was withdrawn without a bar, as release 0.2.0 did. */
+  public boolean lacksBarOnList(String source) throws StoreException {
+    return store.onWriter(connection -> WithdrawnLists.lackBar(connection, source));
+  }
+
+  /** Keeps a source from loading these entries, which are those of its withdrawn list. */
+  public void barList(String source, Iterable<? extends Row> entries) throws StoreException {
+    store.transact(
+        null,
+        transaction -> {
+          Optional<Bar> bar =
+              new WithdrawnLists(transaction.connection(), source)
+                  .barOf(entries, transaction.head().blocklistSequence());
+          if (bar.isPresent()) {
+            transaction.journal(SavedWithdrawal.newBuilder().addBars(bar.get()).build());
+          }
+        });
   }
 
   /** The last batch that the store had before {@link #open}. */
@@ -89,7 +111,9 @@ public final class WithdrawalJournal {
       return;
     }
     try {
-      write(draftOf(journal), Iterables.concat(read(journal), withdrawals));
+      write(
+          draftOf(journal),
+          Iterables.concat(Lists.transform(read(journal), this::lessExpired), withdrawals));
     } catch (IOException e) {
       throw new StoreException(
           "Nothing was withdrawn, since %s cannot be written (%s): make room on its disk."
@@ -98,20 +122,25 @@ public final class WithdrawalJournal {
     }
   }
 
-  /** Puts a draft in the file's place if its withdrawals were committed, or else deletes it. */
-  void settle(Connection connection) throws SQLException, StoreException {
-    if (!isSettled) {
-      settle(WithdrawalIds.all(connection));
-    }
+  /** Drops may be routine, so one keeps only its ID once retention would take its records. */
+  private SavedWithdrawal lessExpired(SavedWithdrawal entry) {
+    return entry.getDroppedCount() > 0
+            && entry.getBars(0).getUntilMillis() < store.head().retainedFromMillis()
+        ? SavedWithdrawal.newBuilder().setId(entry.getId()).build()
+        : entry;
   }
 
-  private void settle(List<Long> committed) throws StoreException {
-    carriedOut.addAllAbsent(committed);
+  /** Puts a draft in the file's place if its withdrawals were committed, or else deletes it. */
+  void settle(Connection connection) throws SQLException, StoreException {
+    if (isSettled) {
+      return;
+    }
+    carriedOut.addAllAbsent(WithdrawalIds.all(connection));
     Path journal = file;
     try {
       if (journal != null && Files.isRegularFile(draftOf(journal))) {
         List<SavedWithdrawal> drafted = read(draftOf(journal));
-        if (!drafted.isEmpty() && committed.contains(drafted.getLast().getId())) {
+        if (!drafted.isEmpty() && isCommitted(drafted.getLast(), connection)) {
           DurableFiles.move(draftOf(journal), journal);
         } else {
           DurableFiles.delete(draftOf(journal));
@@ -122,6 +151,15 @@ public final class WithdrawalJournal {
           "Cannot replace %s (%s): check its disk.".formatted(journal, e.getMessage()), e);
     }
     isSettled = true;
+  }
+
+  private boolean isCommitted(SavedWithdrawal entry, Connection connection) throws SQLException {
+    if (entry.getId() != 0) {
+      return carriedOut.contains(entry.getId());
+    }
+    Bar bar = entry.getBars(0);
+    return Bars.among(connection, bar.getHashesList()).getOrDefault(bar.getHashes(0), Head.NEVER)
+        >= bar.getUntilMillis();
   }
 
   private static Path draftOf(Path file) {
@@ -136,12 +174,10 @@ public final class WithdrawalJournal {
     }
     long written = Files.getLastModifiedTime(file).toMillis();
     List<SavedWithdrawal> completed =
-        new ArrayList<>(
-            store.onWriter(
-                connection ->
-                    FormerErasures.completed(
-                        connection, FormerWithdrawals.completed(connection, found), written)));
-    completed.addAll(FormerErasures.ofOtherForms(store, found, completed));
+        store.onWriter(
+            connection ->
+                FormerErasures.completed(
+                    connection, FormerWithdrawals.completed(connection, found), written));
     formerStretches =
         completed.stream().flatMap(saved -> saved.getStretchesList().stream()).toList();
     List<SavedWithdrawal> done =

@@ -88,6 +88,33 @@ public final class WithdrawnLines {
     return bar.build();
   }
 
+  /**
+   * Returns what keeps followers from giving held lines the same values again. A suspected copy
+   * gets no bar, which would fit its original too.
+   */
+  static Bar barOfHeld(Connection connection, HeldArea.Filter filter) throws SQLException {
+    String sql =
+        """
+        WITH dropped AS (SELECT batch, line AS number FROM held WHERE %s AND cause NOT IN ('%s', '%s')),
+        own AS (FROM record_hashes SEMI JOIN dropped USING (batch, number) WHERE source <> 0),
+        staying AS (FROM record_hashes ANTI JOIN dropped USING (batch, number) WHERE fate = %d
+          AND seconds BETWEEN (SELECT min(seconds) FROM own) AND (SELECT max(seconds) FROM own))
+        FROM own ANTI JOIN staying USING (hash)"""
+            .formatted(
+                filter.condition(),
+                HoldCause.REPEATED_RECORDS,
+                HoldCause.BEFORE_UPGRADE,
+                RecordHashes.code(RecordHash.Fate.NEW));
+    long newest = Database.number(connection, "SELECT max(dated) FROM held").orElse(0);
+    return Bars.of(
+        Sql.list(
+            connection,
+            sql,
+            row -> byValues(RecordHashes.record(row)),
+            filter.parameters().toArray()),
+        Math.max(newest, System.currentTimeMillis()));
+  }
+
   /** Release 0.1.0 kept no hashes, so what it followed is barred by the rows that it gave. */
   static List<Bar> barsOfUnhashed(TableReader reader, Collection<Long> batches)
       throws SQLException {

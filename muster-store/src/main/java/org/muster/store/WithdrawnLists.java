@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.store.WithdrawalMessages.Bar;
@@ -45,14 +46,27 @@ final class WithdrawnLists {
     for (var list :
         Sql.list(connection, lists, line -> Map.entry(line.getString(1), line.getLong(2)))) {
       long inForce = Database.number(connection, staying).orElse(0);
-      long withdrawn = hash(StoredTables.blocklist(connection, list.getValue()));
-      if (withdrawn != hash(StoredTables.blocklist(connection, inForce))) {
-        WithdrawnLists known = new WithdrawnLists(connection, list.getKey());
-        long millis = Math.max(System.currentTimeMillis(), known.liftedAt + 1);
-        bars.add(Bars.of(List.of(withdrawn, known.source), millis));
-      }
+      new WithdrawnLists(connection, list.getKey())
+          .barOf(StoredTables.blocklist(connection, list.getValue()), inForce)
+          .ifPresent(bars::add);
     }
     return bars;
+  }
+
+  static boolean lackBar(Connection connection, String name) throws SQLException {
+    String last =
+        "SELECT sequence = blocklist_sequence AND withdrawn_by IS NOT NULL FROM ledger WHERE source = ? ORDER BY sequence DESC LIMIT 1";
+    return Sql.list(connection, last, line -> line.getBoolean(1), name).contains(true)
+        && new WithdrawnLists(connection, name).barredAt == Head.NEVER;
+  }
+
+  /** Empty if the list that stays in force is the same. */
+  Optional<Bar> barOf(Iterable<? extends Row> entries, long inForce) throws SQLException {
+    long withdrawn = hash(entries);
+    long millis = Math.max(System.currentTimeMillis(), liftedAt + 1);
+    return withdrawn == hash(StoredTables.blocklist(connection, inForce))
+        ? Optional.empty()
+        : Optional.of(Bars.of(List.of(withdrawn, source), millis));
   }
 
   boolean barAny() {

@@ -24,17 +24,26 @@ import org.muster.store.WithdrawalMessages.SavedWithdrawal;
  * lines in other batches. A stored row does not know its line, so the journal has digests of both.
  */
 final class WithdrawnRows {
-  /** Names the bookmark of a batch that has the remaining rows of an earlier one. */
+  /**
+   * Names the bookmark of a batch that has the remaining rows of an earlier one, and is the subject
+   * of those that it holds.
+   */
   static final String REMAINDER = "remainder";
 
   private final Transaction transaction;
   private final Connection connection;
   private final Predicate<RecordHash> isBarred;
   private final Multiset<Long> digests;
+  private final Set<Row> doubtful;
   private final List<Long> wholeBatches = new ArrayList<>();
   private final List<Long> mixedBatches = new ArrayList<>();
 
-  WithdrawnRows(Transaction transaction, SavedWithdrawal saved) throws SQLException {
+  /**
+   * @param doubtful rows that may or may not be those of the withdrawn lines, and so are held
+   */
+  WithdrawnRows(Transaction transaction, SavedWithdrawal saved, Set<Row> doubtful)
+      throws SQLException {
+    this.doubtful = doubtful;
     this.transaction = transaction;
     connection = transaction.connection();
     digests = HashMultiset.create(saved.getRowsList());
@@ -116,9 +125,17 @@ final class WithdrawnRows {
                 row -> row.getString(1))
             .getFirst();
     transaction.append(
-        LogBatch.of(rows.getFirst().table(), rows)
+        LogBatch.of(
+                rows.getFirst().table(),
+                rows.stream().filter(row -> !doubtful.contains(row)).toList())
+            .withRemarks(rows.stream().filter(doubtful::contains).map(WithdrawnRows::held).toList())
             .withBookmark(new Bookmark(REMAINDER, Long.toString(batch)))
             .from(Origin.source(source)));
+  }
+
+  private static HeldRecord held(Row row) {
+    return new HeldRecord(
+        HoldCause.POSSIBLY_ERASED, REMAINDER, String.join(",", RowText.format(row)), List.of(row));
   }
 
   static List<RecordHash> linesOf(Connection connection, long batch) throws SQLException {

@@ -374,28 +374,21 @@ class WithdrawalTest {
   }
 
   @Test
-  void andTakesTheMappedFormThatItLeft(@TempDir Path outside) throws Exception {
+  void andSparesMappedRowsThatWereImportedSince(@TempDir Path outside) throws Exception {
     Path journal = outside.resolve("withdrawals");
     store.withdrawals().open(journal);
-    IpAddress mapped = IpAddress.parse("::ffff:203.0.113.7");
-    LogBatch flow =
-        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, mapped, mapped, 1, 2, 6, 1, 1, null)));
-    store.append(flow);
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse("203.0.113.7")));
-    String earlier = "UPDATE ledger SET committed_at = committed_at - 1000";
-    store.transact(null, old -> Database.execute(old.connection(), earlier));
-    store.append(flow);
+    IpAddress mapped = IpAddress.parse("::ffff:203.0.113.7");
+    store.append(
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, mapped, mapped, 1, 2, 6, 1, 1, null)))
+            .from(new Origin("a.log", "later")));
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
     saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
     Files.write(journal, saved.build().toByteArray());
-    long digest = store.withdrawals().digest();
 
-    for (int start = 0; start < 2; start++) {
-      store.withdrawals().open(journal);
-      assertThat(count(store, Table.FLOWS)).isOne();
-      assertThat(store.head().sequence()).isEqualTo(4);
-      assertThat(store.withdrawals().includes(digest)).isTrue();
-    }
+    store.withdrawals().open(journal);
+
+    assertThat(count(store, Table.FLOWS)).isOne();
   }
 
   @Test
@@ -416,6 +409,37 @@ class WithdrawalTest {
     store.withdrawals().open(journal);
 
     assertThat(count(store, Table.FLOWS)).isOne();
+  }
+
+  @Test
+  void theDropOfAFullHeldAreaIsRepeatedUntilItsRecordsExpire(@TempDir Path outside)
+      throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    List<HeldRecord> records =
+        LongStream.range(0, HeldArea.MOST_RECORDS / 20)
+            .mapToObj(
+                number -> new HeldRecord(HoldCause.POSSIBLY_CUT, "", "line " + number, List.of()))
+            .toList();
+    for (int batch = 0; batch < 20; batch++) {
+      store.append(flows(0, 0).withRemarks(records));
+    }
+    Path copy = Files.createDirectory(outside.resolve("copy"));
+    HotCopy.take(folder, (name, content) -> Files.copy(content, copy.resolve(name)));
+    store.settleHeld(new HeldSelection(null, null), false);
+    try (SiteStore restored = SiteStore.open(copy, "site")) {
+      restored.withdrawals().open(journal);
+      assertThat(restored.head().heldRecords()).isZero();
+    }
+
+    store.retainFrom(System.currentTimeMillis() + 1);
+    store.withdraw(Withdrawal.ofBatches(List.of(1L)));
+
+    assertThat(Files.size(journal)).isLessThan(1_000);
+    try (SiteStore empty = SiteStore.open(outside.resolve("empty"), "site")) {
+      empty.withdrawals().open(journal);
+      assertThat(empty.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
+    }
   }
 
   @Test

@@ -192,7 +192,7 @@ public final class RecordIntake {
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
     Predicate<Row> erasedUndated =
-        ErasedRows.atAnyTime(
+        ErasedRows.ofAnyAge(
             transaction,
             offer.records().stream()
                 .filter(record -> record.timeMillis() == dating.fileMillis())

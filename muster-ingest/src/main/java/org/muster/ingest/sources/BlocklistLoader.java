@@ -45,6 +45,12 @@ final class BlocklistLoader {
   private String refusal = "";
   private String seen = "";
   private boolean knowsBookmark;
+
+  /**
+   * Release 0.2.0 withdrew the last list and deleted its entries, so only its files can tell them.
+   */
+  private boolean lacksBar;
+
   private String loaded = "";
   private String marks = "";
 
@@ -123,7 +129,7 @@ final class BlocklistLoader {
     if (version.equals(refused)) {
       throw new IOException(refusal);
     }
-    if (stable && !version.equals(loaded) && (!ofStep.isEmpty() || isOwnListInForce())) {
+    if (version.equals(loaded) ? lacksBar : stable && (!ofStep.isEmpty() || isOwnListInForce())) {
       try {
         load(ofStep, version);
       } catch (RefusedListException wrong) {
@@ -145,6 +151,7 @@ final class BlocklistLoader {
     String position = store.position(SOURCE).orElse("");
     loaded = position.substring(0, position.lastIndexOf('\n') + 1);
     marks = position.substring(loaded.length());
+    lacksBar = store.withdrawals().lacksBarOnList(SOURCE);
     knowsBookmark = true;
     if (isKeptOut()) {
       status.missing(
@@ -195,6 +202,11 @@ final class BlocklistLoader {
   private synchronized boolean commit(RowList list, ListEndings endings, String version)
       throws IOException {
     if (!version.equals(versions.of(files))) {
+      return false;
+    }
+    if (version.equals(loaded)) {
+      store.withdrawals().barList(SOURCE, list.rows);
+      lacksBar = false;
       return false;
     }
     store.append(

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -56,6 +57,7 @@ import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.store.Withdrawal;
+import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 /** An import can be tried, undone and replaced. */
 class CorrectedImportsTest {
@@ -462,18 +464,32 @@ class CorrectedImportsTest {
     assertThat(SampleRows.count(store, Table.BLOCKLIST)).isEqualTo(2);
   }
 
-  @Test
-  void erasedSamplesStayOutThoughTheirFileHasAnotherDate() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasedSamplesStayOutThoughTheirFileHasAnotherDate(boolean byTheLastRelease)
+      throws Exception {
     Path file = Files.write(folder.resolve("sflow"), SflowDatagrams.ofASwitch());
     Importer first = new Importer(LogFormat.SFLOW, new LocalSite(store), _ -> {});
     first.read(file, options());
     first.finish();
     long samples = SampleRows.count(store, Table.FLOWS);
-    long erased = store.withdraw(Withdrawal.ofAddress(IpAddress.parse("10.0.0.1"))).withdrawnRows();
+    IpAddress address = IpAddress.parse("10.0.0.1");
+    if (byTheLastRelease) {
+      var journal = SavedWithdrawals.newBuilder();
+      journal.addWithdrawalsBuilder().setId(1).setAddress(ByteString.copyFrom(address.toBytes()));
+      store
+          .withdrawals()
+          .open(Files.write(folder.resolve("withdrawals"), journal.build().toByteArray()));
+    } else {
+      store.withdraw(Withdrawal.ofAddress(address));
+    }
+    long erased = samples - SampleRows.count(store, Table.FLOWS);
     undo(first);
 
     Importer again = new Importer(LogFormat.SFLOW, new LocalSite(store), _ -> {});
-    again.read(file, new LineOptions(Clock.offset(options().clock(), Duration.ofSeconds(7)), null));
+    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(7));
+    Files.setLastModifiedTime(file, FileTime.from(later.instant()));
+    again.read(file, new LineOptions(Clock.fixed(later.instant(), later.getZone()), null));
     again.finish();
 
     assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(samples - erased);

@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +40,9 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.HeldGroup;
 import org.muster.store.HeldRecord;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
@@ -86,6 +89,7 @@ class RemovalHistoriesTest {
   private Path backup;
   private SiteStore store;
   private List<Path> followed = List.of();
+  private LineOptions options = Findings.OPTIONS;
   private int lines;
   private String device = "";
 
@@ -185,6 +189,39 @@ class RemovalHistoriesTest {
     }
   }
 
+  @ParameterizedTest(name = "in batches of {0}")
+  @ValueSource(ints = {1_000, 250})
+  void andHoldsTheRowsOfABusySecondThatItCannotTellApart(int size) throws Exception {
+    for (int line = 12; line < 1_512; line++) {
+      Files.writeString(
+          live, FirewallLog.line("gate", 12, 12).replace("SPT=12", "SPT=" + line), APPEND);
+    }
+    follow(LogFormat.NETFILTER);
+    Path withOneBatch = copy(folder);
+    List<String> all = Files.readAllLines(live);
+    goBackTo(copy(backup), Set.of());
+    for (int end = 512; end <= 1_512; end += size) {
+      Files.write(live, all.subList(0, end));
+      follow(LogFormat.NETFILTER);
+    }
+    for (int taken = 0; taken < 1_000; taken += size) {
+      withdraw();
+    }
+    forgetWhatTheLastReleaseDidNotSave();
+    take(Step.CRASH);
+
+    goBackTo(withOneBatch, Set.of());
+    take(Step.CRASH);
+
+    assertThat(FirewallLog.stored(store)).filteredOn(line -> line >= 512).isEmpty();
+    assertThat(store.head().heldRecords()).isBetween(1L, 150L);
+    assertThat(store.hasLostLogs()).isFalse();
+    store.settleHeld(new HeldSelection(null, null), true);
+    assertThat(FirewallLog.stored(store))
+        .doesNotHaveDuplicates()
+        .containsAll(IntStream.range(0, 512).boxed().toList());
+  }
+
   private void followConnections(int count) throws Exception {
     String line =
         """
@@ -209,7 +246,7 @@ class RemovalHistoriesTest {
   private void forgetWhatTheLastReleaseDidNotSave() throws IOException {
     Path journal = top.resolve("marks/withdrawals");
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearRows();
+    saved.getWithdrawalsBuilderList().forEach(each -> each.clearAtMillis().clearBars().clearRows());
     Files.write(journal, saved.build().toByteArray());
   }
 
@@ -326,20 +363,53 @@ class RemovalHistoriesTest {
   }
 
   @Test
-  @ExpectedFailure("some-removals-leave-no-bar")
   void aBlocklistThatTheLastReleaseWithdrewStaysOut() throws Exception {
-    loadsList("::2");
-    loadsList("::1");
-    store.withdraw(Withdrawal.ofBatches(List.of(store.head().blocklistSequence())));
-    forgetWhatTheLastReleaseDidNotSave();
-    take(Step.CRASH);
+    Path file = listWithdrawnByTheLastRelease("::1");
+    assertThat(loads(file)).isFalse();
+    assertThat(loadsList("::1")).isFalse();
+    take(Step.RESTORE);
+
+    assertThat(loadsList("::1")).isFalse();
+    assertThat(loadsList("::3")).isTrue();
+    assertThat(loadsList("::1")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("some-removals-leave-no-bar")
+  void andIfItsFileWasRewrittenBeforeTheUpgrade() throws Exception {
+    listWithdrawnByTheLastRelease("::1");
     take(Step.RESTORE);
 
     assertThat(loadsList("::1")).isFalse();
   }
 
   @Test
-  @ExpectedFailure("some-removals-leave-no-bar")
+  void butAnotherInItsFileIsLoaded() throws Exception {
+    assertThat(loads(Files.writeString(listWithdrawnByTheLastRelease("::1"), "::3\n"))).isTrue();
+  }
+
+  private Path listWithdrawnByTheLastRelease(String network) throws Exception {
+    loadsList("::2");
+    Path file = Files.writeString(top.resolve("list"), network + "\n");
+    loads(file);
+    long batch = store.head().blocklistSequence();
+    store.withdraw(Withdrawal.ofBatches(List.of(batch)));
+    forgetWhatTheLastReleaseDidNotSave();
+    restartAfter("DELETE FROM bars; DELETE FROM blocklist WHERE batch = " + batch);
+    return file;
+  }
+
+  private void restartAfter(String change) throws Exception {
+    store.close();
+    try (var database =
+            DriverManager.getConnection("jdbc:duckdb:" + folder.resolve("logs.duckdb"));
+        var statement = database.createStatement()) {
+      statement.execute(change);
+    }
+    open(folder);
+  }
+
+  @Test
   void droppedRecordsAreNotReleasedFromABackupThatStillHoldsThem() throws Exception {
     IpAddress address = IpAddress.parse("::7");
     Flow row = new Flow(System.currentTimeMillis(), 5, address, address, 1, 2, 6, 1, 1, null);
@@ -351,6 +421,80 @@ class RemovalHistoriesTest {
     remark(new Settlement(cause, "one", true));
 
     assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
+  }
+
+  @Test
+  void aRepeatedDropSparesTheRecordsThatItsOriginalNeverSaw() throws Exception {
+    HoldCause cause = HoldCause.POSSIBLY_CUT;
+    remark(new HeldRecord(cause, "", "dropped", List.of()));
+    take(Step.BACK_UP);
+    remark(new HeldRecord(cause, "", "unseen", List.of()));
+    take(Step.RESTORE);
+    store.settleHeld(new HeldSelection(null, null), false);
+
+    for (Step step : List.of(Step.UNDO_RESTORE, Step.CRASH)) {
+      take(step);
+      assertThat(store.held()).map(HeldGroup::example).containsExactly("unseen");
+      assertThat(store.head().heldRecords()).isOne();
+      assertThat(store.hasLostLogs()).isFalse();
+    }
+  }
+
+  @Test
+  void droppedLinesStayOutWhenTheirFileIsReadAgain() throws Exception {
+    live = top.resolve("table.json");
+    options = options.withColumns(ColumnMapping.of(Map.of("src_port", "rare")));
+    String line =
+        """
+        {"ts":"2027-01-03T20:00:0%dZ","src_ip":"::1","dst_ip":"::2","proto":6,"bytes":1,"packets":1%s}
+        """;
+    Files.writeString(live, String.format(line, 0, ""));
+    follow(LogFormat.JSONL);
+    assertThat(store.head().heldRecords()).isOne();
+    store.settleHeld(new HeldSelection(null, null), false);
+    Files.writeString(live, String.format(line, 1, ",\"rare\":5"), APPEND);
+
+    for (Path each : List.of(folder, backup)) {
+      goBackTo(copy(each), Set.of());
+      follow(LogFormat.JSONL);
+      assertThat(SampleRows.count(store, Table.FLOWS)).isOne();
+      assertThat(store.head().heldRecords()).isZero();
+      new Importer(LogFormat.JSONL, new LocalSite(store), _ -> {}).read(live, options);
+      assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void droppingCopiesDoesNotBarTheirOriginals() throws Exception {
+    Path original = live;
+    live = Files.writeString(top.resolve("kern.log"), "");
+    take(Step.CRASH);
+    Files.writeString(live, FirewallLog.line("gate", 9, 9) + FirewallLog.line("gate", 11, 11));
+    take(Step.CRASH);
+    store.settleHeld(new HeldSelection(null, HoldCause.REPEATED_RECORDS), false);
+    live = original;
+    removedLinesStayOutAndOthersStayIn(List.of(Step.RESTORE, Step.LOSE_DISK));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDraftLiftsABarOnlyIfItsListWasCommitted(boolean wasCommitted) throws Exception {
+    for (String network : List.of("::4", "::1")) {
+      loadsList("::2");
+      loadsList(network);
+      store.withdraw(Withdrawal.ofBatches(List.of(store.head().blocklistSequence())));
+    }
+    Path journal = top.resolve("marks/withdrawals");
+    byte[] barring = Files.readAllBytes(journal);
+    Path uncommitted = copy(folder);
+    loadsList("::3");
+    Files.move(journal, top.resolve("marks/withdrawals.next"));
+    Files.write(journal, barring);
+
+    goBackTo(wasCommitted ? copy(folder) : copy(uncommitted), Set.of());
+    goBackTo(uncommitted, Set.of());
+
+    assertThat(loadsList("::1")).isEqualTo(wasCommitted);
   }
 
   @Test
@@ -467,8 +611,11 @@ class RemovalHistoriesTest {
   }
 
   private boolean loadsList(String network) throws IOException {
+    return loads(Files.writeString(Files.createTempFile(top, "list", ""), network + "\n"));
+  }
+
+  private boolean loads(Path file) throws IOException {
     long before = store.head().blocklistSequence();
-    Path file = Files.writeString(Files.createTempFile(top, "list", ""), network + "\n");
     BlocklistLoader loader = new BlocklistLoader(List.of(file), store, new SourceStatus("lists"));
     loader.step();
     loader.step();
@@ -571,13 +718,7 @@ class RemovalHistoriesTest {
   private void follow(LogFormat format) throws Exception {
     try (FileFollower follower =
         new FileFollower(
-            live,
-            followed,
-            format,
-            Findings.OPTIONS,
-            store,
-            new SourceStatus("follower"),
-            Duration.ZERO)) {
+            live, followed, format, options, store, new SourceStatus("follower"), Duration.ZERO)) {
       follower.nameDevice(device);
       ChangedFilesTest.drain(follower);
       follower.takeLastLine();
