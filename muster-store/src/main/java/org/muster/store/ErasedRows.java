@@ -111,8 +111,13 @@ public final class ErasedRows {
           : Stream.of(exactly(), source, destination);
     }
 
+    /** A parser may orient a line by earlier ones, which another reading lacks. */
+    Stream<Event> eitherWay() {
+      return Stream.of(this, reversed());
+    }
+
     Stream<Long> likenesses() {
-      return Stream.of(inAnyZone(), ~source, ~destination, misdated());
+      return eitherWay().flatMap(way -> Stream.of(way.inAnyZone(), ~way.source, way.misdated()));
     }
   }
 
@@ -141,7 +146,7 @@ public final class ErasedRows {
   /** Tests some rows that state no time, and so are dated anew at each reading, by all else. */
   public static Predicate<Row> atAnyTime(Transaction transaction, Stream<Row> undated)
       throws SQLException {
-    return barredBy(event -> Stream.of(event.atAnyTime()), transaction, undated);
+    return barredBy(event -> event.eitherWay().map(Event::atAnyTime), transaction, undated);
   }
 
   /**

@@ -443,6 +443,22 @@ class WithdrawalTest {
   }
 
   @Test
+  void anErasedRowWithItsEndsSwappedIsHeld() throws Exception {
+    IpAddress erased = IpAddress.parse("::7");
+    IpAddress other = IpAddress.parse("::5");
+    store.append(
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, other, erased, 1, 2, 6, 1, 1, null))));
+    store.withdraw(Withdrawal.ofAddress(erased));
+    LogBatch again =
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, erased, other, 2, 1, 6, 1, 1, null)));
+
+    store.transact(null, reading -> reading.append(ErasedRows.leftOutOf(again, reading)));
+
+    assertThat(count(store, Table.FLOWS)).isZero();
+    assertThat(store.head().heldRecords()).isOne();
+  }
+
+  @Test
   void aRecordFromAfterAnErasureIsHeldIfAMisdatedOneLookedLikeIt() throws Exception {
     IpAddress erased = IpAddress.parse("::7");
     long soon = System.currentTimeMillis() + 600_000;
