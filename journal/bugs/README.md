@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [The upgrade erased mapped rows that came after an erasure](upgrade-erased-later-mapped-rows.md)
 - [Withdrawing an unnamed source's batch barred a named device's equal lines](withdrawal-barred-another-devices-lines.md)
 - [After an erasure under a clock that was ahead, collectors dropped the address's new records](erasure-under-a-fast-clock-dropped-new-records.md)
 - [A day that a link had led to was stored again when it was compressed](linked-day-was-stored-again.md)
@@ -137,6 +138,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A blocklist that was never committed lifted a bar](uncommitted-draft-lifted-a-bar.md)
+- [An erased connection came back with its ends swapped](erased-connection-came-back-reversed.md)
 - [Captures that were imported by separate commands lost their sampling rate](separate-imports-lost-the-sampling-rate.md)
 - [A header's PM or offset was passed over](pm-and-offsets-were-passed-over.md)
 - [A past tick's answer did not say that its logs ended early](past-ticks-answer-hid-its-end.md)
