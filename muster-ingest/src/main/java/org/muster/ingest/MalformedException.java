@@ -18,6 +18,15 @@ public final class MalformedException extends RuntimeException {
     this.records = records;
   }
 
+  /** For a flaw that takes nothing from what its line stands for. */
+  public static MalformedException ofKeptRecord(DropReason reason, String detail) {
+    return new MalformedException(reason, detail, 0);
+  }
+
+  public boolean mayLoseRecords() {
+    return records > 0;
+  }
+
   DropReason reason() {
     return reason;
   }

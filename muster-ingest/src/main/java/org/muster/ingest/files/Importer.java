@@ -356,7 +356,7 @@ public final class Importer implements RecordSink {
 
   @Override
   public void malformed(String place, MalformedException problem) {
-    wording.malformed();
+    wording.malformed(problem);
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));

@@ -45,10 +45,25 @@ public final class BlocklistParser extends LineParser {
   private static final Pattern NUMBERED =
       Pattern.compile("(?<address>[\\p{XDigit}.:]++)[\\h,]++(?<number>\\d{1,3}+)(?:[\\h,].*+)?");
 
-  /** An address, and what may be the last numbers of a range's end. */
+  /** Any signs but those of a length, a column or a remark, or a word for a range. */
+  private static final String JOINT =
+      "\\h*+(?:[^\\p{L}\\d\\h/,|#(\\[]++|(?i:to|through|thru|until))\\h*+";
+
+  /** An entry, and what may be the last numbers of a range's end, unlike a date or a time. */
   private static final Pattern SHORT_RANGE =
       Pattern.compile(
-          "[\\d.]{7,15}\\h*+(?:[-\u2013]|to|\\.\\.)\\h*+\\.?\\d{1,3}+(?:\\.\\d{1,3}+){0,2}+(?:[\\h,#].*+)?");
+          ("(?:[\\d.]++(?:%1$s|/\\d++%1$s(?=\\d++[./]))\\.?\\d{1,3}+(?:\\.\\d{1,3}+){0,2}+"
+                  + "|\\p{XDigit}*+:[\\p{XDigit}:]++(?:\\.\\d++){0,3}+%1$s:{0,2}+\\p{XDigit}{1,4}+(?::\\p{XDigit}{1,4}+){0,6}+)"
+                  + "(?:/\\d++)?+(?![-.:/]*+[\\p{L}\\d])")
+              .formatted(JOINT));
+
+  /** An entry, a word, and what may be another address in the same column. */
+  private static final Pattern JOINED_BY_A_WORD =
+      Pattern.compile("[^\\s,]++ ++\\p{L}++:?+[ =]++(?<address>[\\p{XDigit}.:]*\\p{XDigit})");
+
+  /** An address whose prefix length stands in brackets, or in the next column. */
+  private static final Pattern LENGTH_APART =
+      Pattern.compile("[\\p{XDigit}.:]++\\h*+[^\\p{L}\\d#/]++/\\h*+\\d{1,3}+(?![./]?\\w)");
 
   private static final CharMatcher COMMENT = CharMatcher.anyOf("#;");
 
@@ -111,17 +126,26 @@ public final class BlocklistParser extends LineParser {
       }
       parsed.skipped();
     } else {
-      emit(networks(entry), comment < 0 ? "" : remark(line, comment), parsed);
-      checkNamesNoMore(QUOTES.removeFrom(line).replace(';', ','));
+      List<IpNetwork> networks = networks(entry);
+      String remark = comment < 0 ? "" : remark(line, comment);
+      String reason = remark.isEmpty() ? listName : remark.replace(TextInput.UNREADABLE, '\uFFFD');
+      networks.forEach(network -> list(network, reason, parsed));
+      checkNamesNoMore(networks, QUOTES.removeFrom(line).replace(';', ','));
+      if (remark.indexOf(TextInput.UNREADABLE) >= 0) {
+        throw MalformedException.ofKeptRecord(
+            DropReason.BAD_VALUE, "the entry was kept, but its remark is not in UTF-8");
+      }
     }
   }
 
   /** The address itself is listed under either reading, so it is kept. */
-  private void checkNamesNoMore(String columns) {
-    if (SHORT_RANGE.matcher(columns).matches()) {
+  private void checkNamesNoMore(List<IpNetwork> kept, String columns) {
+    if ((SHORT_RANGE.matcher(columns).lookingAt() && !isPair(TWO_ADDRESSES.matcher(columns)))
+        || LENGTH_APART.matcher(columns).lookingAt()
+        || joinsAnother(kept, columns)) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
-          "kept as one address; if this is a range write its last address in full, and if not put a # after the address");
+          "only the first entry was kept; write a range as 192.0.2.1 - 192.0.2.9, and a remark after a #");
     }
     Matcher numbered = NUMBERED.matcher(columns);
     if (secondColumnIsNamed || !numbered.matches()) {
@@ -137,6 +161,15 @@ public final class BlocklistParser extends LineParser {
     }
   }
 
+  private static boolean joinsAnother(List<IpNetwork> kept, String columns) {
+    Matcher joined = JOINED_BY_A_WORD.matcher(columns);
+    if (!joined.lookingAt() || !InetAddresses.isInetAddress(joined.group("address"))) {
+      return false;
+    }
+    IpAddress other = IpAddress.parse(joined.group("address"));
+    return kept.stream().noneMatch(own -> AddressRanges.isPartOf(other, own));
+  }
+
   /**
    * Logs have ::ffff:192.0.2.1 in either form. But lists of bogons name that whole prefix, and mean
    * no IPv4 address by it.
@@ -150,16 +183,6 @@ public final class BlocklistParser extends LineParser {
           .otherForm()
           .ifPresent(
               ipv4 -> parsed.row(new BlockedNetwork(new IpNetwork(ipv4, bits), reason, null)));
-    }
-  }
-
-  /** An entry with a garbled remark is kept, since the list must not shrink for that. */
-  private void emit(List<IpNetwork> networks, String remark, ParsedRecord parsed) {
-    String reason = remark.isEmpty() ? listName : remark.replace(TextInput.UNREADABLE, '\uFFFD');
-    networks.forEach(network -> list(network, reason, parsed));
-    if (remark.indexOf(TextInput.UNREADABLE) >= 0) {
-      throw new MalformedException(
-          DropReason.BAD_VALUE, "the entry was kept, but its remark is not in UTF-8");
     }
   }
 
@@ -195,7 +218,15 @@ public final class BlocklistParser extends LineParser {
   @Override
   public void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
     boolean open = OPEN_END.matcher(line).matches();
-    RecordDraft whole = new RecordDraft();
+    var whole =
+        new RecordDraft() {
+          boolean isUnderstood = true;
+
+          @Override
+          public void malformed(String where, MalformedException problem) {
+            isUnderstood = false;
+          }
+        };
     RecordDraft longer = new RecordDraft();
     if (open && COMMENT.matchesNoneOf(line)) {
       accept(line, place, whole);
@@ -203,7 +234,7 @@ public final class BlocklistParser extends LineParser {
       accept(line + "0", place, longer);
     }
     FileRecord entry = whole.end(true);
-    if (entry != null && longer.end(true) != null) {
+    if (entry != null && whole.isUnderstood && longer.end(true) != null) {
       sink.remark(new HeldRecord(HoldCause.POSSIBLY_CUT, "", line, entry.rows()));
       return;
     }
@@ -211,7 +242,7 @@ public final class BlocklistParser extends LineParser {
     if (open) {
       sink.malformed(
           place.get(),
-          new MalformedException(
+          MalformedException.ofKeptRecord(
               DropReason.AMBIGUOUS,
               "the last line has no end, and was read as it is; it may be cut"));
     }
@@ -220,7 +251,7 @@ public final class BlocklistParser extends LineParser {
   /** Further columns, such as a count, are ignored. A second entry never is. */
   private static List<IpNetwork> networks(String entry) {
     Matcher pair = TWO_ADDRESSES.matcher(entry);
-    if (pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"))) {
+    if (isPair(pair)) {
       IpAddress first = IpAddress.parse(pair.group("first"));
       IpAddress second = IpAddress.parse(pair.group("second"));
       List<IpNetwork> networks =
@@ -236,6 +267,10 @@ public final class BlocklistParser extends LineParser {
         List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
     checkStandAlone(networks, end < 0 ? "" : joined.substring(end));
     return networks;
+  }
+
+  private static boolean isPair(Matcher pair) {
+    return pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"));
   }
 
   /** The addresses that directly follow an entry must be its own, or its netmask. */

@@ -82,14 +82,28 @@ public final class ListEndings {
     }
   }
 
-  /** Notes how a file is worded, and returns whether its last version was informal. */
+  /**
+   * Notes how a file is worded. Returns whether its last version was informal, and had the title
+   * that this one has, if any.
+   */
   public boolean noteWording(Path file, ListWording wording) {
     mayLackEntries |= wording.mayLackEntries();
-    String mark = "~" + markOf(file);
+    String informal = "~" + markOf(file);
+    String title = wording.firstOtherLine();
+    String titled =
+        title.isEmpty() ? informal : informal + HexFormat.of().toHexDigits(FileRecord.hash(title));
     if (wording.isInformal()) {
-      marks.add(mark);
+      marks.addAll(List.of(informal, titled));
     }
-    return lastMarks.contains(mark);
+    if (wording.doubt().isEmpty()) {
+      marks.add("+" + markOf(file));
+    }
+    return lastMarks.contains(titled);
+  }
+
+  /** Returns whether the file's last version is known not to have read like an error. */
+  public boolean wasBeyondDoubt(Path file) {
+    return lastMarks.contains("+" + markOf(file));
   }
 
   public void noteLostEntries() {

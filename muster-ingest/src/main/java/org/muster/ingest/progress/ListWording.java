@@ -2,6 +2,7 @@ package org.muster.ingest.progress;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.muster.ingest.MalformedException;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
 
@@ -15,10 +16,6 @@ public final class ListWording {
       Pattern.compile(
           "[\\s\"']*+[\\p{XDigit}.:]++((?<=\\.\\d{1,3})/32|/128)?[^\\s#;/\\p{L}]*+ [^#;\t]*?[\\p{L}&&[^\\p{XDigit}to]]");
 
-  /** An address and a number. If that is malformed, it may stand for more than was kept. */
-  private static final Pattern NUMBERED =
-      Pattern.compile("[^\\w:]*+(?:[\\p{XDigit}:]|\\.(?!\\.))++(?:[^\\w#/]|to)++\\d");
-
   private static final Pattern WORDS = Pattern.compile("\\p{L} +\\w");
 
   /** An error may name its client, its server, and proxies between them. */
@@ -28,6 +25,7 @@ public final class ListWording {
   private String firstEntry = "";
   private boolean hasWords;
   private long otherLines;
+  private String firstOtherLine = "";
   private boolean isMarkup;
   private boolean mayLackEntries;
   private String line = "";
@@ -55,9 +53,11 @@ public final class ListWording {
   }
 
   /** Says that the present line is malformed. */
-  public void malformed() {
-    otherLines += lineIsAnEntry ? 0 : 1;
-    mayLackEntries = mayLackEntries || !lineIsAnEntry || NUMBERED.matcher(line).lookingAt();
+  public void malformed(MalformedException problem) {
+    if (!lineIsAnEntry && ++otherLines == 1) {
+      firstOtherLine = line;
+    }
+    mayLackEntries |= !lineIsAnEntry || problem.mayLoseRecords();
     hasWords = hasWords || WORDS.matcher(line).find();
     isMarkup |= entries == 0 && line.stripLeading().startsWith("<");
   }
@@ -77,6 +77,11 @@ public final class ListWording {
   /** Is equal for two readings of one text. */
   String outline() {
     return entries + " " + otherLines + " " + firstEntry;
+  }
+
+  /** The first malformed line without an entry, such as a title; empty if there is none. */
+  String firstOtherLine() {
+    return firstOtherLine.strip();
   }
 
   boolean mayLackEntries() {

@@ -102,7 +102,7 @@ final class BlocklistFile implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     Interruption.check();
-    wording.malformed();
+    wording.malformed(problem);
     counts.malformed(place, problem);
   }
 }

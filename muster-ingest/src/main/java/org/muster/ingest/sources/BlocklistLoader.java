@@ -222,7 +222,9 @@ final class BlocklistLoader {
     }
     Optional<String> doubt = wording.doubt();
     boolean isAsBefore = endings.noteWording(file, wording) && wording.mayBeAShortList();
-    if (doubt.isPresent() && !isAsBefore && hadOtherContent(file)) {
+    if (doubt.isPresent()
+        && !isAsBefore
+        && (endings.wasBeyondDoubt(file) || hadOtherContent(file))) {
       throw new RefusedListException(file + " " + doubt.get());
     }
     return found;

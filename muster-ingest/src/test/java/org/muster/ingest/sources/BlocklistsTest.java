@@ -139,8 +139,23 @@ class BlocklistsTest {
             "<html>\n<p>Your address is</p>\n::8\n</html>\n",
             "<h1>Too many requests</h1>\n::8\n",
             "Error\nClient:\n::8\n",
+            "Too many requests from\n::8\n",
+            "::8 has exceeded its limit\nTry again later\n",
             "Error 429\nToo many requests\nClient:\n::8\nServer:\n::9\n")) {
       assertThatThrownBy(() -> save(page, loader), page).hasMessageContaining("stays in force");
+    }
+  }
+
+  @Test
+  void norDoesAnErrorOfTheListsOwnSize() throws Exception {
+    anErrorReplacesNeitherACopyNorAFile("Slow down\n192.0.2.8\n");
+  }
+
+  @Test
+  void aListUnderATitleCanBeEdited() throws Exception {
+    for (String list : List.of("Ours\n::1\n::2\n", "Ours\n::33\n", "Ours\n::4 scans\n")) {
+      save(list, new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+      assertThat(entries()).isEqualTo(list.lines().count() - 1);
     }
   }
 

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.ingest.LocalSite;
@@ -37,6 +39,64 @@ class IncompleteListsTest {
   @AfterEach
   void close() throws IOException {
     store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.1.1.6 — 9\n",
+        "1.1.1.6 ~ 9.\n",
+        "1.1.1.6 --> 9\n",
+        "1.1.1.6 … 2.9 # lab\n",
+        "1.1.1.6 TO 9\n",
+        "1.1.1.6 - 9",
+        "1.1.1.0 24",
+        "1.1.1.0,/24\n",
+        "1.1.1.0;/24\n",
+        "1.1.1.0 (/24)\n",
+        "1.1.1.0 netmask=255.255.255.0\n",
+        "1.1.1.6 bis 1.1.1.9\n",
+        "1.1.1.0 mask 255.255.255.0\n",
+        "1.1.1.0/24 and 1.1.2.0/24\n",
+        "1.1.1.0/24 - 3.0/24\n",
+        "2001:db8::1 - ff\n",
+        "2001:db8::1 to :1:ff\n",
+        "2001:db8::1 through 2001:db8::9\n"
+      })
+  void aLineThatMayNameMoreThanItsFirstEntry(String line) throws Exception {
+    assertGapOnlyWith(line);
+  }
+
+  @Test
+  void remarksAndColumnsAreNoGap() throws Exception {
+    String list =
+        """
+        1.1.1.6 # - 9
+        1.1.1.6 #9
+        1.1.1.6 ; 9
+        1.1.1.6 // 9 hits
+        1.1.1.6 — scanner
+        1.1.1.6 - 2027-01-09
+        1.1.1.6 - 09.01.2027
+        1.1.1.6 - 1/9/2027
+        1.1.1.6 - 12:30
+        1.1.1.6 at 12:30:00
+        1.1.1.6 port 22
+        1.1.1.6 (9 hits)
+        1.1.1.6 | 9
+        1.1.1.6,-9
+        ::1-::9
+        1.1.1.0 / 24
+        1.1.1.6 to 1.1.1.9
+        1.1.1.6,scanner,2.2.2.2
+        1.1.1.6\tscanner\t2.2.2.2
+        1.1.1.6 host 1.1.1.6
+        1.1.1.0/24 - 9 hits
+        1.1.1.0/24 mostly 1.1.1.7
+        2001:db8::1 - scanner
+        2001:db8::1 - 2027-01-09
+        """;
+    assertThat(loaded(list)).isEmpty();
   }
 
   @Test
