@@ -26,7 +26,9 @@ A running peer [keeps the empty file open](late-lines-of-a-rotated-file-were-los
 An independent model tester of that fix still lost lines with no gap: a later day's empty archive, or a stale `fw.log.bak`, passed for an older rotation that was left.
 Only the last rotation that the log had now counts: `noOtherFilePassesForAnOlderRotationThatIsLeft`. If just that one is deleted by hand during a stop with a compressed rotation, the gap is needless.
 
+A `fw.log.bak` that was newer than the last rotation still hid the loss. Only files that are named as the new rotations are, but for their digits, are deleted in turn, so the last of those now counts:
+`norDoesACopyThatIsNewerThanTheLastRotation` and `aNewerCopyIsNoReasonForAGapWhileTheLastRotationIsLeft`. The gap is needless if the rotations' names change, as to `dateext`, during such a stop.
+
 **Still open.** Two forms lose lines with no gap, if the file was empty when the peer stopped, and the log had never been rotated. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
 or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). The first leaves the same files as one rotation with compression, and the second the same as plain writing.
 A gap for them would also follow those ordinary stops. A log that has been copied far away before does get its gap: `aLogThatIsAlwaysCopiedFarAwayLeavesAGapAfterAStop`.
-A copy such as `fw.log.bak` still hides the loss if it is newer than the last rotation before the stop, since it may be a rotation itself (`norDoesACopyThatIsNewerThanTheLastRotation`).

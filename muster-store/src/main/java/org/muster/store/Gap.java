@@ -17,6 +17,8 @@ public record Gap(
   /** A flow is dated by its start, and routers' longest active timeout is an hour. */
   public static final Duration LONGEST_LAG = Duration.ofHours(1);
 
+  static final long FILLED = -1;
+
   /** The ends come from senders' clocks, which may run backwards or lie outside all calendars. */
   public Gap {
     long earlier = Math.min(fromMillis, toMillis);
@@ -37,6 +39,15 @@ public record Gap(
   /** The same, for senders whose clocks are ahead. */
   public Gap reachingAhead(long millis) {
     return new Gap(table, fromMillis, toMillis + millis, cause, records);
+  }
+
+  /** Takes back a stored gap of one record with this span, for the snapshots from now on. */
+  public Gap filled() {
+    return new Gap(table, fromMillis, toMillis, cause, FILLED);
+  }
+
+  boolean isFilling() {
+    return records != null && records == FILLED;
   }
 
   /** A gap of this one's table and cause that spans both. */

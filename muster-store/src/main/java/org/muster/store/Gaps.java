@@ -106,8 +106,12 @@ final class Gaps implements SideTable {
       throws SQLException {
     List<String> all = new ArrayList<>();
     all.add(
-        "SELECT table_name, from_millis, to_millis, cause, records FROM gaps WHERE batch <= "
-            + snapshot.sequence());
+        """
+        (SELECT table_name, from_millis, to_millis, cause, records FROM gaps
+          WHERE batch <= %1$d AND records IS DISTINCT FROM %2$d
+        EXCEPT ALL SELECT table_name, from_millis, to_millis, cause, 1 FROM gaps
+          WHERE batch <= %1$d AND records = %2$d)"""
+            .formatted(snapshot.sequence(), Gap.FILLED));
     if (snapshot.heldRecords() > 0) {
       all.add(HeldArea.asGaps(snapshot));
     }

@@ -55,6 +55,8 @@ final class SortedRemarks {
     boolean joins =
         !gaps.isEmpty()
             && gap.cause() == GapCause.MALFORMED
+            && !gap.isFilling()
+            && !gaps.getLast().isFilling()
             && gaps.getLast().cause() == gap.cause()
             && gap.fromMillis() <= gaps.getLast().toMillis()
             && gap.toMillis() >= gaps.getLast().fromMillis();

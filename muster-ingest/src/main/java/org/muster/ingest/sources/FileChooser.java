@@ -219,9 +219,31 @@ record FileChooser(
     return history.hasHadRotations()
         && rotated.stream().anyMatch(isNew)
         && rotated.stream().noneMatch(file -> OpenLog.hasInode(file.path(), empty.getInode()))
-        && rotated.stream()
+        && !isLastRotationLeft(rotated, isNew);
+  }
+
+  /**
+   * A file that is not named as the new rotations are, such as a backup, is not deleted in turn.
+   */
+  private boolean isLastRotationLeft(List<Rotated> rotated, Predicate<Rotated> isNew) {
+    List<String> series = rotated.stream().filter(isNew).map(Rotations::seriesOf).toList();
+    Predicate<Rotated> isOfSeries = file -> series.contains(Rotations.seriesOf(file));
+    List<Rotated> old = rotated.stream().filter(isNew.negate()).toList();
+    List<Rotated> last =
+        old.stream()
             .filter(file -> file.modifiedMillis() / 1_000 >= history.lastRotationMillis() / 1_000)
-            .allMatch(isNew);
+            .toList();
+    if (last.isEmpty() || last.stream().anyMatch(isOfSeries)) {
+      return !last.isEmpty();
+    }
+    for (Fingerprint known : history.rotationsSoFar().reversed()) {
+      List<Rotated> copies =
+          old.stream().filter(file -> file.start().fingerprint().equals(known)).toList();
+      if (copies.isEmpty() || copies.stream().anyMatch(isOfSeries)) {
+        return !copies.isEmpty();
+      }
+    }
+    return false;
   }
 
   /** Adds the files that have been left, and lie elsewhere or are deleted. */

@@ -391,7 +391,7 @@ final class FileFollower implements Closeable {
     strayWaits = !isLive && watchFromBehind();
     boolean ending = (!isLive && isLeftBehind(log)) || (letsGo && wasRotated(log));
     long offset = log.offset();
-    FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
+    FollowedFile.Batch batch = file.read(ending, history, status);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       startOver();
       return true;
@@ -412,7 +412,7 @@ final class FileFollower implements Closeable {
       history.recognize(log);
       history.watch(log.start().fingerprint());
     }
-    List<Gap> gaps = file.takeGaps();
+    List<Gap> gaps = file.takeGaps(history);
     if (!gaps.isEmpty()) {
       history.noteMalformed(log);
       commitWith(gaps);
@@ -484,10 +484,10 @@ final class FileFollower implements Closeable {
       OpenLog log = file.log();
       log.check();
       boolean ending = hasRested(log);
-      FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
+      FollowedFile.Batch batch = file.read(ending, history, status);
       // Only a record moves the bookmark, from which the next step goes on.
       while (batch.records().isEmpty() && !batch.atEnd()) {
-        batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
+        batch = file.read(ending, history, status);
       }
       if (log.wasRewritten()) {
         return true;
@@ -499,7 +499,7 @@ final class FileFollower implements Closeable {
       if (finished) {
         keep(log, rotations.list());
         history.finish(grown, chooser.withLeft(rotations.list()));
-        commitWith(file.takeGaps());
+        commitWith(file.takeGaps(history));
       }
       return !batch.atEnd();
     }
@@ -565,6 +565,10 @@ final class FileFollower implements Closeable {
       mayRepeat = outcome.getEndsInARepeat();
     }
     status.stored(outcome);
+    List<Gap> filled = file.takeFilledGaps(history);
+    if (!filled.isEmpty()) {
+      commitWith(filled);
+    }
   }
 
   /**

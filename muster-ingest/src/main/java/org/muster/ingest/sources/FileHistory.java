@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.muster.ingest.sources.Rotations.Rotated;
 
 /** Which files a source has dealt with: a {@link Position}, with its questions and changes. */
@@ -35,6 +37,14 @@ final class FileHistory {
 
   boolean hasHadRotations() {
     return position.getFinishedCount() + position.getLeftAloneCount() > 0;
+  }
+
+  /** With the oldest first. */
+  List<Fingerprint> rotationsSoFar() {
+    return Stream.concat(
+            position.getLeftAloneList().stream(),
+            position.getFinishedList().stream().map(FinishedFile::getFile))
+        .toList();
   }
 
   long lastRotationMillis() {
@@ -180,6 +190,29 @@ final class FileHistory {
     if (position.hasMalformedFile() && offset >= malformedOffsetIn(file)) {
       position = position.toBuilder().clearMalformedFile().clearMalformedOffset().build();
     }
+  }
+
+  List<HalfLine> halfLinesIn(FileStart file) {
+    return position.getHalfLinesList().stream()
+        .filter(half -> file.matches(half.getFile()))
+        .toList();
+  }
+
+  /** Those of files that are no longer known are forgotten, and their gaps stay. */
+  void note(HalfLine half) {
+    List<Fingerprint> known = rotationsSoFar();
+    keepHalfLines(
+        other -> known.contains(other.getFile()) || other.getFile().equals(half.getFile()));
+    position = position.toBuilder().addHalfLines(half).build();
+  }
+
+  void forget(HalfLine half) {
+    keepHalfLines(other -> !other.equals(half));
+  }
+
+  private void keepHalfLines(Predicate<HalfLine> stays) {
+    List<HalfLine> kept = position.getHalfLinesList().stream().filter(stays).toList();
+    position = position.toBuilder().clearHalfLines().addAllHalfLines(kept).build();
   }
 
   /** Notes an unreadable rotation of this time, and returns whether it still needs a gap. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.KnownLog;
@@ -15,6 +16,7 @@ import org.muster.ingest.sources.LogReading.Line;
 import org.muster.ingest.sources.LogReading.Opener;
 import org.muster.store.Bookmark;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 
 /** One file of a followed log. It gives the records that come after its bookmark. */
 final class FollowedFile implements Closeable {
@@ -32,6 +34,8 @@ final class FollowedFile implements Closeable {
   private final FileProgress.Builder progress;
   private KnownLog known;
   private long peekedUpTo;
+  private @Nullable Line halfLine;
+  private final List<HalfLine> ended = new ArrayList<>();
 
   FollowedFile(LogReading reading, KnownLog known, FileProgress progress) {
     this.reading = reading;
@@ -72,18 +76,20 @@ final class FollowedFile implements Closeable {
 
   /**
    * @param ending nothing more will be written, so the last line need not have its newline
-   * @param gapsFrom the malformed lines before this offset have their gap already
+   * @param history knows the malformed lines that have their gap already
    */
-  Batch read(boolean ending, long gapsFrom, SourceStatus status) throws IOException {
+  Batch read(boolean ending, FileHistory history, SourceStatus status) throws IOException {
     reading.reportTo(status);
-    return nextBatch(ending, gapsFrom);
+    return nextBatch(ending, history);
   }
 
   Map<String, Boolean> mappingMatches() {
     return reading.mappingMatches();
   }
 
-  private Batch nextBatch(boolean ending, long gapsFrom) throws IOException {
+  private Batch nextBatch(boolean ending, FileHistory history) throws IOException {
+    long gapsFrom = history.malformedOffsetIn(log().start());
+    List<HalfLine> halves = history.halfLinesIn(log().start());
     List<FileRecord> records = new ArrayList<>();
     long limit = log().offset() + BYTES_PER_BATCH;
     int rows = 0;
@@ -98,7 +104,13 @@ final class FollowedFile implements Closeable {
       if (line.place().getOffset() < gapsFrom) {
         var _ = reading.takeGaps(0);
       }
+      halfLine = record == null && reading.lastLineWasHalf() ? line : null;
       if (record != null) {
+        for (HalfLine half : halves) {
+          if (begins(half, line) && reading.lastLineWasSound()) {
+            ended.add(half);
+          }
+        }
         if (!wasStoredCut(record)) {
           records.add(record);
         }
@@ -109,9 +121,45 @@ final class FollowedFile implements Closeable {
     return new Batch(records, false);
   }
 
-  /** The gap of the malformed lines that have been read since the last record. */
-  List<Gap> takeGaps() throws IOException {
-    return reading.takeGaps(log().writtenMillis());
+  private static boolean begins(HalfLine half, Line line) {
+    return half.getOffset() == line.place().getOffset()
+        && half.getLength() <= line.text().length()
+        && half.getHash() == FileRecord.hash(line.text().substring(0, half.getLength()));
+  }
+
+  /**
+   * Returns the gap of the malformed lines that have been read since the last record. If that is
+   * just half a line, the history notes it.
+   */
+  List<Gap> takeGaps(FileHistory history) throws IOException {
+    List<Gap> gaps = reading.takeGaps(log().writtenMillis());
+    if (halfLine != null && !gaps.isEmpty()) {
+      HalfLine half =
+          HalfLine.newBuilder()
+              .setFile(log().start().fingerprint())
+              .setOffset(halfLine.place().getOffset())
+              .setLength(halfLine.text().length())
+              .setHash(FileRecord.hash(halfLine.text()))
+              .setFromMillis(gaps.getLast().fromMillis())
+              .setToMillis(gaps.getLast().toMillis())
+              .build();
+      if (gapOf(half).equals(gaps.getLast())) {
+        history.note(half);
+      }
+    }
+    return gaps;
+  }
+
+  /** Takes the half lines that were found whole from the history. Store their records first. */
+  List<Gap> takeFilledGaps(FileHistory history) {
+    ended.forEach(history::forget);
+    List<Gap> filled = ended.stream().map(half -> gapOf(half).filled()).toList();
+    ended.clear();
+    return filled;
+  }
+
+  private static Gap gapOf(HalfLine half) {
+    return new Gap(null, half.getFromMillis(), half.getToMillis(), GapCause.MALFORMED, 1L);
   }
 
   /** A parser learns from each line, so it must not see one again and again. */

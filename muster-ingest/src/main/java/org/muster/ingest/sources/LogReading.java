@@ -112,6 +112,7 @@ final class LogReading implements Closeable {
   /** Counts the lines that give no record, unless they are only being looked at. */
   private static final class CountingDraft extends RecordDraft {
     private @Nullable SourceStatus status;
+    private long lostInLine;
 
     @Override
     public void skipped() {
@@ -123,6 +124,7 @@ final class LogReading implements Closeable {
     @Override
     public void malformed(String place, MalformedException problem) {
       super.malformed(place, problem);
+      lostInLine += problem.missingRecords();
       if (status != null) {
         status.malformed(place, problem);
       }
@@ -133,6 +135,7 @@ final class LogReading implements Closeable {
   private final LineParser parser;
   private final CountingDraft draft = new CountingDraft();
   private long lines;
+  private boolean lacksNewline;
 
   private LogReading(OpenLog log, LineParser parser, Place place) {
     this.log = log;
@@ -167,12 +170,22 @@ final class LogReading implements Closeable {
       return null;
     }
     lines++;
+    draft.lostInLine = 0;
     if (whole != null) {
       parser.accept(text, this::where, draft);
     } else {
       parser.acceptUnterminated(text, this::where, draft);
     }
-    return new Line(place, text, draft.end(whole == null));
+    lacksNewline = whole == null;
+    return new Line(place, text, draft.end(lacksNewline));
+  }
+
+  boolean lastLineWasSound() {
+    return draft.lostInLine == 0;
+  }
+
+  boolean lastLineWasHalf() {
+    return lacksNewline && draft.lostInLine == 1;
   }
 
   /** See {@link RecordDraft#takeGaps}. */

@@ -405,6 +405,11 @@ final class Rotations {
         && broken.asMap().putIfAbsent(new Version(failure.file(), now), failure) == null;
   }
 
+  /** Is equal for the names that one rule of rotation gives, as fw.log.1 and fw.log.12.gz. */
+  static String seriesOf(Rotated file) {
+    return PACKED.matcher(nameOf(file.path())).replaceFirst("").replaceAll("\\d{1,3}", "#");
+  }
+
   static boolean isPacked(Rotated file) {
     return PACKED.matcher(nameOf(file.path())).find();
   }

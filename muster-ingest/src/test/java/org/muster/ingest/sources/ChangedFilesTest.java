@@ -1396,8 +1396,31 @@ class ChangedFilesTest {
     assertThat(status.trouble()).isPresent();
   }
 
+  @ParameterizedTest(name = "the last rotation was followed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewerCopyIsNoReasonForAGapWhileTheLastRotationIsLeft(boolean followed) throws Exception {
+    if (followed) {
+      write(5);
+      drain();
+      rotate("fw.log.2");
+      write(5);
+      drain();
+      rotate("fw.log.bak");
+    } else {
+      compress(Files.writeString(live.resolveSibling("fw.log.2"), lines(900, 905)));
+      dated(Files.writeString(live.resolveSibling("fw.log.bak"), lines(800, 805)));
+    }
+    write(0);
+    drain();
+    restart();
+    write(5);
+    Path rotated = rotate("fw.log.1");
+    write(5);
+    compress(rotated);
+    assertEachLineOnce();
+  }
+
   @Test
-  @ExpectedFailure("empty-file-was-rotated-away-unseen")
   void norDoesACopyThatIsNewerThanTheLastRotation() throws Exception {
     Path copy = Files.writeString(live.resolveSibling("fw.log.bak"), lines(800, 805));
     Files.setLastModifiedTime(copy, FileTime.fromMillis(fileMillis + 1_500));

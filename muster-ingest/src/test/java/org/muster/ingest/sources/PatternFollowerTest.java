@@ -32,7 +32,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -447,15 +446,51 @@ class PatternFollowerTest {
   }
 
   @Test
-  @ExpectedFailure("half-a-line-left-a-false-gap")
   void norDoesOneThatEndsItsLineAfterARotation() throws Exception {
     endALineAfterARotation(false);
   }
 
   @Test
-  @ExpectedFailure("half-a-line-left-a-false-gap")
   void norOneThatEndsItOnceAnotherHasBegunTheNextFile() throws Exception {
     endALineAfterARotation(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rest", "restarts", "nothing", "another line", "two halves"})
+  void theGapOfARotatedHalfLineGoesOnlyWithItsRest(String then) throws Exception {
+    for (int i = 0; i < 20; i++) {
+      write("fw.log");
+    }
+    String line = FirewallLog.line("fw", written, written++);
+    int cut = line.indexOf("PT=");
+    if (then.equals("two halves")) {
+      append("fw.log", line.substring(0, line.indexOf("DST=") + 5) + "\n");
+    }
+    append("fw.log", line.substring(0, cut));
+    run();
+    move("fw.log", "fw.log.1");
+    write("fw.log");
+    run();
+    assertThat(gaps()).containsExactly("malformed");
+    String rest =
+        switch (then) {
+          case "nothing" -> "";
+          case "another line" -> FirewallLog.line("fw", written, written++);
+          default -> line.substring(cut + 1);
+        };
+    for (String piece : List.of("P", rest)) {
+      if (then.equals("restarts")) {
+        stop();
+      }
+      Thread.sleep(20);
+      append("fw.log.1", piece);
+      run();
+    }
+    if (then.startsWith("rest")) {
+      assertComplete();
+    } else {
+      assertThat(gaps()).containsExactly("malformed");
+    }
   }
 
   private void endALineAfterARotation(boolean nextFileHasLines) throws Exception {
