@@ -239,13 +239,44 @@ final class PlanShapeTest {
 
   /** At 3,000 sites the listings are millions of rows, which cannot all go to every reducer. */
   @Test
-  @ExpectedFailure("join-with-all-blocklists-is-refused-late")
   void aJoinWithEveryListingIsNotBroadcastOrIsTurnedAwayAtOnce() {
+    assertNoListingIsBroadcast("f.dst_port, count(DISTINCT b.site)");
+    assertNoListingIsBroadcast("b.site, count(*), sum(bytes)");
+    assertNoListingIsBroadcast(
+        "b.network, count(DISTINCT b.site), count(DISTINCT src_ip), sum(bytes)");
+  }
+
+  @Test
+  @ExpectedFailure("join-with-all-blocklists-is-refused-late")
+  void aJoinWithEveryListingByAddressIsNotBroadcastOrIsTurnedAwayAtOnce() {
+    assertNoListingIsBroadcast("f.dst_ip, count(DISTINCT b.site)");
+  }
+
+  /** Each of these would gain a stage for nothing, or bring a wide network's rows to one peer. */
+  @Test
+  void listingsAreJoinedInOneStepIfTheyMergeOrTheirMatchesDoNot() {
+    String joined =
+        "SELECT %s FROM flows f JOIN blocklist b ON f.dst_ip <<= b.network %s GROUP BY 1";
+
+    for (String sql :
+        List.of(
+            joined.formatted("b.reason, count(*), min(b.added_at)", ""),
+            joined.formatted("b.site, count(*)", "AND b.site = f.site"),
+            joined.formatted("b.site, count(*)", "AND b.added_at < f.ts"),
+            joined.formatted("b.site, count(DISTINCT src_ip)", ""))) {
+      assertThat(Explanation.of(plan(sql)))
+          .as(sql)
+          .noneMatch(stage -> stage.contains("network = network"));
+    }
+  }
+
+  private static void assertNoListingIsBroadcast(String columns) {
     Plan plan =
         plan(
             """
-        SELECT f.dst_port, count(DISTINCT b.site) FROM flows f JOIN blocklist b ON f.dst_ip <<= b.network
-        WHERE f.ts >= now() - INTERVAL '15' MINUTE GROUP BY 1""");
+        SELECT %s FROM flows f JOIN blocklist b ON f.dst_ip <<= b.network
+        WHERE f.ts >= now() - INTERVAL '15' MINUTE GROUP BY 1"""
+                .formatted(columns));
     boolean isTurnedAway =
         TooExpensive.check(plan, Instant.EPOCH, CostEstimator.TYPICAL, Duration.ofSeconds(20))
             .isPresent();

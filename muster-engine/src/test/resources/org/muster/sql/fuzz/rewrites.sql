@@ -131,3 +131,18 @@ SELECT f.site, f.ts, f.src_ip, w.k, w.n, w.mean, w.most, coalesce(w.n, 0) + 1 FR
 SELECT f.dst_port, count(*), sum(w.src_port), count(DISTINCT w.src_ip) FROM flows f LEFT JOIN firewall w ON f.src_ip = w.src_ip
   «¦AND w.dst_port = f.dst_port¦AND w.dst_port IS NOT DISTINCT FROM f.dst_port¦AND coalesce(w.dst_port, 0) < f.packets¦AND (w.dst_port = 22 OR w.ts < f.ts)»
   WHERE w.«src_ip¦ts¦dst_port¦dst_port¦rule» IS «¦¦¦NOT» NULL GROUP BY 1;
+
+# networks matched before their listings: Join \(inner\) on .*network = network
+SELECT «f.dst_port¦f.site¦b.site¦b.network¦b.added_at», count(DISTINCT b.site), count(*), «sum(f.duration_ms)¦count(b.reason)»
+  FROM flows f JOIN blocklist b ON f.src_ip <<= b.network «¦AND f.site <> b.site» GROUP BY 1;
+SELECT «K=f.dst_port¦f.site¦b.site¦b.network¦b.network, f.src_ip¦b.reason, f.proto¦b.added_at¦f.src_ip», count(DISTINCT b.site) «¦¦FILTER (WHERE b.reason IS NULL)¦FILTER (WHERE f.proto = 6)»,
+  count(*), «sum(f.duration_ms)¦count(b.reason), min(b.added_at)¦avg(f.packets + masklen(b.network))¦count(DISTINCT f.site)¦count(DISTINCT f.src_ip)»
+  FROM flows f «JOIN¦JOIN¦JOIN¦JOIN¦LEFT JOIN¦RIGHT JOIN» blocklist b ON f.«src_ip¦dst_ip» <<= b.network
+  «¦¦¦AND f.site <> b.site¦AND b.added_at <= f.ts¦AND b.reason = 'scanner'¦AND f.site = b.site¦AND (f.proto = 6 OR b.reason IS NULL)» GROUP BY «K»;
+SELECT count(*), count(DISTINCT b.site), «sum(f.packets)¦string_agg(b.site, ',' ORDER BY b.site)¦percentile_disc(0.5) WITHIN GROUP (ORDER BY b.added_at)»
+  FROM «blocklist¦(SELECT site, added_at, CASE WHEN reason IS NOT NULL THEN network END AS network FROM blocklist)¦(SELECT * FROM blocklist UNION ALL SELECT * FROM blocklist)¦(SELECT DISTINCT site, network, added_at FROM blocklist)¦(SELECT l.* FROM blocklist l JOIN sites USING (site) WHERE kind <> 'isp')» b, flows f
+  WHERE b.network >>= «f.src_ip¦f.src_ip¦CASE WHEN f.proto = 6 THEN f.src_ip END» «¦¦¦AND b.network >>= f.dst_ip¦OR b.network >>= f.dst_ip¦AND f.proto = 99»;
+SELECT b.site, count(*), sum(f.n), count(DISTINCT «f.n¦b.network»)
+  FROM (SELECT src_ip, count(*) AS n FROM «flows¦firewall» GROUP BY 1 «¦HAVING count(DISTINCT site) > 1¦ORDER BY 2 DESC, 1 LIMIT 5») f
+  JOIN blocklist b ON f.src_ip <<= b.network «¦¦JOIN blocklist c ON f.src_ip <<= c.network AND c.site < b.site» GROUP BY «1¦1¦ROLLUP (b.site)»;
+SELECT a.site, b.site, count(*), count(a.reason) FROM blocklist a JOIN blocklist b ON a.network «<<=¦<<¦>>=¦&&» b.network «¦AND a.site <> b.site» GROUP BY 1, 2;

@@ -89,6 +89,7 @@ public final class Optimizer {
     node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());
     node = once(node, new CountSitesBelowJoin());
+    node = upward(node, new MatchNetworksBeforeListings());
     node = upward(node, SplitAlternativeMatches::narrow);
     node = once(node, new PushAggregateThroughJoin());
     node = upward(node, new SplitAlternativeMatches());
