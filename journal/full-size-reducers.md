@@ -48,7 +48,7 @@ The benchmark runs one job at a time, has no flooded site, and has no key in two
 
 - The profiles of merging and reducing are flat: no method has over 5%. Gains must come from fewer rows.
 - `hosts_that_call_listed_addresses` was 2 of the 300 questions, and 8% of the sealed bytes. It got no scout, though its list has only a few networks. We did not find out why.
-- A join that does need each site's listing still broadcasts 3.5 million rows.
+- A join that does need each site's listing still broadcasts 3.5 million rows, unless [its matches merge by network](bugs/join-with-all-blocklists-is-refused-late.md).
 - One key that is too large for the heap sends its whole partition to DuckDB, and the job ran its attempts in memory three times. `lag` over 7.7 million rows of one protocol took 14 to 20 s.
   That also [overfilled the heap](bugs/join-table-kept-its-room.md).
 - A window without partitions runs on one peer. Over 10 million groups it took 20 s.
