@@ -138,6 +138,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [An error of two lines replaced a short blocklist](error-of-two-lines-replaced-a-short-blocklist.md)
+- [A blocklist's range or network was read as one address](blocklist-range-was-read-as-one-address.md)
 - [A blocklist that was never committed lifted a bar](uncommitted-draft-lifted-a-bar.md)
 - [An erased connection came back with its ends swapped](erased-connection-came-back-reversed.md)
 - [Captures that were imported by separate commands lost their sampling rate](separate-imports-lost-the-sampling-rate.md)
@@ -511,8 +513,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
-- [An error of two lines replaced a short blocklist](error-of-two-lines-replaced-a-short-blocklist.md)
-- [A blocklist's range or network was read as one address](blocklist-range-was-read-as-one-address.md)
 - [A certificate for an RSA-PSS key was refused for the wrong reason](unsupported-key-was-blamed-on-its-file.md)
 - [A JSON body that could not be decoded got a 500 or a 507](undecodable-json-body-got-a-500.md)
 - [A standing question skipped ticks although it was catching up](ticks-were-skipped-while-catching-up.md)
