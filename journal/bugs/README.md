@@ -138,6 +138,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [Once its witnesses had been slow, a site told quick members too late](quick-members-were-told-too-late.md)
 - [An error of two lines replaced a short blocklist](error-of-two-lines-replaced-a-short-blocklist.md)
 - [A blocklist's range or network was read as one address](blocklist-range-was-read-as-one-address.md)
 - [A blocklist that was never committed lifted a bar](uncommitted-draft-lifted-a-bar.md)
@@ -513,6 +514,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A cancelled download dialled its feed again](cancelled-download-dialled-again.md)
 - [A certificate for an RSA-PSS key was refused for the wrong reason](unsupported-key-was-blamed-on-its-file.md)
 - [A JSON body that could not be decoded got a 500 or a 507](undecodable-json-body-got-a-500.md)
 - [A standing question skipped ticks although it was catching up](ticks-were-skipped-while-catching-up.md)

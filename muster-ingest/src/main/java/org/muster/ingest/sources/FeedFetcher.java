@@ -128,10 +128,12 @@ final class FeedFetcher {
               HttpRequest.newBuilder(feed.url()).build(),
               HttpResponse.BodyHandlers.limiting(
                   HttpResponse.BodyHandlers.ofFile(file), MOST_BYTES));
-      try (var _ = Interruption.watch(() -> reply.cancel(false))) {
+      // Unless the exchange itself is cancelled, the client dials again when its connection closes.
+      try (var _ = Interruption.watch(() -> reply.cancel(true))) {
         return reply.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
       }
     } catch (CompletionException failure) {
+      Interruption.check();
       throw new IOException(
           "it cannot be fetched, so the last list stays in force: " + failure.getCause(), failure);
     } finally {

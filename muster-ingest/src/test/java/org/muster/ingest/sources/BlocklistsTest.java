@@ -319,6 +319,17 @@ class BlocklistsTest {
   }
 
   @Test
+  void aCancelledDownloadDoesNotDialAgain() throws Exception {
+    for (int round = 0; round < 100; round++) {
+      sources.loadBlocklists(List.of(feed.copy()), List.of(feed));
+      // This asserts that the next connection brings a request.
+      try (var _ = accept()) {
+        sources.loadBlocklists(List.of(), List.of());
+      }
+    }
+  }
+
+  @Test
   void aFileThatIsRemovedWhileItIsReadNeverComesInForce() throws Exception {
     Path large = Files.writeString(folder.resolve("large.txt"), "ip\n" + TWO.repeat(1_000_000));
     sources.loadBlocklists(List.of(own, large), List.of());

@@ -33,6 +33,7 @@ final class Announcement {
   private final Predicate<Set<String>> isQuorum;
   private final BiConsumer<String, NoteReply> replies;
   private final Set<String> witnesses = new LinkedHashSet<>();
+  private final Set<String> told = new HashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private final Set<String> holders = new LinkedHashSet<>();
   private final List<Cancellable> calls = new ArrayList<>();
@@ -74,6 +75,9 @@ final class Announcement {
     sites.forEach(site -> tell(site, false));
     overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
     long lag = pace.lagMillis();
+    if (lag > 0) {
+      overlay.loop().schedule(GRACE_MILLIS, () -> tellVicinity(site -> !pace.isSlow(site)));
+    }
     overlay.loop().schedule(GRACE_MILLIS + 2 * lag, this::seekHelpSoon);
     overlay.loop().schedule(LIFETIME_MILLIS + 3 * lag, this::expire);
   }
@@ -121,6 +125,8 @@ final class Announcement {
   }
 
   private void tell(String site, boolean isSpare) {
+    told.add(site);
+    pace.told(site);
     NoteRequest request =
         NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
     var procedure =
@@ -130,11 +136,13 @@ final class Announcement {
   }
 
   private ReplyListener<NoteReply> listener(String site) {
+    long toldAt = overlay.loop().now();
     return new ReplyListener<>() {
       @Override
       public void replied(NoteReply reply) {
         replies.accept(site, reply);
         if (!reply.getUnsaved()) {
+          pace.wrote(site, toldAt);
           boolean wasHeld = isHeld();
           holders.add(site);
           if (!wasHeld && isHeld()) {
@@ -185,9 +193,14 @@ final class Announcement {
     }
     seeksHelp = true;
     holders.forEach(this::askToPassOn);
+    tellVicinity(_ -> true);
+  }
+
+  private void tellVicinity(Predicate<String> isWanted) {
     if (!isQuorum.test(holders)) {
       Witnesses.vicinityOf(overlay.self(), overlay).stream()
-          .filter(site -> !witnesses.contains(site) && !overlay.detector().suspects(site))
+          .filter(site -> !told.contains(site) && !overlay.detector().suspects(site))
+          .filter(isWanted)
           .forEach(site -> tell(site, !appoints));
     }
   }

@@ -1,5 +1,7 @@
 package org.muster.protocol.recovery;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Links;
 import org.muster.protocol.overlay.Overlay;
@@ -15,6 +17,12 @@ final class NotePace {
   private static final long MEMORY_MILLIS = 2 * Announcer.ANNOUNCE_EVERY_MILLIS;
 
   private static final long LONGEST_LAG_MILLIS = 20_000;
+
+  /** A member that was slow is tried again after this time. */
+  private static final long RETRY_MILLIS = 300_000;
+
+  /** Since when each member has been told of notes without writing one in time. */
+  private final Map<String, Long> behindSince = new HashMap<>();
 
   private final Loop loop;
   private final Links links;
@@ -33,6 +41,22 @@ final class NotePace {
       lagMillis = Math.clamp(loop.now() - sentAt, lagMillis() * 3 / 4, LONGEST_LAG_MILLIS);
       measuredAt = loop.now();
     }
+  }
+
+  void told(String site) {
+    behindSince.values().removeIf(since -> loop.now() - since > RETRY_MILLIS);
+    behindSince.putIfAbsent(site, loop.now());
+  }
+
+  void wrote(String site, long toldAt) {
+    if (loop.now() - toldAt <= Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
+      behindSince.remove(site);
+    }
+  }
+
+  boolean isSlow(String site) {
+    return loop.now() - behindSince.getOrDefault(site, loop.now())
+        > Recovery.ACKNOWLEDGE_WITHIN_MILLIS;
   }
 
   /** A note's calls are renewed seldom if they are slow, but once at least before they end. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +140,20 @@ class RecoveryTest {
     site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
     site.ingest();
     assertThat(sites.values().stream().filter(other -> other.hasOnDiskABatchOf(site))).hasSize(24);
+  }
+
+  @Test
+  void evenIfTheyAreFewAndTheWitnessesHaveLongBeenSlow() {
+    roster = SeededPact.of(12).roster();
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(3_000));
+    for (long batch : LongStream.rangeClosed(1, 10).toArray()) {
+      site.ingest();
+      assertThat(sites.values())
+          .filteredOn(each -> each.lastBatchOnDiskOf(site) == batch)
+          .hasSize(3);
+      world.runFor(2_000);
+    }
   }
 
   @Test
@@ -2214,9 +2229,13 @@ class RecoveryTest {
     }
 
     boolean hasOnDiskABatchOf(Site site) {
+      return lastBatchOnDiskOf(site) > 0;
+    }
+
+    long lastBatchOnDiskOf(Site site) {
       try {
         Notebook notebook = Notebook.parseFrom(host.disk().read("notebook").orElseThrow());
-        return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence() > 0;
+        return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
