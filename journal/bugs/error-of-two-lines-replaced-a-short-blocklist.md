@@ -12,3 +12,5 @@ Otherwise the last list stays in force, with a report and a gap.
 **Test.** `BlocklistsTest.butNoPageReplacesIt` and `norDoesAnErrorOfTheListsOwnSize`. `aListUnderATitleCanBeEdited` guards the other side.
 
 **Cost.** A new title over a list of one entry must follow a `#`. An error whose every line begins with an address [is worded as a list](error-reply-read-as-one-entry.md), and can still pass for one.
+
+**Independent attempt.** A model tester got no error text into force. A list that is cut to one entry as its first change after the upgrade is refused, with a report and a gap, since 0.2.0 noted no title.

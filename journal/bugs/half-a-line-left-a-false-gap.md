@@ -15,3 +15,5 @@ Earlier snapshots lack the line, and keep the gap.
 
 **An attempt that was undone** read on in such a file for an hour, without committing its gap. An independent model tester found that a dead writer's half line then had no gap at all, which is worse.
 `OpenLog.writtenMillis` gives the present for a file that has moved, so `FileFollower.takeLastLine` took it for busy, and dropped the provisional gap.
+
+**Independent attempt.** A model tester tried renames, moves, kills, gzip, patterns, chained halves and a dead writer. False gaps went, true ones stayed, and nothing was doubled. Restores, and a kill between the two commits, were not tried.

@@ -59,11 +59,16 @@ public final class BlocklistParser extends LineParser {
 
   /** An entry, a word, and what may be another address in the same column. */
   private static final Pattern JOINED_BY_A_WORD =
-      Pattern.compile("[^\\s,]++ ++\\p{L}++:?+[ =]++(?<address>[\\p{XDigit}.:]*\\p{XDigit})");
+      Pattern.compile("[^\\s,#]++ ++\\p{L}++:?+[ =]++(?<address>[\\p{XDigit}.:]*\\p{XDigit})");
 
   /** An address whose prefix length stands in brackets, or in the next column. */
   private static final Pattern LENGTH_APART =
       Pattern.compile("[\\p{XDigit}.:]++\\h*+[^\\p{L}\\d#/]++/\\h*+\\d{1,3}+(?![./]?\\w)");
+
+  /** An address, and later a mask or length that is called so and covers more. */
+  private static final Pattern NAMED_MASK =
+      Pattern.compile(
+          "(?i)[\\p{XDigit}.:]++[^#/\\d]*?(?:mask|prefix)(?:[ _-]?len(?:gth)?)?[\\h:=/]++(?!255\\.255\\.255\\.255)\\d");
 
   private static final CharMatcher COMMENT = CharMatcher.anyOf("#;");
 
@@ -142,6 +147,7 @@ public final class BlocklistParser extends LineParser {
   private void checkNamesNoMore(List<IpNetwork> kept, String columns) {
     if ((SHORT_RANGE.matcher(columns).lookingAt() && !isPair(TWO_ADDRESSES.matcher(columns)))
         || LENGTH_APART.matcher(columns).lookingAt()
+        || NAMED_MASK.matcher(columns).lookingAt()
         || joinsAnother(kept, columns)) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
