@@ -25,3 +25,5 @@ and groups by address would then have to send every pair on. A first version did
 
 Two ways to turn these away were weighed, and not built. The asker could trust its likely estimate, but that assumes 20,000 listings if it has none, and that a twentieth are wide, so pacts with short lists would lose answers.
 The root could add up the broadcast rows of its first seals, but no run has measured how many a reducer can take.
+
+**Independent attempt.** A model tester's 89 random questions matched PostgreSQL, 53 of them under the new rule. But the rule can nearly double what a site is charged: one with 1,500 listings and the default policy declined the eighth such question of an hour, where it had answered all ten. We keep the rule, since large pacts got no answer at all.
