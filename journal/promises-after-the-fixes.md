@@ -26,3 +26,8 @@ With seed 5521, on the merge of 2ffd85940, 87 promises held and none failed.
 
 **A second reader still finds it less strict.** It takes a site's own count of held records on trust, accepts a `malformed` gap at any time after a bad batch, and demands neither gap.
 It still accepts a 507 for a shipment, and knows an erased imported row without its ports. The first table's last row no longer holds.
+
+**A second copy** was taught afresh by an independent model tester. It computes and demands both gaps, knows erased rows by their ports, and rejects the 507. Some of its rules were taken from the code after the run.
+With seed 4409 on 0433f4c94, 87 promises held, all 838 compared answers were exact, and all 116 forgeries were caught. **Promise 24 broke** for one of 93 owed questions: on saturated cores, a sound site was `unreachable` 1.2 s after a partition had healed.
+
+A third reader found that copy as strict or stricter, but for three things. After a lost disk it excuses the followed lines of any unacknowledged correction. A `held` gap may have any width while held records are being removed. And it trusts a batch's `committed_at`.

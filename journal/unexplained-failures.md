@@ -19,6 +19,9 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | A tester's pact never probed its giants | [Another pact of small sites did](giants.md) |
 | Two of 192 analysts' questions got a needless 429 | With 192 analysts and 11 answers a second, 72 got a late 429. That queue takes 18 s, so those were not needless. The first run had 43 a second, which four cores cannot repeat |
 | `UpgradeIT` and `OperatingGuideIT` failed in one run | The kernel's log shows that the machine was paused then. That is inferred to be the cause |
+| In `FenceTest`, a run of 0.2.0 once yielded to an upgraded copy | The test was wrong, as its log shows. Its stand-in for 0.2.0 dials the site's address, which that release does not, and came first for the one refusal that was meant for the copy. Both are now refused, and the stand-in ignores that |
+| A sound site was `unreachable` for a question of 3 s, with seed 4409 of the check of promises | A partition had healed 1.2 s before, and the cores were saturated. It was not reproduced |
+| Two upgrades under load seemed to miss followed lines | They were late. In six more, with up to four busy loops to a core, every line came within 28 s, and no upgraded site lagged 5 s without a gap |
 | `GiantIT` failed in one run | That build's [scout skipped slow giants](bugs/scout-used-up-the-time.md). It passed once that was undone |
 | A 429 came 1.01 s late in `checks/run --seed 1`, at 9550106e6 | It was during the fault `starve`, with a build on the same cores. That peer's timer for another question fired 0.7 s late then, so the process stood still. Nothing else broke |
 | `chaos overload` had 241 misses that were no prompt 429, at 9550106e6 | It kept 12.5 of 14.1 answers a second. About 140 fit [a burst's late 429s](bugs/first-burst-is-turned-away-late.md). The others came late in one flood, and were not traced |

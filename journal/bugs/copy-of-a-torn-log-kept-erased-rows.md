@@ -11,3 +11,5 @@
 **Test.** `DamagedStoreTest.noCopyOfATornLogKeepsItsRows`. `TornLogIT` took the copy as its proof that the log was cut, and now takes the peer's warning.
 
 **Cost.** If damage takes confirmed batches, the site still reports the loss, but their bytes are no longer kept for an expert to pick through.
+
+**Independent attempt.** A model tester repeated the kill, and saw the upgrade delete a planted copy. That reader found `TornLogIT` as strict as before.

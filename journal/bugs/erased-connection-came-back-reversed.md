@@ -11,3 +11,5 @@
 **Test.** `WithdrawalTest.anErasedRowWithItsEndsSwappedIsHeld`.
 
 **Cost.** Two more hashes are looked up for each row that is dated before an erasure.
+
+**Independent attempt.** A model tester ran both of the finder's cases again, and they passed.

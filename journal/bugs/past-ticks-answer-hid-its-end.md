@@ -11,3 +11,5 @@
 **Test.** `StandingQuestionTest.aPastTicksAnswerSaysWhereItsLogsEnd`.
 
 **Cost.** None.
+
+**Independent attempt.** A model tester found that the warning survives roots of 0.2.0 and `muster_answer`, and that both releases verify such answers.

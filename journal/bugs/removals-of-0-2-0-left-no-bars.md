@@ -24,3 +24,5 @@ See `andReachesItsLinesInAnotherBackupsBatch` and `andTellsThemFromOtherConnecti
 
 **Checked.** An independent model tester showed the collisions: at 1,500 lines a second, 27 to 46 of 1,000 withdrawn lines came back.
 Rows that a withdrawn line and another may both have given are now held as `possibly_erased`, so some good rows are held too. See `andHoldsTheRowsOfABusySecondThatItCannotTellApart`.
+
+**Independent attempt.** With 0.2.0 itself and 1,500 lines in one second, a model tester had no withdrawn row return. 53 were held, and no good row was lost.

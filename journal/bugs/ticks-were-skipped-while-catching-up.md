@@ -11,3 +11,5 @@
 **Test.** `StandingQuestionTest.aQuestionThatIsNeverFarBehindSkipsNothingHoweverSlowlyItCatchesUp`. `aQuestionThatKeepsFallingBehindSkipsToThePresent` holds the other side.
 
 **Cost.** A question whose ticks always take a little longer than its interval now falls up to 30 intervals behind before it skips to the present. It used to skip sooner, and more often.
+
+**Independent attempt.** After pauses, a model tester saw no backlog under 30 ticks skipped, and longer ones reported. Slow catching up was not reproduced.

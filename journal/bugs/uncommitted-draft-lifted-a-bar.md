@@ -11,3 +11,5 @@
 **Test.** `RemovalHistoriesTest.aDraftLiftsABarOnlyIfItsListWasCommitted`.
 
 **Cost.** One look-up for each such entry.
+
+**Independent attempt.** A model tester found that a committed lift survives a kill and a restore. A kill before its commit was not tried.

@@ -11,3 +11,5 @@
 **Test.** `HttpApiIT.aBodyThatCannotBeDecodedIsTheClientsMistake`.
 
 **Cost.** None.
+
+**Independent attempt.** A model tester sent 22 bodies to 16 calls, and got no 5xx.

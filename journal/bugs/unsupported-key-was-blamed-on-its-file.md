@@ -11,3 +11,5 @@
 **Test.** `PostgresServerTest.aCertificateWithAnotherKindOfKeyIsRejectedByName`.
 
 **Cost.** None.
+
+**Independent attempt.** A model tester had Ed448 and RSA-PSS refused by name, and Ed25519, RSA and ECDSA served.

@@ -166,7 +166,7 @@ final class Run {
   private Claim presentClaim(boolean holdsLatestMove) {
     Claim.Builder own = position.get().setRun(number).setStartedMillis(startedMillis);
     own.setLegacyNeighbours(own.getNeighbours()).setLegacyLogs(own.getLogs());
-    if (address.get().seemsToLeadToLegacyTwin()) {
+    if (own.hasTimesCopied() && address.get().seemsToLeadToLegacyTwin()) {
       own.setLegacyNeighbours(-1).setLegacyLogs(Claim.Logs.LOGS_LACKING);
     } else if (own.hasTimesCopied() && own.getTimesCopied() == 0 && address.get().leadsHere()) {
       own.setLegacyNeighbours(holdsLatestMove ? Integer.MAX_VALUE : own.getNeighbours())

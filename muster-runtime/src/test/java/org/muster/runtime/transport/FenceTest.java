@@ -147,8 +147,11 @@ class FenceTest {
 
     try (ServerSocket port = RawPeer.listen(network.address(0))) {
       startLegacyRun().send(member.site(), frame(1, 10), 0);
-      try (RawPeer look = new RawPeer(port)) {
+      // Unlike a real run of 0.2.0, its stand-in dials too, and may come first.
+      try (RawPeer look = new RawPeer(port);
+          RawPeer otherLook = new RawPeer(port)) {
         look.refuse("both ends are " + name(0));
+        otherLook.refuse("both ends are " + name(0));
         assertThat(next(yielded)).isSameAs(copy);
       }
     }
