@@ -26,9 +26,8 @@ The tests are `aSecondWriterGoesOnInAFileThatWasMovedFarAway`, `aSecondWriterGoe
 It costs a descriptor for each such file, and a deleted file's room on the disk for those five minutes. A longer time would keep an operator from freeing a full disk.
 What is written into a deleted file after such a rest, or while the peer is down, is in no file that anyone can open, and is not seen. Nor is a finished file sought that is moved far away only then.
 
-**Second attempt to break it.** Another independent model tester found three faults, which are fixed.
+**Second attempt to break it.** Another independent model tester found three faults, of which two are fixed.
 
 - A pattern dropped a log whose only file was deleted, and so closed that file under its writer: 10 of 20 lines were lost, with no gap. The log now stays while it keeps a deleted file: `PatternFollowerTest.aWriterGoesOnInADeletedFile`.
 - A path far away was committed only once the new file had lines, so a restart before that left a false gap. It is now noted at the move: `ChangedFilesTest.aFileThatWasSeenToMoveFarAwayIsFoundAfterARestart`.
-- A deleted file stayed open for as long as the new one was empty, as it is on a full disk. It is now left after five minutes' rest: `aDeletedFileIsLeftThoughTheLiveOneStaysEmpty`.
-  If the log has been rotated, it is kept for five more, like any finished file. If not, nothing shows that its writer has moved on, so it leaves a gap, which may be needless. It stays open while there is no new file.
+- A deleted file stays open for as long as the new one is empty, as it may be on a full disk. Letting it go after five minutes [lost lines](deleted-file-was-closed-under-its-writer.md), which is worse, and was undone.

@@ -81,6 +81,11 @@ record FileChooser(
       if (found.isPresent() || history.position().hasFile()) {
         return found;
       }
+    } else if (isOfPattern
+        && wasAway
+        && !history.position().hasEmpty()
+        && history.position().getWithoutRows().getLength() == 0) {
+      seekFilesBetween(liveStart);
     }
     Fingerprint watched = history.position().getWithoutRows();
     if (watched.getLength() > 0
@@ -124,6 +129,38 @@ record FileChooser(
       return Optional.empty();
     }
     return Optional.of(open(live, start));
+  }
+
+  /**
+   * A pattern finishes a file though none follows it yet. If later ones have come unseen, then only
+   * that file, or a rotation after it, shows that none of them is missing.
+   */
+  private void seekFilesBetween(Optional<FileStart> liveStart) throws IOException {
+    List<Rotated> rotated = rotations.list();
+    Optional<FileStart> next =
+        rotated.stream().filter(this::isNew).map(Rotated::start).findFirst().or(() -> liveStart);
+    if (next.isEmpty() || history.position().getNamedCount() == 0) {
+      return;
+    }
+    NamedFile last = history.position().getNamedList().getLast();
+    if (!copiesOf(last.getFile()).isEmpty()
+        || others.haveTakenOver(last.getFile(), latest(), opener)) {
+      return;
+    }
+    long since = Math.max(history.lastRotationMillis(), latest().getNewestMillis());
+    if (mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated)) {
+      losses.accept(Loss.GONE);
+      history.watch(next.get().fingerprint());
+    } else if (!last.getReplaced()
+        && strays().stream()
+            .filter(file -> !rotated.contains(file) && file.modifiedMillis() > since)
+            .anyMatch(file -> isNew(file) && rotations.isArchived(file))) {
+      losses.accept(Loss.STRAYED);
+    }
+  }
+
+  private boolean isNew(Rotated file) {
+    return history.isUnread(file) && history.logsOf(file.start()).isEmpty();
   }
 
   /**
@@ -215,7 +252,7 @@ record FileChooser(
         file ->
             file.start().bytes().isEmpty()
                 ? file.modifiedMillis() > empty.getSinceMillis()
-                : history.isUnread(file) && history.logsOf(file.start()).isEmpty();
+                : isNew(file);
     return history.hasHadRotations()
         && rotated.stream().anyMatch(isNew)
         && rotated.stream().noneMatch(file -> OpenLog.hasInode(file.path(), empty.getInode()))
@@ -260,8 +297,7 @@ record FileChooser(
   /** A file that was left empty may have been filled, and then moved or copied to another log. */
   private boolean mayBeAnothers(Rotated file) {
     Fingerprint its = file.start().fingerprint();
-    return history.isUnread(file)
-        && history.logsOf(file.start()).isEmpty()
+    return isNew(file)
         && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
             || !Rotations.startingWith(its, rotations.strays()).isEmpty());
   }

@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.Flushable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,15 +59,12 @@ final class FileFollower implements Closeable {
   /** Within so many, no file is made, written and taken away. */
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
 
-  /** As many make {@link LeftFiles#KEPT_FOR}. */
-  private static final int QUIET_TIMES_OF_A_DELETED_FILE = 150;
-
   private final Path live;
   private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
-  private final LeftFiles left = new LeftFiles(System::nanoTime);
+  private final LeftFiles left;
   private final RotationPause pause = new RotationPause();
   private final Positions positions;
   private OtherSources sources;
@@ -118,6 +116,20 @@ final class FileFollower implements Closeable {
       SiteStore store,
       SourceStatus status,
       Duration quietTime) {
+    this(
+        live, followed, format, options, store, status, quietTime, new LeftFiles(System::nanoTime));
+  }
+
+  FileFollower(
+      Path live,
+      Collection<Path> followed,
+      LogFormat format,
+      LineOptions options,
+      SiteStore store,
+      SourceStatus status,
+      Duration quietTime,
+      LeftFiles left) {
+    this.left = left;
     this.live = live;
     this.store = store;
     this.status = status;
@@ -294,7 +306,14 @@ final class FileFollower implements Closeable {
       }
       noteLook();
       if (current == null) {
-        open();
+        try {
+          open();
+        } catch (FileNotFoundException noLiveFile) {
+          if (keepsDeletedFile() && readLateLines()) {
+            return true;
+          }
+          throw noLiveFile;
+        }
       }
       FollowedFile file = current;
       if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {
@@ -341,7 +360,10 @@ final class FileFollower implements Closeable {
       left.keep(empty, live);
     }
     rotationsAreDue |= left.haveChanged();
-    left.closeRested(!rotationsAreDue);
+    // One of a pattern's names may never get another file.
+    left.closeRested(
+        !rotationsAreDue,
+        () -> live.toFile().length() > 0 || (isOfPattern && Files.notExists(live)));
     long now = System.nanoTime();
     wasAway |=
         watchedAtNanos == null
@@ -387,9 +409,8 @@ final class FileFollower implements Closeable {
         commitLoss(Loss.STRAYED, file.progress());
       }
     }
-    boolean letsGo = !isLive && LeftFiles.isDeleted(locate(log)) && hasWaitedEnough();
     strayWaits = !isLive && watchFromBehind();
-    boolean ending = (!isLive && isLeftBehind(log)) || (letsGo && wasRotated(log));
+    boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
     FollowedFile.Batch batch = file.read(ending, history, status);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
@@ -421,21 +442,10 @@ final class FileFollower implements Closeable {
       finish(file);
     }
     commitHistory();
-    if (finished || goesOn || (letsGo && log.offset() == offset)) {
+    if (finished || goesOn) {
       startOver();
     }
     return finished || goesOn || !batch.atEnd();
-  }
-
-  /** A full disk may keep the live file empty until the deleted one is closed. */
-  private boolean hasWaitedEnough() {
-    return Files.exists(live)
-        && System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_DELETED_FILE;
-  }
-
-  private boolean wasRotated(OpenLog log) throws IOException {
-    return rotations.list().stream()
-        .anyMatch(file -> file.modifiedMillis() >= log.modifiedMillis());
   }
 
   /** Returns the open file's present path, and notes it if a restart would not look there. */

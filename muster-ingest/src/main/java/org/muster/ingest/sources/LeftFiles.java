@@ -8,10 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,7 +20,7 @@ import java.util.function.LongSupplier;
  * gives each a path, wherever it is moved, and even if it is deleted.
  */
 final class LeftFiles implements Closeable {
-  /** A deleted file keeps its room on the disk until it has rested for this long. */
+  /** A deleted file keeps its room on the disk at least until it has rested for this long. */
   static final Duration KEPT_FOR = Duration.ofMinutes(5);
 
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
@@ -37,7 +38,7 @@ final class LeftFiles implements Closeable {
     }
   }
 
-  private final Map<Long, Kept> byInode = new HashMap<>();
+  private final Map<Long, Kept> byInode = new LinkedHashMap<>();
   private final LongSupplier nanos;
 
   LeftFiles(LongSupplier nanos) {
@@ -88,11 +89,17 @@ final class LeftFiles implements Closeable {
     return paths;
   }
 
-  /** Unless all their lines are stored, it leaves those that have grown since they were kept. */
-  void closeRested(boolean areStored) throws IOException {
-    for (Kept file : List.copyOf(byInode.values())) {
+  /**
+   * Unless all their lines are stored, it leaves those that have grown since they were kept. Until
+   * the writer has moved on, it closes only the empty files that came after the first.
+   */
+  void closeRested(boolean areStored, BooleanSupplier writerHasMovedOn) throws IOException {
+    List<Kept> files = List.copyOf(byInode.values());
+    for (Kept file : files) {
       if ((areStored || file.size == file.storedSize)
-          && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
+          && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()
+          && ((file.size == 0 && !file.equals(files.getFirst()))
+              || writerHasMovedOn.getAsBoolean())) {
         byInode.values().remove(file);
         file.channel.close();
       }

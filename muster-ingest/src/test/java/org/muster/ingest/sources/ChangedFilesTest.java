@@ -13,6 +13,7 @@ import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
 import com.google.protobuf.ByteString;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -1427,23 +1429,66 @@ class ChangedFilesTest {
     noOtherFilePassesForAnOlderRotationThatIsLeft("an empty day");
   }
 
-  @ParameterizedTest(name = "it was rotated out of existence: {0}")
-  @ValueSource(booleans = {false, true})
-  void aDeletedFileIsLeftThoughTheLiveOneStaysEmpty(boolean rotated) throws Exception {
-    write(5);
+  @ParameterizedTest(name = "{0} lines, {1}, a new file: {2}")
+  @CsvSource({
+    "5, deleted, true",
+    "5, deleted, false",
+    "5, rotated out, true",
+    "5, compressed, true",
+    "5, compressed, false",
+    "0, compressed, true"
+  })
+  void aWriterComesBackToADeletedFileAfterALongRest(int lines, String how, boolean create)
+      throws Exception {
+    AtomicLong nanos = new AtomicLong();
+    LeftFiles left = new LeftFiles(nanos::get);
+    follower.close();
+    follower =
+        new FileFollower(
+            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ZERO, left);
+    write(lines);
     drain();
-    Files.delete(live);
-    write(0);
-    if (rotated) {
-      rotate("fw.log.1");
-      write(0);
+    write(lines);
+    try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
+      if (how.equals("compressed")) {
+        compress(rotate("fw.log.1"));
+      } else {
+        Files.delete(live);
+      }
+      if (how.equals("rotated out")) {
+        write(0);
+        rotate("fw.log.1");
+      }
+      if (create) {
+        write(0);
+      }
+      for (int turn = 0; turn < 2; turn++) {
+        drainWithOrWithoutAFile();
+        nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
+        drainWithOrWithoutAFile();
+        writer.write(lines(written, written + 5).getBytes(UTF_8));
+        written += 5;
+        drainWithOrWithoutAFile();
+        if (create) {
+          assertStored(IntStream.range(0, written));
+        }
+      }
     }
-    drain();
-    assertThat(follower.hasOpenFile()).isFalse();
     write(5);
     drain();
     assertStored(IntStream.range(0, written));
-    assertThat(status.trouble().isEmpty()).isEqualTo(rotated);
+    assertThat(held(store)).isZero();
+    nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
+    drain();
+    assertThat(follower.keepsDeletedFile()).isFalse();
+  }
+
+  private void drainWithOrWithoutAFile() throws IOException {
+    try {
+      drain();
+    } catch (FileNotFoundException e) {
+      assertThat(live).doesNotExist();
+    }
   }
 
   @ParameterizedTest(name = "the new file is {0}")

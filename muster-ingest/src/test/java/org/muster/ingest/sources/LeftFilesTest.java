@@ -22,12 +22,12 @@ class LeftFilesTest {
       nanos += LeftFiles.KEPT_FOR.toNanos();
       writer.write('x');
       assertThat(left.haveChanged()).isTrue();
-      left.closeRested(true);
+      left.closeRested(true, () -> true);
       assertThat(left.paths()).map(Files::readString).containsExactly("x");
 
       nanos += LeftFiles.KEPT_FOR.toNanos();
       assertThat(left.haveChanged()).isFalse();
-      left.closeRested(true);
+      left.closeRested(true, () -> true);
       assertThat(left.paths()).isEmpty();
     }
   }
@@ -42,7 +42,7 @@ class LeftFilesTest {
       Files.writeString(grown, "x");
       assertThat(left.haveChanged()).isTrue();
       nanos += LeftFiles.KEPT_FOR.toNanos();
-      left.closeRested(false);
+      left.closeRested(false, () -> true);
       assertThat(left.paths()).containsExactly(grown);
     }
   }

@@ -119,6 +119,75 @@ class PatternFollowerTest {
         .get(kind);
   }
 
+  @ParameterizedTest(name = "{1} rotations to {0}, of which two are kept")
+  @CsvSource({
+    "fw.log.#, 0, 0, false",
+    "fw.log.#, 1, 0, false",
+    "fw.log.#, 3, 1, true",
+    "fw.log.#.gz, 0, 0, false",
+    "fw.log.#.gz, 1, 0, false",
+    "fw.log.#.gz, 3, 1, true",
+    "fw.#.log, 1, 0, false",
+    "fw.#.log, 3, 1, true",
+    "old/fw.log.#, 0, 0, false",
+    "old/fw.log.#, 1, 1, true",
+    "old/fw.log.#, 3, 3, true",
+    "old/fw.log.#.gz, 0, 0, false",
+    "old/fw.log.#.gz, 3, 3, true"
+  })
+  void aLogIsBetweenTwoFilesAtAStop(String name, int rotations, int lost, boolean isGap)
+      throws Exception {
+    Files.createDirectory(folder.resolve("old"));
+    write("other.log");
+    for (int turn = 0; turn < 2; turn++) {
+      write("fw.log");
+      run();
+      rotateKeepingTwo(name);
+      run();
+    }
+    assertComplete();
+    stop();
+    for (int turn = 0; turn < rotations; turn++) {
+      write("fw.log");
+      rotateKeepingTwo(name);
+    }
+    write("fw.log");
+    for (int start = 0; start < 2; start++) {
+      stop();
+      run();
+      assertThat(FirewallLog.stored(store)).doesNotHaveDuplicates().hasSize(written - 3 * lost);
+      assertThat(gaps()).isEqualTo(isGap ? List.of("missed_file") : List.of());
+    }
+  }
+
+  @Test
+  void aLogComesBackAfterItsRotationsHaveExpired() throws Exception {
+    write("other.log");
+    write("fw.log");
+    run();
+    move("fw.log", "fw.log.1");
+    run();
+    stop();
+    Files.delete(folder.resolve("fw.log.1"));
+    assertComplete();
+    write("fw.log");
+    assertComplete();
+  }
+
+  private void rotateKeepingTwo(String name) throws IOException {
+    String first = name.replace('#', '1');
+    String second = name.replace('#', '2');
+    Files.deleteIfExists(folder.resolve(second));
+    if (Files.exists(folder.resolve(first))) {
+      move(first, second);
+    }
+    if (name.endsWith(".gz")) {
+      compress("fw.log", first);
+    } else {
+      move("fw.log", first);
+    }
+  }
+
   @Test
   void filesThatWereMadeAndRotatedDuringAStopAreRead() throws Exception {
     write("monday.log");

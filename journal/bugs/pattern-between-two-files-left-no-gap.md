@@ -1,0 +1,13 @@
+# A pattern's log that was between two files at a stop lost a file with no gap
+
+**Fixed.** Lost data, and a regression from 0.2.0. An independent model tester of the connectors found it.
+
+**How it showed.** `logs/*.log` was rotated with `nocreate` and `rotate 2`. The peer was stopped before the next file was made, and three more were written and rotated. It then had 500 of 600 rows, with no gap and no report.
+
+**Cause.** A pattern finishes a rotated file though no other follows it, since the name may never come back. The position then names no file, and losses were noticed only in the search for the one that it names.
+
+**Fix.** When such a log has got files unseen, the last one that was read is sought. If it is gone with the last rotation, and there are new rotations, there is a gap. So there is if later files lie in an `olddir`.
+
+**Test.** `PatternFollowerTest.aLogIsBetweenTwoFilesAtAStop`, and `aLogComesBackAfterItsRotationsHaveExpired` against a false gap.
+
+**Cost.** As without a pattern, the gap is needless if the stop had exactly as many rotations as are kept.
