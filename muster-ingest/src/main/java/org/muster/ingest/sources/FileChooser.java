@@ -325,7 +325,9 @@ record FileChooser(
                   && open != null
                   && open.isStillAt(live));
       if (isEarlier
-          && (open == null || !file.start().matches(open.start().fingerprint()))
+          && (open == null
+              || !file.start().matches(open.start().fingerprint())
+              || (open.isCompressed() && LeftFiles.isDeleted(file.path())))
           && liveStart.filter(start -> start.matches(its)).isEmpty()
           && !rotations.fitsPattern(file.path())
           && !Rotations.mayBeUnderCompression(file)

@@ -3,7 +3,6 @@ package org.muster.ingest.sources;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
-import java.io.FileNotFoundException;
 import java.io.Flushable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -306,14 +305,7 @@ final class FileFollower implements Closeable {
       }
       noteLook();
       if (current == null) {
-        try {
-          open();
-        } catch (FileNotFoundException noLiveFile) {
-          if (keepsDeletedFile() && readLateLines()) {
-            return true;
-          }
-          throw noLiveFile;
-        }
+        open();
       }
       FollowedFile file = current;
       if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {
@@ -408,6 +400,9 @@ final class FileFollower implements Closeable {
           .existAfter(log, history.position().getLossMillis())) {
         commitLoss(Loss.STRAYED, file.progress());
       }
+    }
+    if (!isLive) {
+      locate(log);
     }
     strayWaits = !isLive && watchFromBehind();
     boolean ending = !isLive && isLeftBehind(log);

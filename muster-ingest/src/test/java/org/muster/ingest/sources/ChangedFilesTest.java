@@ -13,7 +13,6 @@ import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
 import com.google.protobuf.ByteString;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -1429,17 +1428,18 @@ class ChangedFilesTest {
     noOtherFilePassesForAnOlderRotationThatIsLeft("an empty day");
   }
 
-  @ParameterizedTest(name = "{0} lines, {1}, a new file: {2}")
+  @ParameterizedTest(name = "{0} lines, {1}, a new file: {2}, a restart: {3}")
   @CsvSource({
-    "5, deleted, true",
-    "5, deleted, false",
-    "5, rotated out, true",
-    "5, compressed, true",
-    "5, compressed, false",
-    "0, compressed, true"
+    "5, deleted, true, false",
+    "5, deleted, false, false",
+    "5, rotated out, true, false",
+    "5, compressed, true, false",
+    "5, compressed, false, false",
+    "5, compressed, true, true",
+    "0, compressed, true, false"
   })
-  void aWriterComesBackToADeletedFileAfterALongRest(int lines, String how, boolean create)
-      throws Exception {
+  void aWriterComesBackToADeletedFileAfterALongRest(
+      int lines, String how, boolean create, boolean restarts) throws Exception {
     AtomicLong nanos = new AtomicLong();
     LeftFiles left = new LeftFiles(nanos::get);
     follower.close();
@@ -1463,16 +1463,17 @@ class ChangedFilesTest {
         write(0);
       }
       for (int turn = 0; turn < 2; turn++) {
-        drainWithOrWithoutAFile();
+        drain();
         nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
-        drainWithOrWithoutAFile();
+        drain();
         writer.write(lines(written, written + 5).getBytes(UTF_8));
         written += 5;
-        drainWithOrWithoutAFile();
-        if (create) {
-          assertStored(IntStream.range(0, written));
-        }
+        drain();
+        assertStored(IntStream.range(0, written));
       }
+    }
+    if (restarts) {
+      restart();
     }
     write(5);
     drain();
@@ -1481,14 +1482,6 @@ class ChangedFilesTest {
     nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
     drain();
     assertThat(follower.keepsDeletedFile()).isFalse();
-  }
-
-  private void drainWithOrWithoutAFile() throws IOException {
-    try {
-      drain();
-    } catch (FileNotFoundException e) {
-      assertThat(live).doesNotExist();
-    }
   }
 
   @ParameterizedTest(name = "the new file is {0}")
