@@ -143,12 +143,12 @@ record FileChooser(
       return;
     }
     NamedFile last = history.position().getNamedList().getLast();
-    if (!copiesOf(last.getFile()).isEmpty()
-        || others.haveTakenOver(last.getFile(), latest(), opener)) {
+    if (others.haveTakenOver(last.getFile(), latest(), opener)) {
       return;
     }
     long since = Math.max(history.lastRotationMillis(), latest().getNewestMillis());
-    if (mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated)) {
+    if (Rotations.startingWith(last.getFile(), strays()).isEmpty()
+        && mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated)) {
       losses.accept(Loss.GONE);
       history.watch(next.get().fingerprint());
     } else if (!last.getReplaced()
