@@ -10,6 +10,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A pattern's log that was between two files at a stop lost a file with no gap](pattern-between-two-files-left-no-gap.md)
+- [A deleted file was closed while its writer still had it](deleted-file-was-closed-under-its-writer.md)
 - [The upgrade erased mapped rows that came after an erasure](upgrade-erased-later-mapped-rows.md)
 - [Withdrawing an unnamed source's batch barred a named device's equal lines](withdrawal-barred-another-devices-lines.md)
 - [After an erasure under a clock that was ahead, collectors dropped the address's new records](erasure-under-a-fast-clock-dropped-new-records.md)
