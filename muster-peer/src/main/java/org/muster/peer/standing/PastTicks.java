@@ -11,7 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -64,6 +64,15 @@ final class PastTicks {
   /** The ticks that may lack such a site's records, in the order in which they are to be asked. */
   private final LinkedHashSet<Long> unsure = new LinkedHashSet<>();
 
+  /** The ticks that got no answer when asked again, and that the others no longer wait for. */
+  private final LinkedHashSet<Long> setAside = new LinkedHashSet<>();
+
+  /** Whether the last tick to be asked again got no answer. Those set aside then come last. */
+  private boolean hasJustFailed;
+
+  /** If so, those that are set aside wait for the next tick. */
+  private boolean hasFailedSinceLatest;
+
   private long lastForgotten;
 
   private long first;
@@ -77,11 +86,13 @@ final class PastTicks {
     return toldUntil == 0 ? asOf : toldUntil;
   }
 
-  OptionalLong next() {
-    Long asOf = byAsOf.ceilingKey(doubtedFrom);
-    return asOf == null
-        ? unsure.stream().mapToLong(Long::longValue).findFirst()
-        : OptionalLong.of(asOf);
+  Optional<Long> next() {
+    Optional<Long> inTurn =
+        Stream.concat(byAsOf.tailMap(doubtedFrom).keySet().stream(), unsure.stream())
+            .filter(asOf -> !setAside.contains(asOf))
+            .findFirst();
+    Optional<Long> retry = hasFailedSinceLatest ? Optional.empty() : setAside.stream().findFirst();
+    return hasJustFailed ? inTurn.or(() -> retry) : retry.or(() -> inTurn);
   }
 
   /** Notes a tick that has been answered for the first time. */
@@ -89,8 +100,13 @@ final class PastTicks {
     // There are later ticks only if the clock has been set back.
     byAsOf.tailMap(asOf).clear();
     unsure.retainAll(byAsOf.keySet());
+    setAside.retainAll(byAsOf.keySet());
+    hasFailedSinceLatest = false;
     lastForgotten = lastForgotten < asOf ? lastForgotten : 0;
-    first = toldUntil == 0 ? asOf : Math.min(asOf, first);
+    if (!hasHadAnAnswer()) {
+      first = byAsOf.isEmpty() ? asOf : byAsOf.firstKey();
+    }
+    first = Math.min(asOf, first);
     long earlier = earlierThan(asOf);
     doubtedFrom =
         Math.min(
@@ -171,7 +187,8 @@ final class PastTicks {
             || byAsOf.higherKey(byAsOf.firstKey()) < byAsOf.lastKey() - Backlog.OLDEST_MILLIS)) {
       lastForgotten = byAsOf.firstKey();
       weight -= byAsOf.pollFirstEntry().getValue().weight();
-      if (unsure.remove(lastForgotten)) {
+      boolean wasSetAside = setAside.remove(lastForgotten);
+      if (unsure.remove(lastForgotten) || wasSetAside) {
         lostFrom = Math.min(lostFrom, lastForgotten);
       }
     }
@@ -243,8 +260,29 @@ final class PastTicks {
     moveBeyond(asOf);
   }
 
+  /**
+   * Notes that a tick was asked again in vain. After a lone failure it keeps its turn, because a
+   * late row that it lacks would seem to have gone in it, and be news again in the next.
+   *
+   * @return whether it is set aside, so that others can be asked
+   */
+  boolean noteFailure(long asOf) {
+    boolean isSetAside = hasJustFailed || setAside.contains(asOf);
+    if (isSetAside) {
+      moveBeyond(asOf);
+      setAside.add(asOf);
+    }
+    hasJustFailed = true;
+    hasFailedSinceLatest = true;
+    return isSetAside;
+  }
+
   private void moveBeyond(long asOf) {
-    doubtedFrom = Math.max(doubtedFrom, asOf + 1);
+    // One that was set aside is asked out of turn, so earlier ones may still be waiting.
+    if (!setAside.remove(asOf)) {
+      doubtedFrom = Math.max(doubtedFrom, asOf + 1);
+    }
+    hasJustFailed = false;
     unsure.remove(asOf);
   }
 

@@ -367,7 +367,7 @@ final class StandingQuestion {
     save();
   }
 
-  /** One without an answer is tried again after the next tick, unless it would fail again. */
+  /** One without an answer is tried again after a later tick, unless it would fail again. */
   private void endRevisit(Tick tick, Verdict verdict) {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
@@ -378,6 +378,8 @@ final class StandingQuestion {
       report(id, draft, news);
     } else if (verdict instanceof Verdict.Failed || !tick.objection.isEmpty()) {
       state.past.giveUp(tick.asOf);
+    } else {
+      mayRevisit = state.past.noteFailure(tick.asOf);
     }
     save();
   }
@@ -417,9 +419,10 @@ final class StandingQuestion {
       case Verdict.Local _ -> throw new IllegalStateException("It was for the pact");
       case Verdict.Unstored _ -> answered(tick, null);
       case Verdict.Refused(Refusal refusal) -> {
-        // One that is being made up stays in the backlog.
-        if (tick.kind == Kind.PRESENT) {
-          state.past.addRefused(tick.asOf);
+        state.past.addRefused(tick.asOf);
+        // If only the storing of its news was refused, it stays in the backlog.
+        if (tick.news == null) {
+          moveBeyond(tick);
         }
         fail(tick, events().refused(refusal));
       }
@@ -436,17 +439,21 @@ final class StandingQuestion {
     }
   }
 
-  /** The ID is null if the answer was not stored. */
-  private void answered(Tick tick, @Nullable String id) {
-    Answer draft = tick.draft;
-    ReportedRows.News news = tick.news;
-    // An answer that is unsuitable would be so again.
+  private void moveBeyond(Tick tick) {
     if (tick.kind == Kind.MADE_UP) {
       backlog.advance(now(), intervalMillis(allowedLoad));
       tickSoon();
     } else {
       state.unreportedAsOfMillis = 0;
     }
+  }
+
+  /** The ID is null if the answer was not stored. */
+  private void answered(Tick tick, @Nullable String id) {
+    Answer draft = tick.draft;
+    ReportedRows.News news = tick.news;
+    // An answer that is unsuitable would be so again.
+    moveBeyond(tick);
     if (draft == null || news == null) {
       fail(tick, events().unanswered("invalid_query", tick.objection));
       return;

@@ -71,6 +71,7 @@ class StandingQuestionTest {
     /** As in a real pact, a question that is asked again for the same time finds the same rows. */
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
+    final Map<Long, Verdict> failuresAsOf = new HashMap<>();
     final List<String> warningCodes = new ArrayList<>();
     String rows = "";
     String warnings = "";
@@ -106,8 +107,9 @@ class StandingQuestionTest {
       asked.warnings().forEach(warning -> warningCodes.add(warning.getCode()));
       whileAsked.run();
       ArrayNode covered = tellOfLateRecords();
-      if (failure != null) {
-        return new Result(failure, 0, 9);
+      Verdict failed = failuresAsOf.getOrDefault(asked.asOfMillis(), failure);
+      if (failed != null) {
+        return new Result(failed, 0, 9);
       } else if (!test.test(answer("draft", covered))) {
         return new Result(new Verdict.Unstored(), budgetShare, 9);
       } else if (crashesWhileStoring) {
@@ -276,6 +278,117 @@ class StandingQuestionTest {
     pass(1);
 
     assertThat(values("code")).containsOnlyOnce("refused", "skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void ticksThatStayRefusedHoldUpNoLateNewsAndEndAsSkipped(int refused) throws Exception {
+    pass(1);
+    long before = now;
+    refuseNextTicks(refused);
+    passAndCatchUp(refused + 2);
+    restart();
+    pact.rowsAsOf.put(now, SCAN);
+    pact.lateRecords.add(before);
+    passAndCatchUp(1);
+    assertThat(values("type")).containsOnlyOnce("rows");
+
+    pact.asOfs.clear();
+    passAndCatchUp(5);
+    assertThat(pact.asOfs).hasSize(10);
+    passAndCatchUp(60);
+    assertThat(values("code")).containsOnlyOnce("refused", "skipped");
+  }
+
+  @Test
+  void aTickThatWasLongRefusedIsAnsweredThoughASiteIsAlwaysLate() throws Exception {
+    pass(10);
+    long last = now + 3 * MINUTE;
+    pact.rowsAsOf.put(last, SCAN);
+    refuseNextTicks(3);
+    for (int minute = 0; minute < 40; minute++) {
+      if (minute == 30) {
+        pact.failuresAsOf.remove(last);
+      }
+      pact.lateRecords.add(now - 5 * MINUTE);
+      passAndCatchUp(1);
+    }
+
+    assertThat(values("type")).containsOnlyOnce("rows");
+  }
+
+  @Test
+  void aTickThatIsAnsweredAtLastHidesNoEarlierOne() throws Exception {
+    pass(2);
+    long before = now;
+    refuseNextTicks(2);
+    passAndCatchUp(6);
+    pact.lateRecords.add(now);
+    passAndCatchUp(1);
+    pact.lateRecords.add(now);
+    pass(1);
+    question.tick();
+    pact.failuresAsOf.clear();
+    pact.rowsAsOf.put(before, SCAN);
+    pact.lateRecords.add(before);
+    passAndCatchUp(1);
+
+    assertThat(values("type")).containsOnlyOnce("rows");
+  }
+
+  @Test
+  void aPastTickThatIsRefusedOnceRepeatsNoNews() throws Exception {
+    pass(3);
+    pact.asOfs.forEach(asOf -> pact.rowsAsOf.put(asOf, SCAN));
+    pact.lateRecords.add(pact.asOfs.getFirst());
+    pact.failuresAsOf.put(now - MINUTE, new Verdict.Refused(Refusal.getDefaultInstance()));
+    passAndCatchUp(1);
+    pact.failuresAsOf.clear();
+    passAndCatchUp(2);
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aMissedTickThatStaysRefusedDoesNotHoldUpThePresent() throws Exception {
+    pass(1);
+    pact.rowsAsOf.put(now + MINUTE, "['192.0.2.9', 5, 1]");
+    refuseNextTicks(2);
+    now += 5 * MINUTE;
+    restart();
+    pact.rows = SCAN;
+    passAndCatchUp(3);
+    assertThat(values("type")).containsExactly("unanswered", "recovered", "rows");
+
+    pact.failuresAsOf.clear();
+    passAndCatchUp(1);
+    assertThat(values("type")).containsExactly("unanswered", "recovered", "rows", "rows");
+  }
+
+  @Test
+  void aLateRecordOfTheFirstTicksIsReportedThoughTheyWereRefused() throws Exception {
+    refuseNextTicks(3);
+    pass(3);
+    pact.failuresAsOf.clear();
+    passAndCatchUp(2);
+    pact.rowsAsOf.put(pact.asOfs.getFirst(), SCAN);
+    pact.lateRecords.add(pact.asOfs.getFirst());
+    passAndCatchUp(1);
+
+    assertThat(values("type")).containsExactly("unanswered", "recovered", "rows");
+  }
+
+  private void refuseNextTicks(int count) {
+    for (int tick = 1; tick <= count; tick++) {
+      pact.failuresAsOf.put(now + tick * MINUTE, new Verdict.Refused(Refusal.getDefaultInstance()));
+    }
+  }
+
+  private void passAndCatchUp(int minutes) throws InterruptedException {
+    for (int minute = 0; minute < minutes; minute++) {
+      pass(1);
+      catchUp();
+    }
   }
 
   @Test
