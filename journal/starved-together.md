@@ -31,11 +31,25 @@ Both runs had all those changes, and seed 6101.
 
 Late in the second run, the loops took 22 cores, and probes were the largest part of their profile. 2,549 threads waited to sync an audit log.
 
+## Fewer probes
+
+Three more changes followed. A note that is known to take over 3 s is renewed every 10 s, and not every 1.5 to 4. One that is still being written is not sent again merely for a new edition.
+And lapsed calls no longer quicken a starved peer's renewals to 0.2 s. In the model, 48 sites with disks of 4 s then send no more frames than with quick ones, once they have found that out. The first ten seconds still cost 23,000 frames, for about 1,400.
+
+Both runs had seed 6101, the raised switch interval, and a machine that was otherwise idle.
+
+| build | ready after | what followed |
+| --- | --- | --- |
+| 66aa15897 | 149 s | 15 of 27 questions were answered, in 8 to 18 s. **There is no verdict**: the referee's PostgreSQL had gone when the rows were to be checked, and we did not find why |
+| 1113ea564, which also [tells quick members at once](bugs/quick-members-were-told-too-late.md) | 157 s | **It failed**: 9 of the 20 owed questions were answered, where half must be. The other six checks passed |
+
+One run each cannot say whether that fix made the difference. In the first, the loops took 16 to 20 cores, and at times 2,400 threads waited for audit logs, mostly in the kernel's throttle of writes.
+
 ## What remains
 
 - **The disk.** 256 threads got 735 atomic replacements a second from it, or 2,500 synced appends, beside other work. Notes want about 3,000 replacements, and each question 3,000 appends to audit logs.
   Writing notebooks in place would cost a third as much. Their inodes' times are evidence of a rollback, so that needs care. It has not been tried.
-- **Probes.** A call that waits for a slow disk is renewed every 1.5 to 4 s. Notes that are known to be late could go without a call. That has not been tried either.
+- **The loops.** Probes are still about a sixth of their samples, and reviewing admission at each frame is a tenth.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Sites that shared a slow disk multiplied its work, and answers queued behind it
 
-**Partly fixed.** Owed answer. An independent model reviewer found it with a referee of its own, at 6c7137c4. **3,000 sites on one machine still refuse most questions under churn.** [Later fixes and runs](../starved-together.md) have their own page.
+**Partly fixed.** Owed answer. An independent model reviewer found it with a referee of its own, at 6c7137c4. **3,000 sites on one machine still refuse about half of the owed questions under churn.** [Later fixes and runs](../starved-together.md) have their own page.
 
 **How it showed.** Under churn, 3,000 sites on one machine refused 8 of the 12 questions that they owed. About 1,000 threads waited for syncs, mostly of the witnesses' files. f9e5d496 had passed.
 
@@ -31,7 +31,9 @@ In the model, 48 sites took 288 batches in a minute. These are the writes to the
 
 **What failed.** In c676e6993, witnesses gave receipts from memory, and a quorum of those kept the note from the 24. If the witnesses' disks hung, nobody wrote it.
 
-**Tests.** `RecoveryTest.theWritesAndNotesForABatchAreFewHoweverSlowTheDisks`, `aNoteThatIsRepeatedWhileItIsBeingWrittenIsWrittenOnce` and `othersHaveABatchOnDiskBeforeItIsAcknowledgedIfTheWitnessesDisksHang`. `slowDisksDrawNoMoreFramesThanQuickOnes` is expected to fail. `NettyLoopTest.otherWorkForTheDiskDoesNotQueueBehindRoutineWrites`.
+**Tests.** `RecoveryTest.theWritesAndNotesForABatchAreFewHoweverSlowTheDisks`, `aNoteThatIsRepeatedWhileItIsBeingWrittenIsWrittenOnce` and `othersHaveABatchOnDiskBeforeItIsAcknowledgedIfTheWitnessesDisksHang`. `disksThatAreKnownToBeSlowDrawNoMoreFramesThanQuickOnes` passes, but `slowDisksDrawNoMoreFramesThanQuickOnes`, which includes the onset, is expected to fail. `NettyLoopTest.otherWorkForTheDiskDoesNotQueueBehindRoutineWrites`.
 
 **Cost.** If a site's witnesses fail while the other 24 are slow too, those hold its note in memory alone for up to five seconds longer. A process has up to 16 more threads.
-A batch still costs quick disks ten writes of two syncs each, and slow ones still draw four times the messages.
+A batch still costs quick disks ten writes of two syncs each, and disks that turn slow draw a burst of messages. A lost note of a site whose notes are late is sent again only after ten seconds.
+
+**Independent attempt.** A model tester rolled a site back beside slow and hung witnesses, and found [one wrong answer](quick-members-were-told-too-late.md).

@@ -61,7 +61,8 @@ public final class RecentErasures {
 
   private boolean reach(long millis, boolean surely, IpAddress... ends) {
     for (IpAddress end : ends) {
-      if (erasures.get(end) instanceof Erasure erasure && millis <= erasure.until(surely)) {
+      Erasure erasure = erasures.get(end);
+      if (erasure != null && millis <= erasure.until(surely)) {
         return true;
       }
     }
