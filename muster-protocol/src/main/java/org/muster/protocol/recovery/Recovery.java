@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
@@ -35,6 +36,9 @@ public final class Recovery {
   private static final long CHECK_EVERY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1_000;
   private static final int REMEMBERED_MARKS = 64;
+
+  /** So many are sure to fit into the largest note that a witness takes. */
+  private static final int NOTED_MISSING_WITHDRAWALS = 12;
 
   private final Overlay overlay;
   private final Loop loop;
@@ -666,7 +670,7 @@ public final class Recovery {
     if (incarnation.isAllowedFor(note)) {
       return;
     }
-    if (lost) {
+    if (lost || !unheardWithdrawals(note).isEmpty()) {
       boolean isAccepted =
           accepted && inherited.contains(note) && !incarnation.get().getRecovering();
       if (!isAccepted && !incarnation.get().getRecovering()) {
@@ -685,25 +689,44 @@ public final class Recovery {
     }
   }
 
+  /** Returns the note's digests of withdrawals that this disk lacks, and did not know it lacked. */
+  private List<Long> unheardWithdrawals(Note note) {
+    List<Long> known = incarnation.get().getMissingWithdrawalsList();
+    return Stream.concat(
+            note.getMissingWithdrawalsList().stream(), Stream.of(note.getWithdrawals()))
+        .distinct()
+        .filter(digest -> !known.contains(digest) && !history.hasWithdrawals(digest))
+        .toList();
+  }
+
   private void lookForLostWithdrawals(Note note) {
-    long digest = note.getWithdrawals();
+    List<Long> unheard = unheardWithdrawals(note);
+    if (unheard.isEmpty() || !incarnation.isCredible(note)) {
+      return;
+    }
     Incarnation own = incarnation.get();
     boolean isOwed =
         own.hasWithdrawalsOwedFrom() && note.getIncarnation() >= own.getWithdrawalsOwedFrom();
-    if ((own.getRecovering() || isOwed)
-        && own.getLostWithdrawals() == 0
-        && !history.hasWithdrawals(digest)
-        && incarnation.isCredible(note)) {
+    // An empty disk brings no rows back, so an earlier disk's waiver holds for it.
+    boolean inheritsWaiver =
+        history.sequenceAtOpening() == 0 && !unheard.contains(note.getWithdrawals());
+    if ((own.getRecovering() || isOwed) && !inheritsWaiver) {
       if (!own.getRecovering()) {
         become(incarnation.number() + 1, true);
       }
       incarnation.update(
           next ->
-              next.setLostWithdrawals(digest)
+              next.setLostWithdrawals(
+                      hasLostWithdrawals() ? own.getLostWithdrawals() : unheard.getLast())
+                  .addAllMissingWithdrawals(unheard)
                   .setLastRestoredBatch(
                       own.hasLastRestoredBatch()
                           ? own.getLastRestoredBatch()
                           : history.sequenceAtOpening()));
+    } else if (inheritsWaiver
+        || incarnation.isAllowedFor(note)
+        || (accepted && inherited.contains(note))) {
+      incarnation.update(next -> next.addAllMissingWithdrawals(unheard));
     }
   }
 
@@ -738,7 +761,10 @@ public final class Recovery {
     }
     // A later restore must still hear of a lost withdrawal, when this note has replaced the last.
     long lost = incarnation.get().getLostWithdrawals();
+    List<Long> missing = incarnation.get().getMissingWithdrawalsList();
+    int oldest = Math.max(0, missing.size() - NOTED_MISSING_WITHDRAWALS);
     return Note.newBuilder()
+        .addAllMissingWithdrawals(missing.subList(oldest, missing.size()))
         .setWithdrawals(lost != 0 ? lost : history.withdrawalsDigest())
         .setGeneration(incarnation.generation())
         .setIncarnation(incarnation.number())

@@ -1828,6 +1828,85 @@ class RecoveryTest {
     assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.WITHDRAWALS_LOST);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aWaiverDoesNotCoverABackupThatTurnsUpLater(int batchesSince) {
+    Site site = startPact();
+    Backup old = loseAWithdrawalWithTheMachine(site);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    IntStream.range(0, batchesSince).forEach(_ -> site.ingest());
+
+    assertNeedsAWaiver(site, old);
+    assertNeedsAWaiver(site, old);
+  }
+
+  @Test
+  void aWaiverBehindACutDoesNotCoverABackupThatTurnsUpLater() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    Backup old = loseAWithdrawalWithTheMachine(site);
+    Cancellable cut = world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    assertThat(site.accept(Waiver.ANY_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+    cut.cancel();
+    world.runFor(30_000 + 2 * Announcer.REPEAT_EVERY_MILLIS);
+    assertThat(site.standing()).isEqualTo(INTACT);
+
+    assertNeedsAWaiver(site, old);
+  }
+
+  @Test
+  void aWaiverCoversLaterBackupsAndEmptyDisks() {
+    Site site = startPact();
+    Backup old = loseAWithdrawalWithTheMachine(site);
+    site.restart();
+    site.wipe();
+    site.restart();
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.WITHDRAWALS_LOST);
+    assertThat(site.accept()).isTrue();
+    site.ingest();
+    site.restoreOnANewMachine(site.backUp());
+    assertThat(site.restart()).isEqualTo(INTACT);
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+
+    assertNeedsAWaiver(site, old);
+  }
+
+  @Test
+  void aBackupThatTurnsUpWithItsWithdrawalsNeedsNoWaiver() {
+    Site site = startPact();
+    Backup old = loseAWithdrawalWithTheMachine(site);
+    site.restart();
+    assertThat(site.accept()).isTrue();
+    site.restoreOnANewMachine(old);
+    site.withdrawals = 1;
+    site.restart();
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+  }
+
+  /** Returns a backup from before the withdrawal. */
+  private static Backup loseAWithdrawalWithTheMachine(Site site) {
+    site.ingest();
+    Backup old = site.backUp();
+    site.withdrawals = 1;
+    site.ingest();
+    site.wipe();
+    site.withdrawals = 0;
+    return old;
+  }
+
+  private static void assertNeedsAWaiver(Site site, Backup backup) {
+    site.restoreOnANewMachine(backup);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.WITHDRAWALS_LOST);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   @Test
   void anAcceptedLossIsStillAGapAfterTheSameRestore() {
     Site site = startPact();
