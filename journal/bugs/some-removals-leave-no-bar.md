@@ -14,7 +14,7 @@
 **Fix.**
 
 - An operator's drop is now an entry of the journal. It names the held records, and bars their followed lines in the same values. A suspected copy gets no bar, which would fit its original.
-- 0.2.0 deleted a withdrawn list's entries. If the list's files are unchanged, their loader reads them again for the bar.
+- 0.2.0 deleted a withdrawn list's entries. If the list's files are unchanged, their loader reads them again for the bar. A feed's copy was missed at first, since 0.2.0 described it in another way (`soDoesOneFromAFeed`).
 - An imported record that states no time is held as `possibly_erased` if its address was erased without hashes of its rows.
 
 **Test.** In `RemovalHistoriesTest`, `droppedRecordsAreNotReleasedFromABackupThatStillHoldsThem`, `droppedLinesStayOutWhenTheirFileIsReadAgain` and `aBlocklistThatTheLastReleaseWithdrewStaysOut`.

@@ -156,7 +156,10 @@ public final class ErasedRows {
   public static Predicate<Row> ofAnyAge(Transaction transaction, Stream<Row> undated)
       throws SQLException {
     return barredBy(
-        event -> Stream.of(event.atAnyTime(), event.source(), event.destination()),
+        event ->
+            Stream.concat(
+                Stream.of(event.atAnyTime()),
+                event.eitherWay().flatMap(way -> Stream.of(way.source(), ~way.source()))),
         transaction,
         undated);
   }
@@ -228,7 +231,7 @@ public final class ErasedRows {
     if (events.size() >= MOST_ROWS) {
       long unhashed = Math.min(events.get(MOST_ROWS - 1).millis(), nowMillis);
       bars.add(allOf(address, unhashed));
-      bars.add(Bars.of(List.of(~erased), Math.min(unhashed + ALL_ZONES_MILLIS, nowMillis)));
+      bars.add(perhapsOf(address, Math.min(unhashed + ALL_ZONES_MILLIS, nowMillis)));
     }
     bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
     if (!events.isEmpty()) {
@@ -245,6 +248,11 @@ public final class ErasedRows {
   /** Keeps out every row of an address that is dated up to a time. */
   static Bar allOf(IpAddress address, long untilMillis) {
     return Bars.of(List.of(hash(address)), untilMillis);
+  }
+
+  /** Has every row of an address held that is dated up to a time. */
+  static Bar perhapsOf(IpAddress address, long untilMillis) {
+    return Bars.of(List.of(~hash(address)), untilMillis);
   }
 
   private static long hash(IpAddress address) {

@@ -300,6 +300,11 @@ final class Withdrawing {
                 "FROM (" + select(ErasedRows.COLUMNS, naming(address), rowsOf(address)) + ")",
                 new HeldArea(connection).newestRows(Filter.naming(address), ErasedRows.MOST_ROWS),
                 now));
+    // Of the rows that were dropped by size or age, nothing is left to hash.
+    long keptFrom = Math.max(before.retainedFromMillis(), completeFromMillis);
+    if (keptFrom != Head.NEVER) {
+      saved.addBars(ErasedRows.perhapsOf(address, Math.min(keptFrom - 1, now)));
+    }
     return address(address, "true");
   }
 

@@ -95,11 +95,11 @@ public final class WithdrawnLines {
   static Bar barOfHeld(Connection connection, HeldArea.Filter filter) throws SQLException {
     String sql =
         """
-        WITH dropped AS (SELECT batch, line AS number FROM held WHERE %s AND cause NOT IN ('%s', '%s')),
-        own AS (FROM record_hashes SEMI JOIN dropped USING (batch, number) WHERE source <> 0),
+        WITH dropped AS (SELECT batch, line AS number, cause FROM held WHERE %s AND cause NOT IN ('%s', '%s')),
+        own AS (FROM record_hashes JOIN dropped USING (batch, number) WHERE source <> 0),
         staying AS (FROM record_hashes ANTI JOIN dropped USING (batch, number) WHERE fate = %d
           AND seconds BETWEEN (SELECT min(seconds) FROM own) AND (SELECT max(seconds) FROM own))
-        FROM own ANTI JOIN staying USING (hash)"""
+        SELECT DISTINCT * FROM own ANTI JOIN staying USING (hash)"""
             .formatted(
                 filter.condition(),
                 HoldCause.REPEATED_RECORDS,
@@ -110,7 +110,10 @@ public final class WithdrawnLines {
         Sql.list(
             connection,
             sql,
-            row -> byValues(RecordHashes.record(row)),
+            row ->
+                HoldCause.UNMATCHED_MAPPING.toString().equals(row.getString("cause"))
+                    ? underAnyMap(RecordHashes.record(row))
+                    : byValues(RecordHashes.record(row)),
             filter.parameters().toArray()),
         Math.max(newest, System.currentTimeMillis()));
   }
@@ -168,6 +171,11 @@ public final class WithdrawnLines {
 
   public static long byValues(RecordHash line) {
     return Bars.hash(line.hash(), line.seconds(), (short) line.content());
+  }
+
+  /** A line that lacked a mapped field may have been dropped only so that the map is corrected. */
+  public static long underAnyMap(RecordHash line) {
+    return ~byValues(line);
   }
 
   /** Says which source had a line that is barred. */

@@ -26,6 +26,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
@@ -370,6 +371,32 @@ class WithdrawalTest {
         each.transact(null, reading -> reading.append(ErasedRows.leftOutOf(again, reading)));
         assertThat(count(each, Table.FLOWS)).isOne();
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("erasure-missed-other-spellings")
+  void andTakesTheMappedFormThatItLeft(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress mapped = IpAddress.parse("::ffff:203.0.113.7");
+    LogBatch flow =
+        LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, mapped, mapped, 1, 2, 6, 1, 1, null)));
+    store.append(flow);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("203.0.113.7")));
+    String earlier = "UPDATE ledger SET committed_at = committed_at - 1000";
+    store.transact(null, old -> Database.execute(old.connection(), earlier));
+    store.append(flow);
+    var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    Files.write(journal, saved.build().toByteArray());
+    long digest = store.withdrawals().digest();
+
+    for (int start = 0; start < 2; start++) {
+      store.withdrawals().open(journal);
+      assertThat(count(store, Table.FLOWS)).isOne();
+      assertThat(store.head().sequence()).isEqualTo(4);
+      assertThat(store.withdrawals().includes(digest)).isTrue();
     }
   }
 

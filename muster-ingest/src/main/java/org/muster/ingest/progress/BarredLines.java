@@ -7,6 +7,7 @@ import static org.muster.store.WithdrawnLines.byRow;
 import static org.muster.store.WithdrawnLines.bySource;
 import static org.muster.store.WithdrawnLines.byValues;
 import static org.muster.store.WithdrawnLines.cutAt;
+import static org.muster.store.WithdrawnLines.underAnyMap;
 import static org.muster.store.WithdrawnLines.underAnyName;
 
 import java.sql.SQLException;
@@ -56,6 +57,7 @@ final class BarredLines {
                             byValues(line),
                             cutAt(line),
                             byPlace(unnamed(line)),
+                            underAnyMap(line),
                             underAnyName(line))
                         .distinct());
     Map<Long, Long> barred =
@@ -80,6 +82,9 @@ final class BarredLines {
     if (barred.containsKey(byPlace(line)) || barred.containsKey(byValues(line))) {
       verdicts.put(line.number(), Verdict.WITHDRAWN);
       return;
+    }
+    if (barred.containsKey(underAnyMap(line))) {
+      verdicts.putIfAbsent(line.number(), Verdict.IN_DOUBT);
     }
     if (barred.containsKey(cutAt(line))) {
       for (int length = 1; length < record.text().length(); length++) {

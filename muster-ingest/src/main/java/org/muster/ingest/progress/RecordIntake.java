@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -43,7 +44,7 @@ public final class RecordIntake {
   /**
    * @param fileMillis the time of the records that state none
    */
-  private record Dating(Duration formerError, long fileMillis) {}
+  private record Dating(Duration formerError, long fileMillis, boolean mayBeRedated) {}
 
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
@@ -70,7 +71,7 @@ public final class RecordIntake {
         transaction ->
             admit(
                 offer,
-                new Dating(Duration.ZERO, Long.MIN_VALUE),
+                new Dating(Duration.ZERO, Long.MIN_VALUE, false),
                 bookmarks,
                 transaction,
                 outcome.clear()));
@@ -105,7 +106,9 @@ public final class RecordIntake {
                 .from(request.offer().origin()));
       }
     } else if (request.totals().isEmpty()) {
-      Dating dating = new Dating(formerError(request, transaction), request.fileMillis());
+      Dating dating =
+          new Dating(
+              formerError(request, transaction), request.fileMillis(), request.mayBeRedated());
       Offer offer = request.samples().name(request.offer(), new RecordHashes(transaction));
       admit(offer, dating, List.of(), transaction, outcome);
     } else {
@@ -199,12 +202,14 @@ public final class RecordIntake {
         ErasedRows.among(
             transaction,
             offer.records().stream().flatMap(record -> record.possibleRows().stream()));
+    Stream<Row> undated =
+        offer.records().stream()
+            .filter(record -> record.timeMillis() == dating.fileMillis())
+            .flatMap(record -> record.possibleRows().stream());
     Predicate<Row> erasedUndated =
-        ErasedRows.ofAnyAge(
-            transaction,
-            offer.records().stream()
-                .filter(record -> record.timeMillis() == dating.fileMillis())
-                .flatMap(record -> record.possibleRows().stream()));
+        dating.mayBeRedated()
+            ? ErasedRows.ofAnyAge(transaction, undated)
+            : ErasedRows.atAnyTime(transaction, undated);
 
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =

@@ -8,16 +8,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +56,7 @@ import org.muster.store.HoldCause;
 import org.muster.store.HotCopy;
 import org.muster.store.LogBatch;
 import org.muster.store.Remark;
+import org.muster.store.Retention;
 import org.muster.store.SampleRows;
 import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
@@ -384,13 +392,32 @@ class RemovalHistoriesTest {
   }
 
   @Test
+  void soDoesOneFromAFeed() throws Exception {
+    BlocklistFeed feed = new BlocklistFeed(URI.create("http://localhost/"), Duration.ZERO, top);
+    List<Path> files = List.of(feed.copy());
+    MoreFiles.createParentDirectories(feed.copy());
+    withdrawnByTheLastRelease(Files.writeString(feed.copy(), "::1\n"));
+    long inForce = store.head().blocklistSequence();
+    for (int start = 0; start < 2; start++) {
+      BlocklistLoader loader = new BlocklistLoader(files, store, new SourceStatus("lists"));
+      loader.use(files, List.of(feed));
+      loader.step();
+      loader.step();
+      assertThat(store.head().blocklistSequence()).isEqualTo(inForce);
+    }
+  }
+
+  @Test
   void butAnotherInItsFileIsLoaded() throws Exception {
     assertThat(loads(Files.writeString(listWithdrawnByTheLastRelease("::1"), "::3\n"))).isTrue();
   }
 
   private Path listWithdrawnByTheLastRelease(String network) throws Exception {
+    return withdrawnByTheLastRelease(Files.writeString(top.resolve("former list"), network + "\n"));
+  }
+
+  private Path withdrawnByTheLastRelease(Path file) throws Exception {
     loadsList("::2");
-    Path file = Files.writeString(top.resolve("list"), network + "\n");
     loads(file);
     long batch = store.head().blocklistSequence();
     store.withdraw(Withdrawal.ofBatches(List.of(batch)));
@@ -458,9 +485,9 @@ class RemovalHistoriesTest {
       goBackTo(copy(each), Set.of());
       follow(LogFormat.JSONL);
       assertThat(SampleRows.count(store, Table.FLOWS)).isOne();
-      assertThat(store.head().heldRecords()).isZero();
+      assertThat(store.head().heldRecords()).isEqualTo(each.equals(backup) ? 1 : 0);
       new Importer(LogFormat.JSONL, new LocalSite(store), _ -> {}).read(live, options);
-      assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(2);
+      assertThat(SampleRows.count(store, Table.FLOWS) + store.head().heldRecords()).isEqualTo(2);
     }
   }
 
@@ -665,6 +692,37 @@ class RemovalHistoriesTest {
     store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
     take(Step.IMPORT);
     assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, IMPORT", "true, LOSE_DISK", "false, LOSE_DISK"})
+  void anErasureReachesWhatHadBeenDroppedBeforeIt(boolean bySize, Step then) throws Exception {
+    if (bySize) {
+      store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
+    } else {
+      new Retention(store, Duration.ZERO, OptionalLong.empty()).apply(System.currentTimeMillis());
+    }
+    assertThat(FirewallLog.stored(store)).isEmpty();
+    take(Step.WRITE);
+    take(Step.ERASE);
+    take(then);
+    take(Step.WRITE);
+    take(Step.IMPORT);
+    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+    assertThat(store.head().heldRecords()).isEqualTo(4);
+  }
+
+  @Test
+  void butNotALaterLineThatHasItsFilesDate() throws Exception {
+    store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
+    erase();
+    Instant date = Instant.ofEpochSecond(1_799_000_060);
+    Path file = top.resolve("later.log");
+    Files.writeString(file, FirewallLog.line("gate", 60, 60).replace("SRC=::1", "SRC=::7"));
+    Files.setLastModifiedTime(file, FileTime.from(date));
+    new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {})
+        .read(file, new LineOptions(Clock.fixed(date, ZoneOffset.UTC), null));
+    assertThat(FirewallLog.stored(store)).containsExactly(60);
   }
 
   @Test
