@@ -14,7 +14,7 @@
 **Fix.**
 
 - An operator's drop is now an entry of the journal. It names the held records, and bars their followed lines in the same values. A suspected copy gets no bar, which would fit its original.
-- 0.2.0 deleted a withdrawn list's entries. If the list's files are unchanged, their loader reads them again for the bar. A feed's copy was missed at first, since 0.2.0 described it in another way (`soDoesOneFromAFeed`).
+- 0.2.0 deleted a withdrawn list's entries. If the list's files are unchanged, their loader reads them again for the bar.
 - An imported record that states no time is held as `possibly_erased` if its address was erased without hashes of its rows.
 
 **Test.** In `RemovalHistoriesTest`, `droppedRecordsAreNotReleasedFromABackupThatStillHoldsThem`, `droppedLinesStayOutWhenTheirFileIsReadAgain` and `aBlocklistThatTheLastReleaseWithdrewStaysOut`.
@@ -29,4 +29,6 @@ New raw sFlow of an address that 0.2.0 erased is held too, until retention has p
   `unhashedLinesThatTheLastReleaseWithdrewStayOut` is expected to fail.
 - A withdrawn list is loaded again if its file is rewritten before the upgrade's first start, as 0.2.0 itself would have done. It then looks like a corrected list.
   `andIfItsFileWasRewrittenBeforeTheUpgrade` is expected to fail.
+- A withdrawn list from a `url` is loaded again at the upgrade's first start, since its copy is now described by its content. Comparing its attributes too was tried, and failed on a real upgrade, which gives the copy another name and ctime.
+  `soDoesOneFromAFeed` is expected to fail.
 - What 0.2.0 dropped is held again after the restore of a backup that holds it.

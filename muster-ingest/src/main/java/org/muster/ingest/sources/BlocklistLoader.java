@@ -124,9 +124,6 @@ final class BlocklistLoader {
     }
     List<Path> ofStep = files;
     String version = versions.of(ofStep);
-    if (lacksBar && loaded.equals(versions.formerOf(ofStep))) {
-      loaded = version;
-    }
     boolean stable = version.equals(seen);
     seen = version;
     if (version.equals(refused)) {

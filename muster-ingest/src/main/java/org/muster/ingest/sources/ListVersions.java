@@ -26,15 +26,6 @@ final class ListVersions {
 
   /** Returns a line for each file, which ends in its size. */
   String of(List<Path> files) throws IOException {
-    return describe(files, copies);
-  }
-
-  /** Release 0.2.0 described a feed's copy like any other file. */
-  String formerOf(List<Path> files) throws IOException {
-    return describe(files, List.of());
-  }
-
-  private String describe(List<Path> files, List<Path> byContent) throws IOException {
     StringBuilder version = new StringBuilder();
     for (Path file : files) {
       // Some tools give every file one time of last change, but none can set the ctime.
@@ -43,10 +34,7 @@ final class ListVersions {
               .values()
               .toString();
       version.append(
-          file
-              + " "
-              + (byContent.contains(file) ? contentOf(file, attributes) : attributes)
-              + "\n");
+          file + " " + (copies.contains(file) ? contentOf(file, attributes) : attributes) + "\n");
     }
     return version.toString();
   }
