@@ -29,4 +29,6 @@ New raw sFlow of an address that 0.2.0 erased is held too, until retention has p
   `unhashedLinesThatTheLastReleaseWithdrewStayOut` is expected to fail.
 - A withdrawn list is loaded again if its file is rewritten before the upgrade's first start, as 0.2.0 itself would have done. It then looks like a corrected list.
   `andIfItsFileWasRewrittenBeforeTheUpgrade` is expected to fail.
+- A withdrawn list from a `url` is loaded again at the upgrade's first start, since its copy is now described by its content. Comparing its attributes too was tried, and failed on a real upgrade, which gives the copy another name and ctime.
+  `soDoesOneFromAFeed` is expected to fail.
 - What 0.2.0 dropped is held again after the restore of a backup that holds it.
