@@ -6,7 +6,7 @@
 
 **Cause.** A refused tick went neither into the backlog nor among the past ticks.
 
-**Fix.** It is remembered as a past tick that lacked everything, so it is asked again once another is answered, or reported as `skipped` if it has been forgotten by then. In the backlog, it would have held up the present after each outage.
+**Fix.** It is remembered as a past tick that lacked everything, so it is asked again once another is answered, or reported as `skipped` if it has been forgotten by then. In the backlog, it would have held up the present after each outage. At first it [held up late news](refused-tick-held-up-the-others.md) instead.
 
 **Test.** `StandingQuestionTest.refusedTicksAreAskedAgainOnceOneIsAnswered` and `refusedTicksThatAreNoLongerRememberedAreReportedAsSkipped`.
 
