@@ -58,8 +58,8 @@ final class PastTicks {
   /** The ticks from this time on are to be asked again. */
   private long doubtedFrom = Long.MAX_VALUE;
 
-  /** The last batch of each site that has told nothing. */
-  private final Map<String, Long> untoldBatches = new HashMap<>();
+  /** Each site's last batch. Under another root, any site may come to tell nothing. */
+  private final Map<String, Long> lastBatches = new HashMap<>();
 
   /** The ticks that may lack such a site's records, in the order in which they are to be asked. */
   private final LinkedHashSet<Long> unsure = new LinkedHashSet<>();
@@ -115,13 +115,16 @@ final class PastTicks {
     if (byAsOf.ceilingKey(doubtedFrom) == null) {
       doubtedFrom = Long.MAX_VALUE;
     }
-    noteUntoldBatches(answer.manifest().covered());
+    boolean mayHaveBeenTold =
+        noteBatches(answer.manifest().covered()) || byAsOf.higherKey(earlier) != null;
     note(asOf, Math.min(earlier, asOf - 1), answer, groups);
     forgetOldest();
     Set<String> missing = new HashSet<>(ReportedRows.missingFrom(answer));
     if (answer.manifest().covered().stream().allMatch(site -> site.lateRecords() == null)) {
       missing.add(WORD_OF_SITES);
-      awaySince.merge(WORD_OF_SITES, earlier, Math::min);
+      if (mayHaveBeenTold) {
+        awaySince.merge(WORD_OF_SITES, earlier, Math::min);
+      }
     }
     Map<String, Long> returned = Maps.filterKeys(awaySince, site -> !missing.contains(site));
     long leftAt = returned.values().stream().reduce(asOf, Math::min);
@@ -151,19 +154,19 @@ final class PastTicks {
     return toldUntil != 0;
   }
 
-  private void noteUntoldBatches(List<Answer.Covered> sites) {
+  /** Returns whether a site that tells nothing may have stored anything. */
+  private boolean noteBatches(List<Answer.Covered> sites) {
     boolean hasAnyStored = false;
     for (Answer.Covered site : sites) {
-      if (site.lateRecords() != null || byAsOf.isEmpty()) {
-        untoldBatches.remove(site.site());
-      } else {
-        Long before = untoldBatches.put(site.site(), site.sequence());
-        hasAnyStored |= before == null || before != site.sequence();
+      if (!byAsOf.isEmpty()) {
+        Long before = lastBatches.put(site.site(), site.sequence());
+        hasAnyStored |= site.lateRecords() == null && (before == null || before != site.sequence());
       }
     }
     if (hasAnyStored) {
       unsure.addAll(byAsOf.keySet());
     }
+    return hasAnyStored;
   }
 
   /**

@@ -79,6 +79,7 @@ class StandingQuestionTest {
     final List<Long> lateRecords = new ArrayList<>();
     String[] missing = {};
     boolean hasOldRoot;
+    long batch;
 
     /** The last batch of a site that tells of no late records; 0 if there is no such site. */
     long oldSitesBatch;
@@ -123,7 +124,11 @@ class StandingQuestionTest {
     private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
       ArrayNode spans =
-          covered.addObject().put("site", "here").putArray(hasOldRoot ? "dropped" : "late_records");
+          covered
+              .addObject()
+              .put("site", "here")
+              .put("sequence", batch)
+              .putArray(hasOldRoot ? "dropped" : "late_records");
       if (ticks.getLast().earlierMillis() != 0) {
         lateRecords.forEach(
             time ->
@@ -722,6 +727,24 @@ class StandingQuestionTest {
     pass(2);
 
     assertThat(pact.ticks.getLast().earlierMillis()).isEqualTo(told);
+  }
+
+  @Test
+  void anOldRootHasTicksAskedAgainOnlyOnceSomethingIsStored() throws Exception {
+    pass(2);
+    pact.hasOldRoot = true;
+    passAndCatchUp(70);
+    pact.hasOldRoot = false;
+    passAndCatchUp(2);
+    assertThat(values("type")).isEmpty();
+    assertThat(pact.asOfs).hasSize(74);
+
+    restart();
+    pact.hasOldRoot = true;
+    pact.batch++;
+    pact.rowsAsOf.put(now - 50 * MINUTE, SCAN);
+    passAndCatchUp(1);
+    assertThat(values("type")).containsOnlyOnce("rows");
   }
 
   @Test
