@@ -861,8 +861,35 @@ class PostgresServerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ts = ANY ($1)                           | 13
+          ts <> ALL ($1::timestamptz[])           | 13
+          ts = ANY ($1) OR ts < ANY ($1)          | 13
+          ts IN (SELECT unnest($1::timestamptz[])) | 13
+          ts = ANY ($1::timestamp[])              | 14
+          ts::timestamp = ANY ($1)                | 14
+          """)
+  void offsetsCountInAnArrayWhereTheyDoInASingleTime(String condition, int hour) throws Exception {
+    String sql = "SELECT count(*) FROM flows WHERE " + condition;
+    executeWithUntyped(sql, "{\"2027-01-04 14:00+01\", 2027-01-05T09:00}");
+    String plain = sql.replace("$1", "'{2027-01-04T%d:00,2027-01-05T09:00}'".formatted(hour));
+
+    assertThat(new Planner().plan(pact.asked.getLast().sql(), Instant.EPOCH))
+        .isEqualTo(new Planner().plan(plain, Instant.EPOCH));
+  }
+
   @Test
-  @ExpectedFailure("ordinary-parameters-were-rejected")
+  void anArrayOfTextsKeepsWhatLooksLikeAnOffset() throws IOException {
+    executeWithUntyped("SELECT 1 FROM flows WHERE site = ANY ($1)", "{2027-01-04T14:00+01,NULL}");
+    assertThat(pact.asked.getLast().sql())
+        .containsIgnoringWhitespaces("ANY ('{2027-01-04T14:00+01,NULL}')");
+  }
+
+  @Test
   void aShortArrayOfTimesMayHaveOffsets() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       client.send('P', "\0SELECT 1 FROM flows WHERE ts = ANY ($1)\0\0\0");

@@ -28,7 +28,11 @@ final class ParameterTyping {
   private final List<@Nullable String> texts;
   private final Multiset<Integer> uses = HashMultiset.create();
 
-  ParameterTyping(SqlText statement, List<Integer> oids, List<@Nullable String> texts) {
+  ParameterTyping(SqlText statement, List<Integer> oids, List<@Nullable String> texts)
+      throws SqlError {
+    // The planner reads a value at each use, so it must not be given more than a statement can
+    // hold.
+    SqlText.checkLength(statement.boundLength(texts.stream().map(String::valueOf).toList()));
     this.oids = new ArrayList<>(oids);
     this.texts = new ArrayList<>(texts);
     SqlText.Edit edit = statement.edit();
@@ -61,14 +65,12 @@ final class ParameterTyping {
         open.put(number, withoutOffset(number));
         literals.add("$" + number);
       } else {
-        Optional<String> text =
-            oid == ValueType.TIMESTAMP.oid() ? withoutOffset(number) : text(number);
+        boolean isLocal =
+            oid == ValueType.TIMESTAMP.oid() || oid == ValueType.TIMESTAMP_ARRAY.oid();
+        Optional<String> text = isLocal ? withoutOffset(number) : text(number);
         literals.add(ParameterLiterals.of(oid, text.orElse(null)));
       }
     }
-    // The planner reads a value at each use, so it must not be given more than a statement can
-    // hold.
-    SqlText.checkLength(statement.boundLength(texts.stream().map(String::valueOf).toList()));
     Map<Integer, SqlType> types =
         open.isEmpty() ? Map.of() : interpreter.parameterTypes(with(literals), lists, open);
     for (int number : open.keySet()) {
@@ -78,17 +80,18 @@ final class ParameterTyping {
   }
 
   private String literal(int number, SqlType type) {
-    boolean isLocal = type.equals(SqlType.LOCAL_TIMESTAMP);
+    SqlType scalar = Objects.requireNonNullElse(type.element(), type);
+    boolean isLocal = scalar.equals(SqlType.LOCAL_TIMESTAMP);
     String literal =
         (isLocal ? withoutOffset(number) : text(number)).map(SqlText::quote).orElse("NULL");
     // This port calls the tables' times timestamptz, so beside them an offset counts.
-    if (type.isTimestamp() && !isLocal && hasOffset(number)) {
+    if (scalar.isTimestamp() && !isLocal && hasOffset(number)) {
+      String brackets = type.element() == null ? "" : "[]";
       // The type decides which way AT TIME ZONE converts, so the client's zone must not change it.
-      return ParameterLiterals.cast(literal, "timestamptz")
-          + (type.equals(SqlType.TIMESTAMP) ? "::timestamp" : "");
+      return ParameterLiterals.cast(literal, "timestamptz" + brackets)
+          + (scalar.equals(SqlType.TIMESTAMP) ? "::timestamp" + brackets : "");
     }
-    if (!isRepeated(number)
-        || Objects.requireNonNullElse(type.element(), type).equals(SqlType.TEXT)) {
+    if (!isRepeated(number) || scalar.equals(SqlType.TEXT)) {
       return literal;
     }
     return ParameterLiterals.cast(literal, type.toString());
@@ -104,7 +107,7 @@ final class ParameterTyping {
   }
 
   private boolean hasOffset(int number) {
-    return text(number).filter(TimeOffsets::hasOffset).isPresent();
+    return uses.contains(number) && text(number).filter(TimeOffsets::hasOffset).isPresent();
   }
 
   private Optional<String> withoutOffset(int number) {
