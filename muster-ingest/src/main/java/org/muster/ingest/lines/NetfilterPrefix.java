@@ -153,7 +153,7 @@ record NetfilterPrefix(String rule) {
         : rest;
   }
 
-  private static boolean beginsAPrefix(String word) {
+  static boolean beginsAPrefix(String word) {
     return verdictOf(Ascii.toLowerCase(word)).isPresent()
         || (word.equals(Ascii.toUpperCase(word))
             && new NetfilterPrefix(word).verdict().isPresent());

@@ -1,6 +1,9 @@
 package org.muster.ingest.lines;
 
+import static com.google.common.base.Strings.nullToEmpty;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -24,40 +27,67 @@ final class SyslogTime {
   private static final String TIME = "\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?";
 
   private static final String OFFSET = "[-+]\\d\\d(?::?\\d\\d)?+(?!\\d)";
-  private static final String YEAR = "(?:19|20)\\d\\d";
+  private static final String YEAR = "(?:19|20)\\d\\d(?=\\s|:(?![\\p{XDigit}:]*:))";
   private static final String PLAIN_ZONE =
-      "(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?)?|" + OFFSET + ")(?=[:,\\s])";
-
-  /** A word before one of these is no host's name. */
-  private static final String MORE_OF_A_HEADER =
-      " (?:%s|(?:[A-Z]{3,5} )?%s |[\\w.-]{1,255}+ (?:kernel:|filterlog[:\\[]|(?:: )?%%))"
-          .formatted(PLAIN_ZONE, YEAR);
-
-  /** What may follow the seconds. A year or Cisco's punctuation tells a zone from a host's name. */
-  private static final String ZONE =
-      "(?::\\d{3,9}+(?=[-+ ]))?(?<attached>Z\\b|"
+      "(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?| [-+]\\d(?!:\\d))?|(?:[A-Z]{3,5} )?"
           + OFFSET
-          + ")?(?: ?(?:(?<half>[AP]M|[ap]m)(?="
-          + MORE_OF_A_HEADER
-          + ")))?(?= ?(?<halfOrHost>[AP]M)[:\\s]|)"
-          + "(?: (?=[-+A-Z])(?<zone>"
-          + PLAIN_ZONE
-          + "|(?:"
-          + ZoneNames.PATTERN
-          + ")(?=:| \\S{1,255}+ : %| "
-          + YEAR
-          + " )))?";
+          + ")(?=[:,\\s])";
 
-  private static final String UNREAD_OFFSET = "(?=(?<unread> ?[-+]\\d)|)";
+  /** A facility or a severity, which some daemons write after the host. */
+  private static final String LEVEL =
+      "(?i:(?:kern|user|daemon|auth|authpriv|syslog|local\\d)\\.?)?"
+          + "(?i:emerg|alert|crit|err|error|warn|warning|notice|info|debug)?";
+
+  /** The next word, unless it is one that follows a host: a level, a tag or a relayed date. */
+  private static final String HOST =
+      " (?!(?:"
+          + LEVEL
+          + "|kernel|filterlog|[ap]m|[AP]M|-|\\d{4}-\\d\\d-\\d\\d) |(?:"
+          + WEEKDAY
+          + ")?[A-Z][a-z]{2} {1,2}\\d)[\\w.-]{1,255}+ ";
+
+  /** An address may follow a host's name, so it does not show that the word before it is none. */
+  private static final String HOST_AND_TAG =
+      "(?! [\\d.]++ )"
+          + HOST
+          + "(?:"
+          + LEVEL
+          + " )?(?:(?:kernel|klogd|ulogd2?|filterlog)[:\\[]|firewall,|(?:: )?%)";
+
+  /** AM or PM, where its spelling or what follows shows that it is no host's name. */
+  private static final String HALF =
+      "(?<half>[\\u00a0\\u202f]?(?i:[ap]m)\\b,?|\\h?(?i:[ap]\\.\\h?m\\.,?|[ap]m,)(?=[:\\s])"
+          + "| (?:[AP]M|[ap]m)(?= %s| (?:[A-Z]\\w{2,4} )?%s| (?:%s)[: ]|%s))"
+              .formatted(PLAIN_ZONE, YEAR, ZoneNames.ANY, HOST_AND_TAG);
+
+  /** An abbreviation where {@code date} writes it: in a time with a weekday, before the year. */
+  private static final String ZONE_OF_DATE =
+      "[A-Z]\\w[A-Z]{1,3}(?= %s)(?<=%s\\w{3} {1,2}\\d{1,2} \\d\\d:.{9,27})"
+          .formatted(YEAR, WEEKDAY);
+
+  /** A year or Cisco's punctuation tells a zone from a host's name. Go states the zone twice. */
+  private static final String ZONES =
+      "(?<zones>(?: (?=[-+A-Z])(?:%s|(?:%s)(?=:| \\S{1,255}+ : %%| %s)|%s)){0,2})"
+          .formatted(PLAIN_ZONE, ZoneNames.COMMON, YEAR, ZONE_OF_DATE);
+
+  private static final String AFTER_SECONDS =
+      "(?:[:,]\\d{3,9}+(?=[-+ ]))?(?:(?<attached>Z\\b|" + OFFSET + ")|" + HALF + ")?";
+
+  /** What follows a time and may be part of it, though it may as well be the host's name. */
+  private static final String DOUBTFUL =
+      "(?=(?<unread> ?[-+]\\d)| (?=[A-Zap])(?<word>[AP]M|[ap]m|%s)(?:(?<next>%s)|[:\\s])|)"
+          .formatted(ZoneNames.ANY, HOST);
 
   private static final Pattern ISO =
       Pattern.compile(
           PRIORITY
               + "(?<time>\\d{4}-\\d\\d-\\d\\d[T ]"
               + TIME
-              + "(?:,\\d{1,9})?(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)"
-              + ZONE
-              + UNREAD_OFFSET);
+              + "(?:,\\d{1,9})?)(?:(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)|"
+              + AFTER_SECONDS
+              + ")"
+              + ZONES
+              + DOUBTFUL);
 
   /** Cisco puts a year before the time. OpenWrt begins with the weekday, and ends in the year. */
   private static final Pattern TRADITIONAL =
@@ -69,13 +99,16 @@ final class SyslogTime {
               + "(?<time>"
               + TIME
               + ")"
-              + ZONE
+              + AFTER_SECONDS
+              + ZONES
               + "(?: (?<lastYear>"
               + YEAR
-              + ")(?= |:(?![\\p{XDigit}:]*:))(?: (?<lastZone>"
+              + ")(?<lastZones>(?: "
               + PLAIN_ZONE
-              + "))?)?"
-              + UNREAD_OFFSET);
+              + "){0,2}))?"
+              + DOUBTFUL);
+
+  private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
   /** A time of day that is no part of an address, or a Unix time that is no part of a name. */
   private static final Pattern ANY_TIME =
@@ -95,11 +128,12 @@ final class SyslogTime {
   /** The words of a header that are no time: names, addresses, an uptime and Cisco's counter. */
   private static final Pattern TIMELESS =
       Pattern.compile(
-          "(?<!\\S)(?:[\\[(]?\\d*+[A-Za-z]\\S*+|[\\d._-]++[A-Za-z][\\w.-]*+:?|\\d++:)(?!\\S)"
+          "(?<!\\S)(?:(?:\\[|\\(\"?|\\d{12},)?\\d*+[A-Za-z]\\S*+|[\\d._-]++[A-Za-z][\\w.-]*+:?"
+              + "|\\d++:|(?:\\d{1,3}-){3}\\d{1,3})(?!\\S)"
               + "|(?:\\d{1,3}\\.){3}\\d{1,3}(?::\\d++)?|\\S*::\\S*+|(?:\\p{XDigit}++:){5}\\S++"
-              + "|\\[ *+\\d++\\.\\d++]");
+              + "|\\[ *+\\d++\\.\\d++(?: < *+\\d++\\.\\d++>)?]");
 
-  private static final Pattern ONLY_A_HOST = Pattern.compile(" *+[\\w.-]++:? *+");
+  private static final Pattern ONLY_A_HOST = Pattern.compile(" *+[\\w.-]++ ?:? *+" + LEVEL + " *+");
   private static final Pattern TWO_NUMBERS = Pattern.compile("\\d\\D++\\d");
 
   /** A line that is sent at once is no further than this from the time that it states. */
@@ -126,8 +160,12 @@ final class SyslogTime {
   long millis(String line, int message, ParsedRecord parsed) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
+      String offset = iso.group("offset");
+      if (offset != null) {
+        return ofField(iso.group("time").replace(',', '.') + offset, null, parsed);
+      }
       String time = in24Hours(iso, "2000-01-01T".length(), parsed);
-      return ofField(time.replace(',', '.'), zoneOf(iso, null), parsed);
+      return TimeValues.millis(time.replace(',', '.'), local -> place(local, iso, "", parsed));
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
@@ -136,15 +174,15 @@ final class SyslogTime {
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
-    String zone = zoneOf(traditional, traditional.group("lastZone"));
     String year = traditional.group(traditional.group("year") == null ? "lastYear" : "year");
     try {
       int month = MONTHS.indexOf(traditional.group("month")) + 1;
       MonthDay day = MonthDay.of(month, Integer.parseInt(traditional.group("day")));
       LocalTime time = timeOfDay(in24Hours(traditional, 0, parsed));
-      return inZone(
+      return place(
           year == null ? inLatestYear(day, time) : day.atYear(Integer.parseInt(year)).atTime(time),
-          zone,
+          traditional,
+          nullToEmpty(traditional.group("lastZones")),
           parsed);
     } catch (DateTimeException e) {
       throw new MalformedException(
@@ -152,13 +190,66 @@ final class SyslogTime {
     }
   }
 
-  private static @Nullable String zoneOf(Matcher header, @Nullable String otherwise) {
-    if (header.group("unread") != null) {
-      throw new MalformedException(
-          DropReason.BAD_VALUE, "the offset after '" + header.group() + "' cannot be read");
+  /** Places a time in the zone that its header states. An offset outweighs a name. */
+  private long place(LocalDateTime local, Matcher header, String lastZones, ParsedRecord parsed) {
+    List<String> zones =
+        WORDS.splitToList(
+            nullToEmpty(header.group("attached")) + header.group("zones") + lastZones);
+    ZoneId given = options.clock().getZone();
+    ZoneId offset = null;
+    for (String zone : zones) {
+      if (zone.equals("Z") || !Ascii.isUpperCase(zone.charAt(0))) {
+        ZoneId stated = ZoneNames.zone(zone, local, given);
+        if (offset == null) {
+          offset = stated;
+        } else if (!offset.equals(stated)) {
+          parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+        }
+      }
     }
-    String zone = header.group(header.group("attached") == null ? "zone" : "attached");
-    return zone == null ? otherwise : zone;
+    if (offset != null) {
+      return localTimes.millis(local.atZone(offset), parsed);
+    }
+    if (header.group("unread") != null) {
+      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    }
+    String name = zones.isEmpty() ? doubtfulWord(header) : zones.getFirst();
+    if (name == null || isAHalf(name)) {
+      return inZone(local, null, parsed);
+    }
+    if (zones.isEmpty() && ZoneNames.fits(name, local, given)) {
+      return inZone(local, null, parsed);
+    }
+    if (zones.isEmpty() || ZoneNames.isUnknown(name)) {
+      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+      return inZone(local, ZoneNames.hasAUsualMeaning(name) ? name : null, parsed);
+    }
+    return inZone(local, name, parsed);
+  }
+
+  /** Returns the word after a time, if it may be either part of that or the host's name. */
+  private static @Nullable String doubtfulWord(Matcher header) {
+    String word = header.group("word");
+    if (word == null || word.equals("AM") || word.equals("PM")) {
+      return word;
+    }
+    String next = nullToEmpty(header.group("next")).strip();
+    return next.isEmpty() || next.equals(word) || NetfilterPrefix.beginsAPrefix(next) ? null : word;
+  }
+
+  /** AM or PM comes before any zone, so after one it is the host's name. */
+  private static @Nullable String doubtfulHalf(Matcher header) {
+    String word = doubtfulWord(header);
+    return word != null
+            && isAHalf(word)
+            && header.group("attached") == null
+            && header.start("zones") == header.end()
+        ? word
+        : null;
+  }
+
+  private static boolean isAHalf(String word) {
+    return Ascii.equalsIgnoreCase(word, "AM") || Ascii.equalsIgnoreCase(word, "PM");
   }
 
   /**
@@ -167,12 +258,12 @@ final class SyslogTime {
   private static String in24Hours(Matcher header, int at, ParsedRecord parsed) {
     String time = header.group("time");
     boolean mayBeAHost = header.group("half") == null;
-    String half = header.group(mayBeAHost ? "halfOrHost" : "half");
+    String half = mayBeAHost ? doubtfulHalf(header) : header.group("half");
     int stated = Integer.parseInt(time, at, at + 2, 10);
     if (half == null || stated == 0 || stated > 12) {
       return time;
     }
-    int hour = stated % 12 + (Ascii.equalsIgnoreCase(half, "PM") ? 12 : 0);
+    int hour = stated % 12 + (Ascii.toUpperCase(half).contains("P") ? 12 : 0);
     if (mayBeAHost && hour != stated) {
       parsed.doubt(HoldCause.UNKNOWN_TIME, "");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,11 @@ class OtherTimeFormsTest {
           NETFILTER | <189>104543: 3com-104 @
           NETFILTER | <4>1 - fw kernel 1045 - - @
           NETFILTER | 1045 DROP rule: IN=eth0 OUT= SRC=::1 DST=::2 PROTO=TCP SPT=9 DPT=1
+          NETFILTER | <4>10-0-0-1 kern.warn @
+          NETFILTER | <4>5506-1 : @
+          NETFILTER | <4>("U7PG2,802aa8123456,v4.3.28") @
+          NETFILTER | <4>245012345678,UAP-6.5.28+14491: @
+          NETFILTER | [ 1045.431234 <    0.000120>] fw @
           NETFILTER | 2001.0101.1230 @
           NETFILTER | <4>2001:db8::10:20:30 @
           NETFILTER | <4>fw 2027-01-09T12:45:43Z @
@@ -109,6 +115,31 @@ class OtherTimeFormsTest {
           Fri Jan  8 16:01:01 CET 2027 fw       | 15:01:01
           2027-01-08T16:01:01:000+01:00 fw      | 15:01:01
           2027-01-08 16:01:01 +0100, fw         | 15:01:01
+          2027-01-08 12:01:01 -0300 -03 fw      | 15:01:01
+          2027-01-08 15:01:01 +0000 +0000 fw    | 15:01:01
+          2027-01-08 15:01:01 UTC +0000 fw      | 15:01:01
+          2027-01-08 16:01:01 GMT +01:00 fw     | 15:01:01
+          2027-01-08 16:01:01 UTC +1 fw         | 15:01:01
+          2027-01-08 16:01:01 CET +0100 fw      | 15:01:01
+          Fri Jan  8 23:01:01 2027 +0800 +08 fw | 15:01:01
+          Jan  8 20:01:01,000 +0500 fw          | 15:01:01
+          Jan  8 03:01:01pm                     | 15:01:01
+          Jan  8 03:01:01 p.m. fw               | 15:01:01
+          Jan  8 03:01:01 PM, fw                | 15:01:01
+          Jan  8 03:01:01\u202fPM fw            | 15:01:01
+          Jan  8 03:01:01 pm fw ulogd[1]:       | 15:01:01
+          Jan  8 03:01:01 pm fw kern.warn       | 15:01:01
+          Fri Jan  8 16:01:01 CET 2027: fw      | 15:01:01
+          Fri Jan  8 05:01:01 PM SAST 2027 fw   | 15:01:01
+          Fri Jan  8 23:01:01 AWST 2027 fw      | 15:01:01
+          Fri Jan  8 05:01:01 HST 2027 fw       | 15:01:01
+          Jan  8 15:01:01 WEST:                 | 15:01:01
+          Jan  8 15:01:01 CORE 2001:            | 15:01:01
+          2027-01-08T03:01:01+00:00 pm fw       | 03:01:01
+          <4>1 2027-01-08T03:01:01Z PM          | 03:01:01
+          Fri Jan  8 03:01:01 2027 PM           | 03:01:01
+          Jan  8 03:01:01 pm kern.warn          | 03:01:01
+          Jan  8 03:01:01 pm pm                 | 03:01:01
           """)
   void whatFollowsTheSecondsIsRead(String header, String time) {
     assertThat(parse(LogFormat.NETFILTER, header + " @").rows)
@@ -125,6 +156,43 @@ class OtherTimeFormsTest {
         .accept(line.replace("@", PACKET), () -> "", found);
     assertThat(found.rows).isEmpty();
     assertThat(found.held.size() + found.problems.size()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-08 12:01:01 -0300 +03 fw @",
+        "2027-01-08 16:01:01 CET fw @",
+        "2027-01-08 09:01:01 CST fw @",
+        "Fri Jan  8 16:01:01 2027 CET fw @",
+        "Fri Jan  8 12:01:01 BRT 2027 fw @",
+        "Jan  8 03:01:01 pm 192.0.2.1 @",
+        "Jan  8 20:01:01 +5 fw @"
+      })
+  void aHeaderWithTwoMeaningsIsHeld(String line) {
+    RowList parsed = parse(LogFormat.NETFILTER, line);
+    assertThat(parsed.rows).isEmpty();
+    assertThat(parsed.remarks).singleElement().isInstanceOf(HeldRecord.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Wed Jan  8 22:01:01 WIB 2025 fw | UTC
+          Wed Jan  8 10:01:01 CST 2025 fw | America/Havana
+          2025-01-08 17:01:01 SAST fw     | Africa/Johannesburg
+          2025-01-08 16:01:01 CET fw      | +01:00
+          """)
+  void anAbbreviationIsReadWithItsYearAndTheSourcesZone(String header, ZoneId zone) {
+    Findings found = new Findings();
+    LogFormat.NETFILTER
+        .newParser("", new LineOptions(Clock.fixed(NOW, zone), null))
+        .accept(header + " " + PACKET, () -> "", found);
+    assertThat(found.rows)
+        .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
+        .containsExactly(Instant.parse("2025-01-08T15:01:01Z"));
   }
 
   @Test
