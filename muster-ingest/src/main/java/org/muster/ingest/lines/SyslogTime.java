@@ -28,10 +28,21 @@ final class SyslogTime {
 
   private static final String OFFSET = "[-+]\\d\\d(?::?\\d\\d)?+(?!\\d)";
   private static final String YEAR = "(?:19|20)\\d\\d(?=\\s|:(?![\\p{XDigit}:]*:))";
+  private static final String ABBREVIATION = "(?:[A-Z]{3,5}|ChST)";
   private static final String PLAIN_ZONE =
-      "(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?| [-+]\\d(?!:\\d))?|(?:[A-Z]{3,5} )?"
+      "(?:(?:UTC|GMT)(?:[-+]\\d{1,2}(?::?\\d\\d)?| [-+]\\d(?!:\\d))?|(?:"
+          + ABBREVIATION
+          + " )?"
           + OFFSET
           + ")(?=[:,\\s])";
+
+  /** The year as {@code date} writes it: last, in a time that begins with a weekday. */
+  private static final String BEFORE_YEAR_OF_DATE =
+      "(?= %s)(?<=%s\\w{3} {1,2}\\d{1,2} \\d\\d:.{8,27})".formatted(YEAR, WEEKDAY);
+
+  /** A host may be followed by Cisco's counter, or by a relayed date that begins with its year. */
+  private static final String BEFORE_A_YEAR =
+      "(?:(?= %s\\s(?![A-Z][a-z]{2} {1,2}\\d))|%s)".formatted(YEAR, BEFORE_YEAR_OF_DATE);
 
   /** A facility or a severity, which some daemons write after the host. */
   private static final String LEVEL =
@@ -42,13 +53,13 @@ final class SyslogTime {
   private static final String HOST =
       " (?!(?:"
           + LEVEL
-          + "|kernel|filterlog|[ap]m|[AP]M|-|\\d{4}-\\d\\d-\\d\\d) |(?:"
+          + "|kernel|filterlog|-|\\d{4}-\\d\\d-\\d\\d) |(?:"
           + WEEKDAY
-          + ")?[A-Z][a-z]{2} {1,2}\\d)[\\w.-]{1,255}+ ";
+          + ")?[A-Z][a-z]{2} {1,2}\\d)(?:[\\w.-]{1,255}+|[\\p{XDigit}:]{3,39}+(?<!:)) ";
 
-  /** An address may follow a host's name, so it does not show that the word before it is none. */
+  /** A host's name may be followed by its address or repeated, so neither of those counts. */
   private static final String HOST_AND_TAG =
-      "(?! [\\d.]++ )"
+      "(?! (?:[\\d.]++ |\\p{XDigit}*+:|(?i:[ap]m) ))"
           + HOST
           + "(?:"
           + LEVEL
@@ -57,18 +68,19 @@ final class SyslogTime {
   /** AM or PM, where its spelling or what follows shows that it is no host's name. */
   private static final String HALF =
       "(?<half>[\\u00a0\\u202f]?(?i:[ap]m)\\b,?|\\h?(?i:[ap]\\.\\h?m\\.,?|[ap]m,)(?=[:\\s])"
-          + "| (?:[AP]M|[ap]m)(?= %s| (?:[A-Z]\\w{2,4} )?%s| (?:%s)[: ]|%s))"
-              .formatted(PLAIN_ZONE, YEAR, ZoneNames.ANY, HOST_AND_TAG);
-
-  /** An abbreviation where {@code date} writes it: in a time with a weekday, before the year. */
-  private static final String ZONE_OF_DATE =
-      "[A-Z]\\w[A-Z]{1,3}(?= %s)(?<=%s\\w{3} {1,2}\\d{1,2} \\d\\d:.{9,27})"
-          .formatted(YEAR, WEEKDAY);
+          + "| (?:[AP]M|[ap]m)(?= %s|%s| %s%2$s| (?:%s)[: ]|%s))"
+              .formatted(PLAIN_ZONE, BEFORE_A_YEAR, ABBREVIATION, ZoneNames.ANY, HOST_AND_TAG);
 
   /** A year or Cisco's punctuation tells a zone from a host's name. Go states the zone twice. */
   private static final String ZONES =
-      "(?<zones>(?: (?=[-+A-Z])(?:%s|(?:%s)(?=:| \\S{1,255}+ : %%| %s)|%s)){0,2})"
-          .formatted(PLAIN_ZONE, ZoneNames.COMMON, YEAR, ZONE_OF_DATE);
+      "(?<zones>(?: (?=[-+A-Z])(?:%s|(?:%s)(?=:| \\S{1,255}+ : %%)|(?:%s)%s|%s%s)){0,2})"
+          .formatted(
+              PLAIN_ZONE,
+              ZoneNames.COMMON,
+              ZoneNames.ANY,
+              BEFORE_A_YEAR,
+              ABBREVIATION,
+              BEFORE_YEAR_OF_DATE);
 
   private static final String AFTER_SECONDS =
       "(?:[:,]\\d{3,9}+(?=[-+ ]))?(?:(?<attached>Z\\b|" + OFFSET + ")|" + HALF + ")?";
@@ -230,7 +242,10 @@ final class SyslogTime {
   /** Returns the word after a time, if it may be either part of that or the host's name. */
   private static @Nullable String doubtfulWord(Matcher header) {
     String word = header.group("word");
-    if (word == null || word.equals("AM") || word.equals("PM")) {
+    if (word == null) {
+      return null;
+    }
+    if ((word.equals("AM") || word.equals("PM")) && !header.group("time").contains("T")) {
       return word;
     }
     String next = nullToEmpty(header.group("next")).strip();

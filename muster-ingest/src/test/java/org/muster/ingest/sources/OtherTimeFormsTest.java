@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -139,6 +140,8 @@ class OtherTimeFormsTest {
           <4>1 2027-01-08T03:01:01Z PM          | 03:01:01
           Fri Jan  8 03:01:01 2027 PM           | 03:01:01
           Jan  8 03:01:01 pm kern.warn          | 03:01:01
+          2027-01-08T03:01:01 PM                | 03:01:01
+          Jan  8 03:01:01 pm 2001:              | 03:01:01
           Jan  8 03:01:01 pm pm                 | 03:01:01
           """)
   void whatFollowsTheSecondsIsRead(String header, String time) {
@@ -163,7 +166,7 @@ class OtherTimeFormsTest {
       strings = {
         "2027-01-08 12:01:01 -0300 +03 fw @",
         "2027-01-08 16:01:01 CET fw @",
-        "2027-01-08 09:01:01 CST fw @",
+        "2027-01-08 09:01:01 CST 2001:db8::1 @",
         "Fri Jan  8 16:01:01 2027 CET fw @",
         "Fri Jan  8 12:01:01 BRT 2027 fw @",
         "Jan  8 03:01:01 pm 192.0.2.1 @",
@@ -193,6 +196,14 @@ class OtherTimeFormsTest {
     assertThat(found.rows)
         .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
         .containsExactly(Instant.parse("2025-01-08T15:01:01Z"));
+  }
+
+  @Test
+  @ExpectedFailure("pm-and-offsets-were-passed-over")
+  void anUnknownZoneInTheHostsPlaceIsNotPassedOver() {
+    assertThat(parse(LogFormat.NETFILTER, "2027-01-08 12:01:01 BRT fw @").rows)
+        .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
+        .doesNotContain(Instant.parse("2027-01-08T12:01:01Z"));
   }
 
   @Test
