@@ -10,6 +10,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [A drop that was part of correcting a map barred good lines](drop-for-a-corrected-map-barred-good-lines.md)
 - [A pattern's log that was between two files at a stop lost a file with no gap](pattern-between-two-files-left-no-gap.md)
 - [A deleted file was closed while its writer still had it](deleted-file-was-closed-under-its-writer.md)
 - [The upgrade erased mapped rows that came after an erasure](upgrade-erased-later-mapped-rows.md)
@@ -140,6 +141,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A waiver of lost withdrawals covered a backup that turned up later](waiver-covered-a-later-backup.md)
+- [An erasure did not keep out the records that had been dropped before it](erasure-missed-dropped-records.md)
 - [Once its witnesses had been slow, a site told quick members too late](quick-members-were-told-too-late.md)
 - [An error of two lines replaced a short blocklist](error-of-two-lines-replaced-a-short-blocklist.md)
 - [A blocklist's range or network was read as one address](blocklist-range-was-read-as-one-address.md)
@@ -516,6 +519,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [A tick that stayed refused held up a standing question's other ticks](refused-tick-held-up-the-others.md)
+- [A new line with its file's date was held as erased](line-with-its-files-date-was-held-as-erased.md)
+- [A late record was missed if its ticks were a question's first, and had been refused](late-record-of-refused-first-ticks-was-missed.md)
+- [Under a root of 0.2.0, ticks were reported as skipped though nothing had been stored](idle-pact-was-reported-as-skipped.md)
 - [A cancelled download dialled its feed again](cancelled-download-dialled-again.md)
 - [A certificate for an RSA-PSS key was refused for the wrong reason](unsupported-key-was-blamed-on-its-file.md)
 - [A JSON body that could not be decoded got a 500 or a 507](undecodable-json-body-got-a-500.md)
