@@ -7,6 +7,7 @@
 **Cause.** Both are, byte for byte, sound records.
 
 **Fix.** A session that ends in any counter but its last is held until a longer message of its device shows that it was not cut.
+If it has no received counts, `sentpkt` is its last. Holding those too kept a whole log's sessions out of answers, as an independent reviewer's script showed.
 
 **What is open.** A table's last number without a newline is stored with a remark, and is replaced when the whole file is imported. A blocklist's last address is believed if that file has never ended in a newline.
 Holding both was tried. It kept the last row of whole tables out of answers, and the last entry of a typed list, in `ImporterTest`. Those are far commoner than cut ones, so it was not kept.

@@ -86,9 +86,10 @@ final class CutMessages {
     synchronized void judge(String line, ParsedRecord parsed) {
       int length = Utf8.encodedLength(line.substring(line.indexOf('=') + 1));
       String last = lastNumber(line);
+      boolean lacksReceivedPackets = last.equals("sentpkt") && line.contains("rcvdbyte=");
       boolean unusualEnd =
           last.equals("policyid")
-              || ((last.endsWith("byte") || last.equals("sentpkt")) && !line.endsWith("=0"))
+              || ((last.endsWith("byte") || lacksReceivedPackets) && !line.endsWith("=0"))
               || (last.equals("rcvdpkt") && line.length() >= LENGTH_OF_A_CUT_LINE);
       if (!endsInNumbers
           && ((longestIsHeld && length > longest) || (unusualEnd && length < longest))) {
