@@ -1,21 +1,24 @@
 # Captures that were imported by separate commands lost their sampling rate
 
-**Fixed.** Wrong answer. A model developer reproduced it from a lead.
+**Open.** Wrong answer. A model developer reproduced it from a lead.
 
 **How it showed.** An exporter repeats its options less often than its captures are rotated. The flows of each file without options had no `sampling`, so estimates of their bytes were too low by the rate, with no gap.
 In IPFIX they also lacked the boot time, and one was dated twelve minutes late.
 
 **Cause.** What an import had learned ended with its process.
 
-**Fix.** The site keeps each address's imported options in a bookmark, with the times and sequence numbers for which they held. `EarlierImports` gives them to a file whose port goes on from there, or lies within.
-In any other file within an hour, a flow to which they would apply is held as `missing_options`. It keeps its place in its file, so a second import knows it, and `--replace` corrects it.
-Another port's or domain's flow is held only if it names a sampler, so an unsampled neighbour is not.
+**Keeping the options at the site was tried (32275dd54), and undone.** A bookmark for each address had its imported options, with the times and sequence numbers for which they held.
+A file took them over if its port went on from there, or lay within. In any other file within an hour, flows that lacked them were held. An independent model tester of the fixes found that this gave wrong values in the place of NULL:
 
-Holding alone would have kept most of such an exporter's flows out of answers. Restoring all that a collector saves would have changed the order of a file's records, by which the site knows them.
+- Two routers had one private address, and each its own `--device`. One took the other's options over those in its own file: a rate of 10 for 1,000, and a date six days late.
+- A router stopped sampling, and so sent no more options. Each later import got its old rate of 1,000, and prolonged it.
+- In version 9, a rate was carried over a missing capture that had changed it.
+- Options from another domain or port, as IOS XE sends them, were not carried. Such a sampler's flows were all held, and `--replace` of their file did not release them.
+- Captures were imported newest first, and then again. The second run held 231 records that were stored already, and `muster held store` doubled them.
 
-**Test.** `SeparateImportsTest`.
+The device in the bookmark's name would mend the first. But a capture without options looks the same whether its router has stopped sampling or has yet to repeat them, so the second needs a guessed time limit.
+Holding alone would keep most of such an exporter's flows out of answers. Restoring all that a collector saves would change the order of a file's records, by which the site knows them.
 
-**Cost.** One request for each exporter's address, and one empty batch for each file and address that has options. A file that 0.2.0 imported without its rate is reported as having other values when it is imported again after the one before it.
+**What to do.** Import an exporter's captures by one command, oldest first. With `--replace`, that also corrects those that were imported separately.
 
-The site knows nothing of options that only 0.2.0 imported, that are over an hour away, or that come in a later command. Nor can it match a new port, or raw files that name no exporter.
-Such flows are [like any before the first options](flows-before-the-first-options-are-guessed-at.md).
+**Test.** `SeparateImportsTest` has four tests that are expected to fail. Two others show the attempt's first two faults, and pass without it.

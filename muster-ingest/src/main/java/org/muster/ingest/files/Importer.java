@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -26,7 +25,6 @@ import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.FormerLog;
-import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.ListWording;
@@ -82,9 +80,7 @@ public final class Importer implements RecordSink {
   private long doubtfulCopies;
   private boolean unterminated;
   private boolean hasGaps;
-  private boolean onlyTries;
   private boolean siteHasAList;
-  private boolean siteKeepsOptions;
   private boolean tablesLackEntries;
   private @Nullable ListEndings endings;
   private ListWording wording = new ListWording();
@@ -113,7 +109,6 @@ public final class Importer implements RecordSink {
     this.site = site;
     this.problems = problems;
     reader = new LogFiles(format, this);
-    reader.netflow().recallImports(this::recallOptions);
     lookahead = new Lookahead(format);
     about.setMayBeReworded(
         format == LogFormat.NFDUMP || (format.isTable() && format != LogFormat.AWS_VPC));
@@ -129,7 +124,6 @@ public final class Importer implements RecordSink {
 
   /** Has the site only say what it would store. The files are not compared with each other. */
   public void onlyTry() {
-    onlyTries = true;
     about.setDryRun(true);
   }
 
@@ -240,7 +234,6 @@ public final class Importer implements RecordSink {
     lateRecords.finish(false);
     doubtfulCopies += log.doubtfulCopies() + supplements.doubtfulCopies();
     totals.flush();
-    saveOptions();
     // A file that gives no row has not been imported, as its operator is told.
     if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {
       log.sendGaps(Files.getLastModifiedTime(path).toMillis());
@@ -419,31 +412,6 @@ public final class Importer implements RecordSink {
       changedRecords += former.filter(FormerLog::hasOtherTimes).isPresent() ? rows : 0;
     }
     return rows;
-  }
-
-  /** A peer of release 0.2.0 keeps none, and does not answer. */
-  private String recallOptions(String address) {
-    String name = ImportedRecords.OPTIONS_OF + address;
-    try {
-      Map<String, String> saved = site.positions(List.of(name));
-      siteKeepsOptions = saved.containsKey(name);
-      return saved.getOrDefault(name, "");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void saveOptions() throws IOException {
-    RecordBatch.Builder batch = about.clone().setLog(UUID.randomUUID().getLeastSignificantBits());
-    reader
-        .netflow()
-        .saveForImports()
-        .forEach(
-            (address, saved) -> batch.putExporters(ImportedRecords.OPTIONS_OF + address, saved));
-    // What a file shows of its exporter is true even if its replacement is refused.
-    if (siteKeepsOptions && batch.getExportersCount() > 0 && !onlyTries) {
-      site.send(batch.setDryRun(false).setReplaces(false).build());
-    }
   }
 
   private ImportedLog present() {

@@ -94,10 +94,6 @@ public final class LogFiles {
     netflow.learnFrom(other.netflow);
   }
 
-  NetflowDecoder netflow() {
-    return netflow;
-  }
-
   void nameExporter(String address) {
     exporter = address;
   }

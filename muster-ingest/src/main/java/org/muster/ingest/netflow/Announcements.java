@@ -3,9 +3,7 @@ package org.muster.ingest.netflow;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Ordering;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -96,35 +94,6 @@ final class Announcements {
   void foresee(Announcements ahead) {
     values.putAll(Maps.filterKeys(ahead.firstRates.asMap(), key -> !hasAnyRate(key.sender())));
     ahead.firstBoots.asMap().forEach(boots.asMap()::putIfAbsent);
-  }
-
-  /** Takes over what an earlier import knew of a sender when this stretch of messages began. */
-  void adopt(Sender sender, Announcements earlier, Stretch stretch) {
-    values.putAll(earlier.values.asMap());
-    if (earlier.hasAnyRate(sender)) {
-      ratesAnnounced.put(sender, runs.era());
-    }
-    Boot boot = earlier.boot(sender);
-    if (boot != null) {
-      boots.put(sender, new Boot(boot.millis(), stretch));
-    }
-  }
-
-  /** Returns what holds for a sender now. Equal options give equal messages. */
-  SavedTemplates savedOf(Sender sender) {
-    Announcements own = new Announcements(runs);
-    if (!hasOutdatedRates(sender)) {
-      own.values.putAll(Maps.filterKeys(values.asMap(), key -> key.sender().equals(sender)));
-    }
-    Boot boot = boot(sender);
-    if (boot != null && boot.millis() != 0 && sender.exporter().isIpfix()) {
-      own.boots.put(sender, boot);
-    }
-    SavedTemplates.Builder saved = SavedTemplates.newBuilder();
-    own.saveInto(saved);
-    List<SavedTemplates.Option> sorted =
-        saved.getOptionsList().stream().sorted(Ordering.usingToString()).toList();
-    return saved.clearOptions().addAllOptions(sorted).build();
   }
 
   /** Returns the narrowest of the sender's values that applies to the flow. */

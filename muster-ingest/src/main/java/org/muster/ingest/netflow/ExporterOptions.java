@@ -40,7 +40,6 @@ final class ExporterOptions {
   private final Numbering numbering;
   private final ExporterTemplates templates;
   private final FirstOptions first;
-  private final EarlierImports earlier;
   private final Consumer<String> whenSettled;
 
   /** The export time of the first flow that has awaited each subject. */
@@ -57,10 +56,8 @@ final class ExporterOptions {
       Numbering numbering,
       ExporterTemplates templates,
       FirstOptions first,
-      EarlierImports earlier,
       Consumer<String> whenSettled) {
     this.first = first;
-    this.earlier = earlier;
     this.announcements = announcements;
     this.numbering = numbering;
     this.templates = templates;
@@ -107,17 +104,6 @@ final class ExporterOptions {
     }
 
     Applied of(DataRecord flow) {
-      Applied found = announced(flow);
-      boolean lacksAnEarlierOne =
-          found.awaited() == null
-              && ((found.rate() == null && earlier.hadRate(header, flow))
-                  || (found.bootMillis() == 0
-                      && FlowTimes.needsBoot(flow, header)
-                      && earlier.hadBoot(header)));
-      return lacksAnEarlierOne ? found.awaiting(EarlierImports.SUBJECT) : found;
-    }
-
-    private Applied announced(DataRecord flow) {
       Selection selection =
           new Selection(
               flow.get(Element.SAMPLER), flow.get(Element.INPUT_INTERFACE), flow.statedRate());

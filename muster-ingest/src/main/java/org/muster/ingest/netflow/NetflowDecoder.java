@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -81,7 +80,6 @@ public final class NetflowDecoder {
   private final ExporterTemplates templates;
   private final Announcements announcements;
   private final FirstOptions first;
-  private final EarlierImports earlier;
   private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
@@ -123,7 +121,6 @@ public final class NetflowDecoder {
     runs = new Runs(collector != null);
     templates = new ExporterTemplates(runs);
     announcements = new Announcements(runs);
-    earlier = new EarlierImports(announcements);
     replies = new Replies(collector != null);
     first = new FirstOptions(collector != null, settled::add);
     numbering =
@@ -135,8 +132,7 @@ public final class NetflowDecoder {
                         ExporterOptions.bootSubject(sender), ExporterOptions.rateSubject(sender))));
     dataSets =
         new DataSets(
-            new ExporterOptions(announcements, numbering, templates, first, earlier, settled::add),
-            replies);
+            new ExporterOptions(announcements, numbering, templates, first, settled::add), replies);
     waiting = new WaitingSets(sink);
   }
 
@@ -253,20 +249,6 @@ public final class NetflowDecoder {
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
-  }
-
-  /**
-   * Lets files go on from those of earlier imports.
-   *
-   * @param saved gives what {@link #saveForImports} last had for an address, or else an empty text
-   */
-  public void recallImports(UnaryOperator<String> saved) {
-    earlier.recallFrom(saved);
-  }
-
-  /** Returns what later imports need to know, for each address for which that has changed. */
-  public Map<String, String> saveForImports() {
-    return earlier.save();
   }
 
   /** Takes over what another decoder has found further on: who sends replies, and who options. */
@@ -504,7 +486,6 @@ public final class NetflowDecoder {
       announcements.voidBoot(header.sender());
     }
     MessageStream stream = numbering.add(header, count, now);
-    earlier.note(header, count, stream);
     FileSpan file = null;
     if (header.exporter().sender().isEmpty()) {
       FileSpan.Builder span =
@@ -524,8 +505,7 @@ public final class NetflowDecoder {
   private void await(HeldRecord record) {
     if (collector != null) {
       sink.remark(record);
-    } else if (awaiting.size() >= MOST_AWAITING
-        || record.subject().equals(EarlierImports.SUBJECT)) {
+    } else if (awaiting.size() >= MOST_AWAITING) {
       DataSets.passOnAsHeld(record, sink);
     } else {
       awaiting.put(record.subject(), record);

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -30,15 +29,11 @@ public record ImportedRecords(
     RawSamples samples,
     TotalsBatch totals,
     List<Gap> gaps,
-    Map<String, String> exporters,
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
     boolean mayBeRedated,
     long fileMillis) {
-  /** Begins the name of the bookmark that has the options in an exporter's imported files. */
-  public static final String OPTIONS_OF = "imported options of ";
-
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -51,7 +46,6 @@ public record ImportedRecords(
   public static boolean mayAskFor(String name) {
     return name.startsWith(Bookmark.intactPartOf(FormerLog.PREFIX))
         || name.startsWith(FormerLog.PREFIX)
-        || name.startsWith(OPTIONS_OF)
         || name.equals(ListEndings.OF_IMPORTS);
   }
 
@@ -71,16 +65,8 @@ public record ImportedRecords(
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        Booleans.countTrue(
-                batch.getRecordsCount() > 0,
-                !totals.isEmpty(),
-                !gaps.isEmpty(),
-                batch.getExportersCount() > 0)
-            == 1,
-        "it needs either records, totals, gaps or exporters");
-    checkArgument(
-        batch.getExportersMap().keySet().stream().allMatch(name -> name.startsWith(OPTIONS_OF)),
-        "an exporter's name is malformed");
+        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty()) == 1,
+        "it needs either records, totals or gaps");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
     List<FileRecord> records = new ArrayList<>();
     long next = 0;
@@ -118,7 +104,6 @@ public record ImportedRecords(
         new RawSamples(batch.getRecordsList()),
         totals,
         gaps,
-        batch.getExportersMap(),
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
@@ -153,7 +138,6 @@ public record ImportedRecords(
         samples,
         totals,
         gaps,
-        exporters,
         false,
         true,
         hasFormerLog,

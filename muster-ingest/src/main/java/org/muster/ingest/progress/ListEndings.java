@@ -49,9 +49,6 @@ public final class ListEndings {
       if (names.contains(OF_IMPORTS) && store.head().blocklistSequence() > 0) {
         positions.putIfAbsent(OF_IMPORTS, "");
       }
-      names.stream()
-          .filter(name -> name.startsWith(ImportedRecords.OPTIONS_OF))
-          .forEach(name -> positions.putIfAbsent(name, ""));
       return positions;
     };
   }

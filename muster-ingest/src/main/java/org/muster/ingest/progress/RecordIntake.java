@@ -97,13 +97,6 @@ public final class RecordIntake {
     long unknown = request.replaces() ? transaction.heldAs(HoldCause.BEFORE_UPGRADE) : 0;
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
-    } else if (!request.exporters().isEmpty()) {
-      for (Map.Entry<String, String> saved : request.exporters().entrySet()) {
-        transaction.append(
-            LogBatch.of(Table.FLOWS, List.of())
-                .withBookmark(new Bookmark(saved.getKey(), saved.getValue()))
-                .from(request.offer().origin()));
-      }
     } else if (request.totals().isEmpty()) {
       Dating dating = new Dating(formerError(request, transaction), request.fileMillis());
       Offer offer = request.samples().name(request.offer(), new RecordHashes(transaction));
