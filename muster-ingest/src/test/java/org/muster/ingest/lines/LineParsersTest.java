@@ -443,7 +443,8 @@ class LineParsersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56", "sentbyte=720 rcvdbyte=9 sentpkt=1"})
+  @ValueSource(
+      strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56", "sentbyte=720 rcvdbyte=9 sentpkt=1"})
   void butItIsHeldUntilALongerOneComes(String end) {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
