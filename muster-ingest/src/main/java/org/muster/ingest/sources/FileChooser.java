@@ -151,12 +151,23 @@ record FileChooser(
         && mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated)) {
       losses.accept(Loss.GONE);
       history.watch(next.get().fingerprint());
-    } else if (!last.getReplaced()
-        && strays().stream()
-            .filter(file -> !rotated.contains(file) && file.modifiedMillis() > since)
-            .anyMatch(file -> isNew(file) && rotations.isArchived(file))) {
-      losses.accept(Loss.STRAYED);
+    } else if (!last.getReplaced()) {
+      for (Rotated file : strays()) {
+        if (!rotated.contains(file)
+            && file.modifiedMillis() > since
+            && isNew(file)
+            && rotations.isArchived(file)
+            && !isOfANamesake(file)) {
+          losses.accept(Loss.STRAYED);
+        }
+      }
     }
+  }
+
+  /** A log of this name may be followed in the stray's folder too, and be between two files. */
+  private boolean isOfANamesake(Rotated stray) throws IOException {
+    Path namesake = stray.path().resolveSibling(Rotations.nameOf(live));
+    return store.position(Positions.sourceName(opener.format(), namesake)).isPresent();
   }
 
   private boolean isNew(Rotated file) {

@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.Flushable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -305,7 +306,14 @@ final class FileFollower implements Closeable {
       }
       noteLook();
       if (current == null) {
-        open();
+        try {
+          open();
+        } catch (FileNotFoundException noLiveFile) {
+          if (keepsDeletedFile() && readLateLines()) {
+            return true;
+          }
+          throw noLiveFile;
+        }
       }
       FollowedFile file = current;
       if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {

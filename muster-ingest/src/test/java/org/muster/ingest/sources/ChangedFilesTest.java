@@ -13,6 +13,7 @@ import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
 import com.google.protobuf.ByteString;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -1440,12 +1441,7 @@ class ChangedFilesTest {
   })
   void aWriterComesBackToADeletedFileAfterALongRest(
       int lines, String how, boolean create, boolean restarts) throws Exception {
-    AtomicLong nanos = new AtomicLong();
-    LeftFiles left = new LeftFiles(nanos::get);
-    follower.close();
-    follower =
-        new FileFollower(
-            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ZERO, left);
+    AtomicLong nanos = followByOwnClock();
     write(lines);
     drain();
     write(lines);
@@ -1482,6 +1478,75 @@ class ChangedFilesTest {
     nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
     drain();
     assertThat(follower.keepsDeletedFile()).isFalse();
+  }
+
+  @Test
+  void lateLinesAreStoredThoughTheArchiveIsFinishedAndThereIsNoNewFile() throws Exception {
+    write(5);
+    drain();
+    write(5);
+    try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
+      FileTime time = Files.getLastModifiedTime(live);
+      Files.setLastModifiedTime(compress(rotate("fw.log.1")), time);
+      assertThatThrownBy(this::drain).isInstanceOf(FileNotFoundException.class);
+      writer.write(lines(written, written + 5).getBytes(UTF_8));
+      written += 5;
+    }
+    assertThatThrownBy(this::drain).isInstanceOf(FileNotFoundException.class);
+    assertStored(IntStream.range(0, written));
+    restart();
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  @ExpectedFailure("deleted-file-was-closed-under-its-writer")
+  void aWriterComesBackToAPatternsDeletedFileThatHasNoSuccessor() throws Exception {
+    AtomicLong nanos = followByOwnClock();
+    follower.joinPattern(live::equals, Long.MAX_VALUE);
+    write(5);
+    assertLinesAreStoredAfterCompressionAndALongRest(nanos, false);
+  }
+
+  @Test
+  @ExpectedFailure("deleted-file-was-closed-under-its-writer")
+  void aWriterComesBackToTheSecondFileThatWasDeletedWhileEmpty() throws Exception {
+    AtomicLong nanos = followByOwnClock();
+    write(0);
+    drain();
+    compress(rotate("fw.log.2"));
+    write(0);
+    assertLinesAreStoredAfterCompressionAndALongRest(nanos, true);
+  }
+
+  private void assertLinesAreStoredAfterCompressionAndALongRest(AtomicLong nanos, boolean create)
+      throws Exception {
+    drain();
+    try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
+      compress(rotate("fw.log.1"));
+      if (create) {
+        write(0);
+      }
+      drain();
+      nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
+      drain();
+      writer.write(lines(written, written + 5).getBytes(UTF_8));
+      written += 5;
+    }
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  /** Returns the clock by which the files that the follower has left come to rest. */
+  private AtomicLong followByOwnClock() throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    LeftFiles left = new LeftFiles(nanos::get);
+    follower.close();
+    follower =
+        new FileFollower(
+            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ZERO, left);
+    return nanos;
   }
 
   @ParameterizedTest(name = "the new file is {0}")

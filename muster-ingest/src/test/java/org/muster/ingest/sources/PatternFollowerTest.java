@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -158,6 +159,41 @@ class PatternFollowerTest {
       assertThat(FirewallLog.stored(store)).doesNotHaveDuplicates().hasSize(written - 3 * lost);
       assertThat(gaps()).isEqualTo(isGap ? List.of("missed_file") : List.of());
     }
+  }
+
+  @Test
+  @ExpectedFailure("pattern-between-two-files-left-no-gap")
+  void aLogThatHasHadNoRecordIsBetweenTwoFilesAtAStop() throws Exception {
+    write("other.log");
+    append("fw.log", "2027-01-04T13:00:00Z fw kernel: eth0: link up\n");
+    run();
+    rotateKeepingTwo("fw.log.#");
+    assertComplete();
+    stop();
+    for (int turn = 0; turn < 3; turn++) {
+      write("fw.log");
+      rotateKeepingTwo("fw.log.#");
+    }
+    write("fw.log");
+    run();
+    assertThat(FirewallLog.stored(store)).hasSize(written - 3);
+    assertThat(gaps()).containsExactly("missed_file");
+  }
+
+  @Test
+  void theRotationsOfALogInTheNextFolderAreNoLostFiles() throws Exception {
+    Path own = folder;
+    for (Path each : List.of(own, Files.createDirectory(own.resolveSibling("next")))) {
+      folder = each;
+      write("fw.log");
+      run();
+      move("fw.log", "fw.log.1");
+      assertComplete();
+      stop();
+    }
+    folder = own;
+    write("fw.log");
+    assertComplete();
   }
 
   @Test
