@@ -10,7 +10,7 @@ a new line that happened to equal one of last year.
 
 **Fix.** The store remembers the years of each kind of log, and every batch is also sought on its dates in those. An equal line is new if each log has
 lines around it that the other lacks, at times that both cover. Any other is held. Only an import skips a sure copy, and then fails, saying that the
-site has it with other values: `--replace` corrects the year, and `--device` stores both.
+site has it with other values: `--replace` corrects the year, and `--device` with `muster held store` stores both.
 
 **The limit.** The site has the lines A, C, E and G. Then B, D, E and H come, dated a year later.
 

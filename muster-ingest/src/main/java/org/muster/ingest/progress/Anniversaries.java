@@ -39,11 +39,14 @@ final class Anniversaries {
   private final Map<Long, RecordHash> byHash = new HashMap<>();
   private final Map<Short, Range<Long>> secondsByHost = new HashMap<>();
 
-  Anniversaries(List<RecordHash> offered, RecordHashes site) throws SQLException {
+  /**
+   * @param renaming the {@link Offer#renaming} that the offered hashes have had, or 0
+   */
+  Anniversaries(List<RecordHash> offered, long renaming, RecordHashes site) throws SQLException {
     this.site = site;
     RecordHash first = offered.getFirst();
     site.slice(first.log(), first.number() - Judgement.LOOKS_BACK, first.number() - 1)
-        .forEach(this::add);
+        .forEach(ours -> add(ours.withHash(ours.hash() ^ renaming)));
     offered.forEach(this::add);
   }
 

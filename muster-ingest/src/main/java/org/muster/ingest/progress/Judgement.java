@@ -72,13 +72,7 @@ final class Judgement {
 
   private void findThoseStoredWithoutAName(RecordHashes site) throws SQLException {
     long renaming = offer.renaming();
-
-    for (RecordHash theirs :
-        site.originals(
-            Lists.transform(records, ours -> ours.hash() ^ renaming),
-            offer.log(),
-            Matches.periods(records),
-            List.of())) {
+    for (RecordHash theirs : Matches.withoutAName(offer, records, site).byLog().values()) {
       storedWithoutAName.put(theirs.hash() ^ renaming, theirs.batch());
       batchesWithOtherHashes.add(theirs.batch());
     }

@@ -42,14 +42,36 @@ final class Matches {
   private final Multiset<Long> claimed = HashMultiset.create();
 
   Matches(Offer offer, List<RecordHash> offered, RecordHashes site) throws SQLException {
+    this(offer, offered, 0, site.enterSettings(offer.scope(), offer.timeSettings(), offered), site);
+  }
+
+  /** Finds a named device's records among those that have no device's name. */
+  static Matches withoutAName(Offer offer, List<RecordHash> offered, RecordHashes site)
+      throws SQLException {
+    long renaming = offer.renaming();
+    return new Matches(
+        offer,
+        offered.stream().map(ours -> ours.withHash(ours.hash() ^ renaming)).toList(),
+        renaming,
+        site.enterSettings(offer.scope() ^ renaming, offer.timeSettings(), List.of()),
+        site);
+  }
+
+  private Matches(
+      Offer offer,
+      List<RecordHash> offered,
+      long renaming,
+      TimeSettings.Used used,
+      RecordHashes site)
+      throws SQLException {
     List<Range<Long>> periods = periods(offered);
-    List<RecordHash> found = new ArrayList<>(search(offer, offered, periods, site));
+    List<RecordHash> found = new ArrayList<>(search(offer, offered, periods, used, site));
     if (!found.isEmpty()) {
       IntStream.range(0, offered.size()).forEach(i -> indexesByHash.put(offered.get(i).hash(), i));
-      found.removeIf(theirs -> isAnotherDevices(offer, theirs));
+      found.removeIf(theirs -> renaming == 0 && isAnotherDevices(offer, theirs));
       Predicate<RecordHash> ofAnotherYear = theirs -> mayBeOfAnotherYear(offer, theirs);
       if (found.stream().anyMatch(ofAnotherYear)) {
-        found.removeAll(new Anniversaries(offered, site).among(found, ofAnotherYear));
+        found.removeAll(new Anniversaries(offered, renaming, site).among(found, ofAnotherYear));
       }
       found.forEach(theirs -> (theirs.fate() == Fate.NEW ? stored : held).add(theirs.hash()));
       site.repeats(indexesByHash.keySet(), offer.log(), periods).stream()
@@ -105,10 +127,13 @@ final class Matches {
    * file begins, or meets the beginning of such a log, and for as long as that lasts.
    */
   private static List<RecordHash> search(
-      Offer offer, List<RecordHash> offered, List<Range<Long>> ownPeriods, RecordHashes site)
+      Offer offer,
+      List<RecordHash> offered,
+      List<Range<Long>> ownPeriods,
+      TimeSettings.Used used,
+      RecordHashes site)
       throws SQLException {
     List<Long> hashes = Lists.transform(offered, RecordHash::hash);
-    TimeSettings.Used used = site.enterSettings(offer.scope(), offer.timeSettings(), offered);
     List<Range<Long>> periods = TimeShifts.widen(offer, ownPeriods, used);
     if (offer.reader().follows()) {
       Range<Long> numbers = Range.closed(offered.getFirst().number(), offered.getLast().number());

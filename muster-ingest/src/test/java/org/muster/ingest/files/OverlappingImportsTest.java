@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -235,6 +236,29 @@ class OverlappingImportsTest {
     store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.of(1L), true));
     load(lines(0, 230));
     assertThat(rows() + store.head().heldRecords()).isEqualTo(230);
+  }
+
+  @Test
+  void namingADeviceStoresNoSampleAgainThoughItsFileHasANewDate() throws Exception {
+    format = LogFormat.SFLOW;
+    load(rawSflow("123"));
+    device = "east";
+    options = new LineOptions(Clock.offset(options.clock(), Duration.ofMinutes(1)), "drop");
+    load(rawSflow("1234"));
+    load(rawSflow("12345"));
+    assertThat(count(store, Table.FLOWS)).isEqualTo(5);
+    assertThat(held(store)).isEqualTo(3);
+  }
+
+  @Test
+  void namingADeviceAndAZoneStoresNoLineAgain() throws Exception {
+    String line = lines(0, 1).replaceFirst("\\S+", "Jan  3 10:00:00");
+    load(line);
+    device = "east";
+    options = new LineOptions(options.clock().withZone(ZoneOffset.ofHours(2)), "drop");
+    load(line);
+    assertThat(rows()).isEqualTo(1);
+    assertThat(held(store)).isEqualTo(1);
   }
 
   @Test
