@@ -43,7 +43,7 @@ Both runs had seed 6101, the raised switch interval, and a machine that was othe
 | 66aa15897 | 149 s | 15 of 27 questions were answered, in 8 to 18 s. **There is no verdict**: the referee's PostgreSQL had gone when the rows were to be checked, and we did not find why |
 | 1113ea564, which also [tells quick members at once](bugs/quick-members-were-told-too-late.md) | 157 s | **It failed**: 9 of the 20 owed questions were answered, where half must be. The other six checks passed |
 
-One run each cannot say whether that fix made the difference. In the first, the loops took 16 to 20 cores, and at times 2,400 threads waited for audit logs, mostly in the kernel's throttle of writes.
+That fix has since added 24 notices to each late note, since telling fewer members gave a wrong answer. One run each cannot say whether that fix made the difference. In the first, the loops took 16 to 20 cores, and at times 2,400 threads waited for audit logs, mostly in the kernel's throttle of writes.
 
 ## What remains
 

@@ -6,8 +6,10 @@
 
 **Cause.** A site whose notes had lately been late put off telling the rest of its vicinity, as if all of it were slow. Three quick members were too few to show otherwise.
 
-**Fix.** `NotePace` remembers which members were slow. All the others are told after 0.4 s, as before.
+**Fix.** All are told after 0.4 s again. `NotePace` remembers which were slow, and those get a notice, which needs no reply or renewal.
 
-**Test.** `RecoveryTest.evenIfTheyAreFewAndTheWitnessesHaveLongBeenSlow`.
+**Test.** `RecoveryTest.evenIfTheyAreFewAndTheWitnessesHaveLongBeenSlow` and `andEvenIfTheyHaveOnceBeenLate`. An older test demanded that only the witnesses be told, and now that only they be called.
 
-**Cost.** Where all disks are slow, a site makes 24 more calls every five minutes. A member that has become quick again can go untold for that long, while all the witnesses stay slow.
+**Cost.** Where all disks are slow, a note takes 24 more frames, and a site makes 24 more calls every five minutes.
+
+**Independent attempt.** The first fix left slow members untold. A model tester paused the healthy ones for 2 s, and got the wrong answer again. That led to the notices.

@@ -76,7 +76,7 @@ final class Announcement {
     overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
     long lag = pace.lagMillis();
     if (lag > 0) {
-      overlay.loop().schedule(GRACE_MILLIS, () -> tellVicinity(site -> !pace.isSlow(site)));
+      overlay.loop().schedule(GRACE_MILLIS, () -> tellVicinity(pace::isSlow));
     }
     overlay.loop().schedule(GRACE_MILLIS + 2 * lag, this::seekHelpSoon);
     overlay.loop().schedule(LIFETIME_MILLIS + 3 * lag, this::expire);
@@ -127,12 +127,15 @@ final class Announcement {
   private void tell(String site, boolean isSpare) {
     told.add(site);
     pace.told(site);
-    NoteRequest request =
-        NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
+    NoteRequest request = request(isSpare);
     var procedure =
         new Procedure<>(
             Witness.NOTE.name(), NoteRequest.parser(), NoteReply.parser(), pace.renewal());
     calls.add(overlay.calls().call(site, procedure, request, Calls.URGENT, listener(site)));
+  }
+
+  private NoteRequest request(boolean isSpare) {
+    return NoteRequest.newBuilder().setNote(note).setDurable(true).setSpare(isSpare).build();
   }
 
   private ReplyListener<NoteReply> listener(String site) {
@@ -193,15 +196,22 @@ final class Announcement {
     }
     seeksHelp = true;
     holders.forEach(this::askToPassOn);
-    tellVicinity(_ -> true);
+    tellVicinity(_ -> false);
   }
 
-  private void tellVicinity(Predicate<String> isWanted) {
+  /** A slow member may have become quick, so it gets the note too, but without a call. */
+  private void tellVicinity(Predicate<String> isSlow) {
     if (!isQuorum.test(holders)) {
       Witnesses.vicinityOf(overlay.self(), overlay).stream()
           .filter(site -> !told.contains(site) && !overlay.detector().suspects(site))
-          .filter(isWanted)
-          .forEach(site -> tell(site, !appoints));
+          .forEach(
+              site -> {
+                if (isSlow.test(site)) {
+                  overlay.calls().notice(site, Witness.NOTE, request(true));
+                } else {
+                  tell(site, !appoints);
+                }
+              });
     }
   }
 

@@ -18,7 +18,7 @@ final class NotePace {
 
   private static final long LONGEST_LAG_MILLIS = 20_000;
 
-  /** A member that was slow is tried again after this time. */
+  /** A member that was slow is called again after this time. */
   private static final long RETRY_MILLIS = 300_000;
 
   /** Since when each member has been told of notes without writing one in time. */

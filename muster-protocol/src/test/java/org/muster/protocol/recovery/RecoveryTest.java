@@ -157,6 +157,26 @@ class RecoveryTest {
   }
 
   @Test
+  void andEvenIfTheyHaveOnceBeenLate() {
+    roster = SeededPact.of(12).roster();
+    Site site = startPact();
+    List<Site> others =
+        sites.values().stream()
+            .filter(each -> !each.equals(site) && !site.witnesses().contains(each))
+            .toList();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(3_000));
+    others.forEach(other -> other.host.loop().slowDisk(2_000));
+    for (int batch = 0; batch < 10; batch++) {
+      site.ingest();
+      world.runFor(2_000);
+      others.forEach(other -> other.host.loop().slowDisk(0));
+    }
+    site.ingest();
+
+    assertThat(others).hasSize(3).allMatch(other -> other.lastBatchOnDiskOf(site) == 11);
+  }
+
+  @Test
   void andSoonAfterIfTheirOwnDisksAreSlow() {
     roster = SeededPact.of(48).roster();
     Site site = startPact();
@@ -195,7 +215,7 @@ class RecoveryTest {
   }
 
   @Test
-  void whileAllDisksAreSlowOnlyTheWitnessesAreToldAndTheirRepliesCount() {
+  void whileAllDisksAreSlowOnlyTheWitnessesAreCalledAndTheirRepliesCount() {
     roster = SeededPact.of(48).roster();
     Site site = startPact();
     world.runFor(60_000);
@@ -210,6 +230,7 @@ class RecoveryTest {
         .observe(
             (from, to, frame) -> {
               if (from.equals(site.host.site())
+                  && frame.getRequest().getCall() != 0
                   && frame.getRequest().getProcedure().equals("note")) {
                 told.add(to);
               }
@@ -223,15 +244,17 @@ class RecoveryTest {
   }
 
   @Test
-  void disksThatAreKnownToBeSlowDrawNoMoreFramesThanQuickOnes() {
+  void notesToDisksThatAreKnownToBeSlowAreSeldomRenewed() {
     roster = SeededPact.of(48).roster();
     startPact();
     world.runFor(60_000);
-    long quick = framesInTwoMinutesOfBatches();
     sites.values().forEach(site -> site.host.loop().slowDisk(4_000));
     framesInTwoMinutesOfBatches();
+    List<Long> renewed = new ArrayList<>();
+    world.network().observe((_, _, frame) -> renewed.addAll(frame.getProbe().getCallsList()));
+    framesInTwoMinutesOfBatches();
 
-    assertThat(framesInTwoMinutesOfBatches()).isLessThanOrEqualTo(quick);
+    assertThat(renewed.size()).isLessThan(12 * sites.size());
   }
 
   @Test
