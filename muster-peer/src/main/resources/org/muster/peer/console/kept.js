@@ -3,7 +3,8 @@
 /** @type {Map<string, string>} */
 const withoutRoom = new Map();
 
-addEventListener("beforeunload", (event) => withoutRoom.size && event.preventDefault());
+// The modules that only compute import this one, and can be tested without a browser.
+globalThis.addEventListener?.("beforeunload", (event) => withoutRoom.size && event.preventDefault());
 
 /**
  * If the browser has no room, the value stays in memory, and the browser asks before it leaves the page.
