@@ -47,3 +47,34 @@ Bold figures miss their goal.
 - **The steady phase is unsettled.** The newer commit had both the worst p99 of the six and the best. Its look-ups' p99 was higher in two runs of three.
 
 The cause of the bad second run was not sought, no cost was traced to a fix, and nothing was tuned. The load's logs are synthetic, so this does not measure the parsing of real ones.
+
+## At 1113ea564
+
+The same method, with 6c7137c4 run afresh. **The surge collapsed in all three runs of 6c7137c4, and in one of three of 1113ea564.**
+In each run, none of 60 checked answers was wrong, all of 500 fetches by ID succeeded, and the slow machine's speed was 0.59 to 0.60.
+One plan fell back to DuckDB (`rows_on_disk`), in the older commit's third surge. These are all the runs, in order. Bold figures miss their goal.
+
+| | 6c7137c4 | 1113ea564 | goal |
+| --- | --- | --- | --- |
+| first 40 s: missed, of 280 | 0, 0, 0 | 0, 0, 0 | 0 |
+| first 40 s: p50, s | 2.28, 1.37, 1.73 | 1.31, 1.55, 1.36 | |
+| first 40 s: p99, s | 10.61, 3.00, 5.88 | 2.98, 5.59, 3.69 | |
+| steady: missed, of 560 | 0, 0, 0 | 0, 0, 0 | |
+| steady: p50, s | 1.56, 1.41, 1.77 | 1.31, 1.51, 1.37 | |
+| steady: p99 but for the heavy class, s | **8.25**, 3.97, **9.85** | 3.36, **5.69**, 4.93 | 5 |
+| steady: healthy rows covered, % | 99.96, 99.94, **99.70** | 100.00, 99.98, 100.00 | 99.9 |
+| steady: CPU ms at the mean site for an answer | 18.7, 18.8, 23.2 | 16.3, 19.4, 18.0 | |
+| surge: answers a second | 12.67, 13.36, 11.53 | 17.99, 12.62, 15.11 | |
+| surge: missed | **2,485 of 3,151, 1,978 of 2,653, 2,854 of 3,433** | 6 of 954, **1,990 of 2,660**, 6 of 833 | under 1% |
+| surge: p50, s | 20.00, 20.00, 20.00 | 11.88, 20.00, 14.16 | |
+| surge: p99, s (20.00 is a miss) | **20.00, 20.00, 20.00** | 16.45, **20.00**, 19.30 | 20 |
+| surge: healthy rows covered, % | **99.74, 99.52**, 99.96 | 100.00, **99.45**, 99.92 | 99.9 |
+| surge: CPU ms at the mean site for an answer | 14.9, 15.4, 18.8 | 13.3, 16.2, 15.5 | |
+| the whole run, s | 410, 359, 345 | 381, 351, 352 | |
+| the whole run: CPU s | 5,610, 5,268, 5,242 | 5,135, 5,369, 5,317 | |
+| stolen: the processors' wait for the host's, s | 557.4, 63.0, 11.2 | 14.5, 20.7, 2.7 | |
+
+Only the end of each report was kept. It lacks the time to be ready, memory, refusals, and the p99 of the heavy class and of the look-ups, so the goals for those two were not checked.
+
+**These runs show neither a gain nor a cost.** The median surge gives 15.11 answers a second for 12.67, but the same older commit gave 16.62 above, and missed under 1%.
+A busier host is the likely cause, and the older commit had more time stolen in every pair. Stolen time does not explain it all: the worst surge came in a run with only 11.2 s.

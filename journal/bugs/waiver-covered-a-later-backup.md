@@ -11,3 +11,5 @@
 **Test.** `RecoveryTest.aWaiverDoesNotCoverABackupThatTurnsUpLater`, and the three after it.
 
 **Cost.** A backup from before a waiver needs another, even if the marks have the repeated commands. Each digest takes 8 bytes of a note. Witnesses take 384 bytes at most, so a note has the newest 12.
+
+**Independent attempt.** A model tester found one false alarm, in one run. A backup that 0.2.0 took after a waiver needs another, if a witness was down from the waiver until the upgrade.
