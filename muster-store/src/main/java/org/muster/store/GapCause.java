@@ -1,6 +1,12 @@
 package org.muster.store;
 
-/** Why records are missing. The names are stored, and manifests show them in lower case. */
+/**
+ * Why records are missing, or may be wrong. The names are stored, and manifests show them in lower
+ * case.
+ *
+ * <p>The last four are <em>doubts</em>: two ordinary histories give the same bytes, and the site
+ * has stored the likelier reading.
+ */
 public enum GapCause {
   /** Records came faster than the store took them. */
   QUEUE_FULL,
@@ -31,8 +37,31 @@ public enum GapCause {
 
   /** A peer with listeners was down, or ended before it had stored what they had received. */
   NOT_LISTENING,
+
   /** Records came that could not be read. */
   MALFORMED,
+
   /** Records are held, since they are in doubt. This ends once they are stored or dropped. */
-  HELD
+  HELD,
+
+  /** Nothing proves that a followed log lost no lines while the peer was not watching it. */
+  UNWATCHED,
+
+  /** A sender that used to report has stopped. */
+  SILENT_SENDER,
+
+  /** The machine has rebooted, and may have been set back to an earlier image. */
+  REBOOTED,
+
+  /** A record was stored that may be a copy of an earlier one. */
+  POSSIBLY_REPEATED,
+
+  /** A record was stored whose last value may have lost its end. */
+  POSSIBLY_CUT,
+
+  /** Records were stored under the likelier of two times. */
+  ASSUMED_TIME,
+
+  /** Flows were stored under a sampling rate that their exporter did not state. */
+  ASSUMED_RATE
 }
