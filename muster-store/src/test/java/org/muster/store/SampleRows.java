@@ -9,12 +9,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Row;
 
 /** Batches for tests of a store, and ways to read them back. */
 public final class SampleRows {
@@ -83,6 +85,15 @@ public final class SampleRows {
 
   public static long count(Snapshot snapshot, Table table) throws SQLException {
     return Long.parseLong(select(snapshot, "count(*)", table).getFirst());
+  }
+
+  /** The rows of the flows and of the firewall. */
+  public static List<Row> logs(Snapshot snapshot) throws SQLException {
+    List<Long> batches =
+        LongStream.rangeClosed(0, snapshot.covered().getSequence()).boxed().toList();
+    List<Row> rows = new ArrayList<>();
+    snapshot.read(reader -> rows.addAll(StoredRows.of(reader, batches, row -> row)));
+    return rows;
   }
 
   /** Each row's values, joined by spaces. */
