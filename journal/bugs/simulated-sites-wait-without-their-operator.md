@@ -1,6 +1,6 @@
 # In a few seeds a site waits for an operator who does not come
 
-**Open.** Owed answer. `simulate mixed` failed on seeds 316, 462, 775 and 1212 of 2,000, at 30b80e5a and 71595edc. Nothing is lost or wrong.
+**Fixed.** The fault was in the simulator. `simulate mixed` failed on seeds 316, 462, 775 and 1212 of 2,000, at 30b80e5a and 71595edc, and on 3578 at 620402e02. Nothing was lost or wrong.
 
 **No peer was changed. The simulator's operator was.** In each seed the site waits rightly, and the operator misread the faults.
 A harsher storm, which always loses disks and strikes about one to seven times a second, failed in 7 of about 2,900 seeds. Four were of the same kinds, two of the fourth kind below, and one of the fifth.
@@ -46,6 +46,15 @@ Nine of the first 17 members had lost their disks, three of them for good, and t
 
 **The operator** demanded as many lost disks as today's pact promises copies. It now leaves the sound newcomers out of that size.
 
+## 6. A wiped newcomer without an anchor, and three destroyed founders (3578)
+
+It lost its disk before its first check had ended, so its marks had no anchor. It then awaits all of its 32 nearest members, and three of those were destroyed but not expelled.
+
+**The two histories.** In one it has no batch. In the other it ran before, lost its whole machine, and had a last batch that missed its quorum and was noted by one of those three, which is only cut off.
+
+**The operator** wanted four harmed neighbours. It now also accepts if the site lost its disk, has never been ready, and awaits only destroyed members.
+Our first rule asked for no marks at all, and missed the seed: a site writes marks during its first check.
+
 ## Options that were rejected
 
 None was built. Each counts the site in a second history above.
@@ -70,10 +79,11 @@ Needless waits were planted in the peers of 71595edc, and each operator ran 100 
 
 The first form of the third rule excused one of the 28, a newcomer that had been given a provisional note back. It was tightened, and only that row was run again.
 
-**Test.** In `RecoveryTest`, the first three kinds are shown by `aWholeSiteIsCountedIfAWipedWitnessRestartsDuringItsCheck`, `aWholeSiteIsCountedWithoutThoseTwo` and `aNewcomerThatLostADiskWithoutBatchesIsCounted`, which are expected to fail. Beside each is a test of its second history, which passes.
-`norByNewcomersWhenItHasLostItsWholeMachine` is the second history of the fourth. The fifth has no test of its own. `LostNotesTest` has a near miss for each rule about notes, and `ScenariosTest` runs the four seeds.
+**Test.** In `RecoveryTest`, `aWholeSiteAwaitsItsOperatorIfAWipedWitnessRestartsDuringItsCheck`, `aWholeSiteWaitsForThoseTwoAndIsCountedOnceTheyAreBack` and `aNewcomerThatLostADiskWithoutBatchesAwaitsItsOperator` demand the wait in the first three kinds. Beside each is a test of its second history.
+They were expected failures that demanded a count, which no peer could give without also counting the site in that second history.
+`norByNewcomersWhenItHasLostItsWholeMachine` is the second history of the fourth. The fifth has no test of its own. `LostNotesTest` has a near miss for each rule about notes, and `ScenariosTest` runs the five seeds.
 
 **What is left.** Run `muster site accept-loss` at the site that waits.
 
 **Verdict of an independent model reader.** All five proofs hold. In each, the site cannot tell, and asks its operator. The first wait is needed too, since numbered notebooks would count the site in `aLossIsNotOverlookedIfAWipedWitnessGoesBackDuringItsCheck`.
-The third is what is promised of any site that returns with an empty disk. Each open test can pass only if the test of its second history fails.
+The third is what is promised of any site that returns with an empty disk. The sixth kind was found after that reading.

@@ -169,6 +169,11 @@ public final class Site {
     return hasUnmendedDisk;
   }
 
+  /** Whether it has lost its disk before it was ever ready, and has not been ready since. */
+  public boolean hasLostItsDiskAsANewcomer() {
+    return hasUnmendedDisk && firstReadyAt == NEVER;
+  }
+
   public NoteTrace notes() {
     return pact.lostNotes().of(name());
   }

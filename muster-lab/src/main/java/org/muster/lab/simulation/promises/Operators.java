@@ -58,14 +58,17 @@ final class Operators {
 
   /**
    * Whether a note of the site may have been held only by members that have since been destroyed,
-   * expelled or wiped.
+   * expelled or wiped. A newcomer has not anchored its marks yet, so without its disk it looks like
+   * a site that has lost its whole machine. The only trace of its last batch may then be at a
+   * single neighbour, so one destroyed member is enough.
    */
   private boolean lacksWitnessesForGood(Site site) {
     List<String> expelled = pact.sites().stream().filter(Site::isExpelled).map(Site::name).toList();
     return site.awaitsDestroyedWitnesses()
-        && (site.notes().namesWitnesses()
-            ? site.notes().hasLostAQuorum(expelled)
-            : mayHaveLostAQuorum(site));
+        && (site.hasLostItsDiskAsANewcomer()
+            || (site.notes().namesWitnesses()
+                ? site.notes().hasLostAQuorum(expelled)
+                : mayHaveLostAQuorum(site)));
   }
 
   /** A site that finds no note must take any of its nearest members for a witness. */

@@ -36,7 +36,7 @@ class ScenariosTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {316, 462, 652, 775, 1212})
+  @ValueSource(ints = {316, 462, 652, 775, 1212, 3578})
   void aSiteThatCannotTellWhatItLacksIsCountedOnceItsOperatorAccepts(int seed) {
     assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
