@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.memory.HeapUse;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SiteRecords;
@@ -29,8 +28,12 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.OpenPolicy;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.lists.ListStore;
+import org.muster.protocol.dataflow.question.ClientQuestion;
+import org.muster.protocol.dataflow.question.Inquiry;
+import org.muster.protocol.dataflow.question.QuestionPlanner;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.ReceiptLog;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.GiantCheck;
 import org.muster.protocol.membership.Membership;
@@ -209,19 +212,24 @@ public final class ProtocolStack {
   }
 
   /** To be asked once for each question. See {@link Dataflow#turnAway}. */
-  public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
+  public Optional<QueryResult.Overloaded> turnAway(long remainingMillis, boolean isLookUp) {
     return answers
         .quotaObjection()
-        .map(message -> Outcome.newBuilder().setOverloaded(message).build())
+        .map(QueryResult.Overloaded::new)
         .or(() -> dataflow.turnAway(remainingMillis, isLookUp));
   }
 
-  /** Counts a question as part of the pact's queue, until the result is cancelled. */
-  public Cancellable countPlanning() {
-    return dataflow.countPlanning();
+  /**
+   * Makes the state of a client's question, which the caller starts. The deadline is on the loop's
+   * clock.
+   */
+  public Inquiry inquiry(
+      ClientQuestion question, QuestionPlanner planner, long deadline, Consumer<QueryResult> done) {
+    return new Inquiry(overlay.loop(), dataflow, question, planner, deadline, done);
   }
 
-  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
+  /** Starts one query, with no further passes or retries. */
+  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<QueryResult> done) {
     return dataflow.ask(question, remainingMillis, done);
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
@@ -20,7 +21,6 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.passes.Margins;
-import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
 /** What plans send, and over how many hops. That their rows are right is tested elsewhere. */

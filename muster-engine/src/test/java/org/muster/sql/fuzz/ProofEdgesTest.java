@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Table;
 import org.muster.engine.SiteProfile;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
-import org.muster.sql.passes.Pass;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.SampleLogs;
 

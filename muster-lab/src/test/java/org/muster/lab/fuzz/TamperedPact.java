@@ -17,7 +17,6 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.query.TypedBatch;
@@ -35,6 +34,7 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.Merged;
 import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.muster.runtime.transport.TrafficShaper.Receiver;
@@ -60,9 +60,10 @@ public final class TamperedPact {
     peers.forEach(peer -> peer.start(List.of()));
     peers.forEach(peer -> peer.membership().openPact());
     world.runUntil(3_000, () -> peers.stream().allMatch(ProtocolStack::isReady));
-    List<Outcome> outcome = new ArrayList<>();
+    List<QueryResult> outcome = new ArrayList<>();
     peers.getFirst().ask(question(), 3_000, outcome::add);
-    return world.runUntil(4_000, () -> !outcome.isEmpty()) && outcome.getFirst().hasAnswer();
+    return world.runUntil(4_000, () -> !outcome.isEmpty())
+        && outcome.getFirst() instanceof QueryResult.Answered;
   }
 
   private static ProtocolStack peer(Host host, UnaryOperator<Frame> hand) {

@@ -3,12 +3,10 @@ package org.muster.peer.policy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
-import org.muster.core.query.Outcome;
 import org.muster.sql.cost.CostEstimator;
 
 /**
@@ -24,9 +22,6 @@ public final class AnnouncedRows {
 
   /** A LIMIT up to this is taken to be what the analyst expects. */
   private static final int LIKELY_LIMIT = 1_000;
-
-  /** The second run reads the same window, so only late records can lengthen its answer. */
-  private static final int MOST_GROWTH = 500;
 
   /** Statistics have a large budget, of which a guess may ask for this share. */
   private static final double SHARE_OF_LIMIT = 0.9;
@@ -69,17 +64,6 @@ public final class AnnouncedRows {
       return (int) Math.min(2 * rows, Math.min(affordable, Disclosure.MOST_RESULT_ROWS));
     }
     return rows <= Math.max(estimator.sites(), LIKELY_LIMIT) + FIRST_GUESS ? (int) rows : 0;
-  }
-
-  /**
-   * What to announce instead, if this outcome says that too few were. It leaves room for growth.
-   */
-  static OptionalInt correction(Outcome outcome) {
-    int rows = Math.min(outcome.getCause().getAnswerRows(), (int) Disclosure.MOST_RESULT_ROWS);
-    if (!outcome.hasFailure() || rows <= 0) {
-      return OptionalInt.empty();
-    }
-    return OptionalInt.of(rows + Math.min(rows / 8, MOST_GROWTH) + FIRST_GUESS / 4);
   }
 
   /** Whether no site can have sent more rows than the answer has, unless a LIMIT cut it short. */

@@ -9,6 +9,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.question.AnnouncedSize;
 
 /**
  * Tells an analyst which sites would decline a question, if they had this site's policy and had
@@ -43,9 +44,9 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
 
   /** Any text could be too long, but only a list is likely to be. */
   private boolean fitsWithOrdinaryTexts(Query query, PlanBounds bounds) throws Declined {
-    var likely = new Announcement(0, Announcement.likelyBytes(bounds.result()));
+    var likely = new AnnouncedSize(0, AnnouncedBytes.likelyBytes(bounds.result()));
     return bounds.result().hasValueOfAnyLength()
-        && !Announcement.makesLists(query.getPlan())
+        && !AnnouncedBytes.makesLists(query.getPlan())
         && fits(query.getPlan(), priceOf(query, likely));
   }
 
@@ -70,7 +71,7 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
           largest(
               query.getPlan(),
               Engine.MAX_ANSWER_BYTES,
-              length -> priceOf(query, new Announcement(0, (int) length)));
+              length -> priceOf(query, new AnnouncedSize(0, (int) length)));
       return String.format(
           Locale.ROOT, ", if the answer's rows take more than about %,d bytes as JSON.", bytes);
     }
@@ -78,11 +79,11 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
         largest(
             query.getPlan(),
             (long) Disclosure.MOST_RESULT_ROWS,
-            rows -> priceOf(query, new Announcement((int) rows, 0)));
+            rows -> priceOf(query, new AnnouncedSize((int) rows, 0)));
     return limit == 0 ? "." : ", if the answer is long. With LIMIT " + limit + ", none would.";
   }
 
-  private static Map<Resource, Long> priceOf(Query query, Announcement size) throws Declined {
+  private static Map<Resource, Long> priceOf(Query query, AnnouncedSize size) throws Declined {
     return new Disclosure(query.toBuilder().setTerms(size.addTo(query.getTerms())).build())
         .atMost();
   }

@@ -9,6 +9,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * A bound on what one question can tell its asker about this site's logs.
@@ -30,7 +31,7 @@ final class Disclosure {
   /** The shortest that an address is in a text, with what parts it from the next: "1.2.3.4 ". */
   private static final double WRITTEN_ADDRESS_BYTES = 8;
 
-  static final double MOST_RESULT_ROWS = 100_000;
+  static final double MOST_RESULT_ROWS = Engine.MAX_ANSWER_ROWS;
 
   /** All the bits of some rows, and how many of them can say who or when. */
   private record Size(double bits, double identifying) {

@@ -6,12 +6,12 @@ import java.util.function.Supplier;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.engine.lanes.Lanes;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.sql.InvalidQueryException;
 
 /**
@@ -44,7 +44,7 @@ final class QuestionAdmission {
       long waitedMillis,
       long deadline,
       Supplier<Plan> planner,
-      Consumer<Optional<Outcome>> decided) {
+      Consumer<Optional<QueryResult.Overloaded>> decided) {
     Consumer<Boolean> judge =
         isLookUp -> decided.accept(stack.turnAway(deadline - loop.now(), isLookUp));
     // A trial takes two more turns of the loop.

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Measure;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
@@ -22,9 +23,9 @@ import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.testing.ExpectedFailure;
+import org.muster.protocol.dataflow.question.AnnouncedSize;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
 /**
@@ -223,7 +224,10 @@ class DisclosureTest {
   void aShortAnswerWithFreeTextIsCheap(int rowsSent, int bytes, long rows, String sql)
       throws Declined {
     Plan plan = plan(sql);
-    Announcement announced = Announcement.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW);
+    var announced =
+        new AnnouncedSize(
+            AnnouncedRows.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW),
+            AnnouncedBytes.guess(plan));
     Query.Builder query = Query.newBuilder().setPlan(plan);
     query.setTerms(announced.addTo(query.getTerms()));
     Map<Resource, Long> cost = new Disclosure(query.build()).ofReleasing(bundle(plan, rowsSent));

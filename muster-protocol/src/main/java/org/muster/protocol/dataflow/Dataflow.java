@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.muster.core.memory.HeapUse;
-import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.aggregator.Aggregator;
@@ -38,6 +37,7 @@ import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.trust.ReceiptLog;
 import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
@@ -141,8 +141,8 @@ public final class Dataflow {
     return context.admission().favoursLookUps(remainingMillis);
   }
 
-  /** The outcome of a question for which the pact has no time. */
-  public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
+  /** The result of a question for which the pact has no time. */
+  public Optional<QueryResult.Overloaded> turnAway(long remainingMillis, boolean isLookUp) {
     if (context.admission().admits(remainingMillis, isLookUp)) {
       return Optional.empty();
     }
@@ -156,10 +156,10 @@ public final class Dataflow {
   }
 
   /**
-   * Starts a query. Unless it is cancelled, {@code done} gets an outcome within {@link
+   * Starts a query. Unless it is cancelled, {@code done} gets a result within {@link
    * Asking#longestMillis}.
    */
-  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
+  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<QueryResult> done) {
     Asking asking =
         new Asking(context, answerCheck, archive, question, dates, remainingMillis, done);
     asking.start();

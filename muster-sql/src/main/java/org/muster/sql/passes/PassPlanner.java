@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
 import org.muster.sql.cost.Cost;

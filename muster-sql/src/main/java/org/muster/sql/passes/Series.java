@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.InvalidPlanException;
 import org.muster.sql.distribute.Distributor;

@@ -7,11 +7,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.testkit.world.World;
 
 /** The analysts. They see what the HTTP interface would show, and show it all to the auditors. */
@@ -53,7 +53,7 @@ public final class SimulatedClients {
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
     Plan plan = shape.plan();
-    Optional<Outcome> turnedAway =
+    Optional<QueryResult.Overloaded> turnedAway =
         asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
@@ -105,13 +105,13 @@ public final class SimulatedClients {
     auditors.forEach(auditor -> auditor.replied(question, reply));
   }
 
-  private static Reply read(Outcome outcome) {
-    return switch (outcome.getKindCase()) {
-      case ANSWER -> new Reply.Answered(SeenAnswer.parse(AnswerCodec.open(outcome.getAnswer())));
-      case REFUSAL -> new Reply.Refused(outcome.getRefusal());
-      case FAILURE -> new Reply.Failed(outcome.getFailure());
-      case OVERLOADED -> new Reply.Overloaded();
-      case KIND_NOT_SET -> throw new IllegalStateException("An outcome says nothing");
+  private static Reply read(QueryResult result) {
+    return switch (result) {
+      case QueryResult.Answered answered ->
+          new Reply.Answered(SeenAnswer.parse(AnswerCodec.open(answered.answer())));
+      case QueryResult.Refused refused -> new Reply.Refused(refused.refusal());
+      case QueryResult.Failed failed -> new Reply.Failed(failed.message());
+      case QueryResult.Overloaded _ -> new Reply.Overloaded();
     };
   }
 }

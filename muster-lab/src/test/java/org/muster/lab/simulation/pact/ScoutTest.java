@@ -6,11 +6,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Cautions;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.testkit.world.World;
 
 /** A scout has 12 s of its question's 20. The pass that answers needs what it leaves. */
@@ -64,8 +64,8 @@ class ScoutTest {
             Cautions.getDefaultInstance(),
             0);
     long askedAt = world.now();
-    Outcome outcome = world.await(20_000, done -> asker.stack().ask(scout, 12_000, done));
-    assertThat(outcome.getKindCase()).isEqualTo(Outcome.KindCase.ANSWER);
+    QueryResult outcome = world.await(20_000, done -> asker.stack().ask(scout, 12_000, done));
+    assertThat(outcome).isInstanceOf(QueryResult.Answered.class);
     return world.now() - askedAt;
   }
 }

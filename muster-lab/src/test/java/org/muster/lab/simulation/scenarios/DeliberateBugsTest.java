@@ -317,8 +317,8 @@ first -> job.<List<Bundle>>compute(
                 "one root's word ends a query",
                 "exact over the manifest|hostile member",
                 "dataflow/asking/Asking.java",
-                "if (believed ||",
-                "if (true ||"),
+                "if (isBelieved(root, result))",
+                "if (true)"),
             Bug.of(
                 "the asker chooses its place in the queues",
                 "hostile member",

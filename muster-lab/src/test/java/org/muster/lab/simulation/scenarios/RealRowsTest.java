@@ -18,7 +18,6 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
@@ -31,6 +30,7 @@ import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.sql.Planner;
 import org.muster.testkit.ModelNotary;
@@ -142,7 +142,7 @@ class RealRowsTest {
                 AS_OF.toEpochMilli(),
                 TERMS,
                 "analyst");
-        Outcome outcome =
+        QueryResult outcome =
             world.await(21_000, done -> peers.firstEntry().getValue().ask(planned, 20_000, done));
         check(question, outcome);
         peers
@@ -154,9 +154,12 @@ class RealRowsTest {
       }
     }
 
-    private void check(SyntheticQuestion question, Outcome outcome) throws IOException {
-      assertThat(outcome.hasAnswer()).as("seed %d, %s: %s", seed, question, outcome).isTrue();
-      Answer answer = Answer.parse(AnswerCodec.open(outcome.getAnswer()).toStringUtf8());
+    private void check(SyntheticQuestion question, QueryResult outcome) throws IOException {
+      assertThat(outcome)
+          .as("seed %d, %s", seed, question)
+          .isInstanceOf(QueryResult.Answered.class);
+      Answer answer =
+          Answer.parse(AnswerCodec.open(((QueryResult.Answered) outcome).answer()).toStringUtf8());
       SortedMap<String, Long> sequences = new TreeMap<>();
       answer.manifest().covered().forEach(site -> sequences.put(site.site(), site.sequence()));
       assertThat(answer.rows()).isNotEmpty();

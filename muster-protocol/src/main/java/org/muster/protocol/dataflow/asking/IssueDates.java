@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import org.muster.core.query.Decline;
 import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.wire.QueryResult;
 
 /**
  * Dates this site's questions. Other sites take a question for a replay if it is dated before ones
@@ -43,7 +44,12 @@ public final class IssueDates {
     return wasDeclined ? latest.getAsLong() + 1 : usual;
   }
 
-  void learnFrom(Outcome outcome) {
-    wasDeclined |= namesAReplay(outcome.getRefusal()) || namesAReplay(outcome.getUnlessStored());
+  void learnFrom(QueryResult result) {
+    wasDeclined |=
+        switch (result) {
+          case QueryResult.Answered answered -> namesAReplay(answered.reached());
+          case QueryResult.Refused refused -> namesAReplay(refused.refusal());
+          case QueryResult.Failed _, QueryResult.Overloaded _ -> false;
+        };
   }
 }

@@ -23,6 +23,9 @@ public interface Engine {
   /** No answer is larger: a query whose rows would be fails. */
   int MAX_ANSWER_BYTES = 48 << 20;
 
+  /** No answer has more rows. */
+  int MAX_ANSWER_ROWS = 100_000;
+
   /** What the analyst is told if a peer with little memory has a lower limit, and meets it. */
   String TOO_LARGE_FOR_PEER =
       "the answer is too large for a peer with less than 1g of memory; add a LIMIT, or ask at another peer";

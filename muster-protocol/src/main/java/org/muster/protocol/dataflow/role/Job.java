@@ -90,11 +90,19 @@ public final class Job implements Cancellable {
   }
 
   /**
-   * Whether that moment has come. If not, this also sets a timer for a review at that moment, so
-   * callers that only want the timer ignore the result. Only the earliest timer is kept, so each
-   * review must ask again.
+   * Whether that moment has come. If not, the role is reviewed when it does, as by {@link
+   * #reviewAt}.
    */
   public boolean hasReached(long moment) {
+    reviewAt(moment);
+    return moment <= now();
+  }
+
+  /**
+   * Reviews the role at that moment, if it is still to come. Only the earliest such timer is kept,
+   * so each review must ask again.
+   */
+  public void reviewAt(long moment) {
     if (moment > now() && moment < alarmAt && !scope.isCancelled()) {
       alarm.cancel();
       alarmAt = moment;
@@ -108,7 +116,6 @@ public final class Job implements Cancellable {
                     reviewSoon();
                   });
     }
-    return moment <= now();
   }
 
   /**

@@ -23,6 +23,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.dataflow.wire.Round;
 
 /** Seals that share no site, and the manifest that they make. */
@@ -124,13 +125,13 @@ record Choice(List<Offer> offers, Manifest manifest) {
         && objection(terms, _ -> true).isEmpty();
   }
 
-  Outcome refusal(String message) {
+  QueryResult.Refused refusal(String message) {
     var refusal =
         Outcome.Refusal.newBuilder()
             .setMessage(message)
             .setReached(manifest.getCoveredCount())
             .addAllMissing(manifest.getMissingList());
-    return Outcome.newBuilder().setRefusal(refusal).build();
+    return new QueryResult.Refused(refusal.build());
   }
 
   Progress progress() {

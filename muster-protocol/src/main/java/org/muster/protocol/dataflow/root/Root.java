@@ -29,6 +29,8 @@ import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Groups;
+import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Standing;
@@ -39,9 +41,6 @@ import org.muster.protocol.dataflow.wire.Timetable;
  * chooses the manifest when the last are in, and runs rounds over it until one finishes.
  */
 final class Root implements Cancellable {
-  static final Outcome RESIGNATION =
-      Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
-
   /** The root's states. ARCHITECTURE.md draws them. */
   private enum State {
     /** Too few sites are sealed to tell how many reducers the query needs. */
@@ -83,7 +82,7 @@ final class Root implements Cancellable {
   private final Job job;
   private final Timetable timetable;
   private final RootContext rootContext;
-  private final Consumer<Outcome> report;
+  private final Consumer<RootReport> report;
   private final long startedAt;
 
   private final boolean mayResign;
@@ -106,11 +105,14 @@ final class Root implements Cancellable {
   private boolean ended;
 
   /**
-   * @param report gets the outcome, and before that any news for the asking peer, which is an
-   *     outcome of no kind
+   * @param report gets the result, and before that any news for the asking peer
    */
   Root(
-      Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> report) {
+      Context context,
+      Archive archive,
+      Query query,
+      RunRequest request,
+      Consumer<RootReport> report) {
     this.context = context;
     this.archive = archive;
     this.query = query;
@@ -167,7 +169,7 @@ final class Root implements Cancellable {
       if (result.isPresent()) {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
-        finish(RESIGNATION);
+        finish(new RootReport.Resigned(false));
       } else if (turnAwayIfHopeless()) {
         return;
       } else {
@@ -190,12 +192,12 @@ final class Root implements Cancellable {
     if (isStuck || isTimeShort) {
       wantsBackup |= isStuck;
       hasToldWhoIsReached |= isTimeShort;
-      report.accept(withWhoIsReached().setWantsBackup(wantsBackup).build());
+      report.accept(new RootReport.Running(Optional.of(reached()), wantsBackup));
     }
   }
 
-  private Outcome.Builder withWhoIsReached() {
-    return Outcome.newBuilder().setUnlessStored(newestChoice().refusal("").getRefusal());
+  private Outcome.Refusal reached() {
+    return newestChoice().refusal("").refusal();
   }
 
   private Choice newestChoice() {
@@ -421,10 +423,14 @@ final class Root implements Cancellable {
             .attestations()
             .attested(query, choice.manifest(), result.seals(), result.steps(), rows);
     Roster roster = context.overlay().roster();
-    var outcome =
-        withWhoIsReached().addAllNewcomers(roster.enclosuresFor(roster.namesBeyond(askersRoster)));
+    Outcome.Refusal reached = reached();
+    var newcomers = roster.enclosuresFor(roster.namesBeyond(askersRoster));
     job.own(
-        archive.pack(query, manifest, rows, answer -> finish(outcome.setAnswer(answer).build())));
+        archive.pack(
+            query,
+            manifest,
+            rows,
+            answer -> finish(new QueryResult.Answered(answer, reached, newcomers))));
   }
 
   private void runOutOfTime() {
@@ -445,14 +451,13 @@ final class Root implements Cancellable {
   }
 
   private void fail(Ending ending) {
-    finish(
-        Outcome.newBuilder().setFailure(ending.getFailure()).setCause(ending.getCause()).build());
+    finish(new QueryResult.Failed(ending.getFailure(), ending.getCause()));
   }
 
-  private void finish(Outcome outcome) {
+  private void finish(RootReport last) {
     if (!ended) {
       cancel();
-      report.accept(outcome);
+      report.accept(last);
       log.ended(Optional.ofNullable(shuffle));
     }
   }

@@ -14,6 +14,8 @@ import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
@@ -28,17 +30,13 @@ public final class Roots {
   private static final long ANSWER_GRACE_MILLIS = 5_000;
 
   private static final Outcome UNSOUND_QUERY =
-      Outcome.newBuilder().setFailure("The query is malformed, or not signed by a member.").build();
+      new QueryResult.Failed("The query is malformed, or not signed by a member.").encode();
 
-  private static final Outcome OUTDATED =
-      Outcome.newBuilder()
-          .setRefusal(Outcome.Refusal.newBuilder().setResigned(true).setOutdated(true))
-          .build();
-  public static final Outcome OVERLOADED =
-      Outcome.newBuilder()
-          .setOverloaded(
-              "The pact has more queries than it can finish by this deadline. Try again shortly.")
-          .build();
+  private static final Outcome OUTDATED = new RootReport.Resigned(true).encode();
+
+  public static final QueryResult.Overloaded OVERLOADED =
+      new QueryResult.Overloaded(
+          "The pact has more queries than it can finish by this deadline. Try again shortly.");
 
   private final Context context;
   private final Archive archive;
@@ -90,12 +88,12 @@ public final class Roots {
         && !query.getAskingSite().equals(context.overlay().self())) {
       // After a lost disk its roster may lack most members, whom its refusal would not name.
       // The asking peer is the last resort, so it cannot pass its own query on.
-      responder.reply(Root.RESIGNATION);
+      responder.reply(new RootReport.Resigned(false).encode());
 
     } else if (admitted.isEmpty()
         || !FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-      responder.reply(OVERLOADED);
+      responder.reply(OVERLOADED.encode());
     } else {
       long place =
           Precedence.at(context.loop().wallClock(), request.getRemainingMillis(), query.getPlan());
@@ -115,16 +113,18 @@ public final class Roots {
             archive,
             query,
             request,
-            outcome -> {
-              if (outcome.getRefusal().getResigned()) {
+            report -> {
+              if (report instanceof RootReport.Resigned) {
                 room.cancel();
                 rootsByKey.remove(key, query.getAskingSite());
-                responder.reply(outcome);
+                responder.reply(report.encode());
               } else {
                 // As a report it is sent again if it is lost, for as long as the asker wants it.
 
                 responder.report(
-                    outcome.hasAnswer() ? held(outcome, request, responder, answer) : outcome);
+                    report instanceof QueryResult.Answered answered
+                        ? held(answered, request, responder, answer)
+                        : report.encode());
               }
             });
     rootsByKey.put(key, query.getAskingSite(), root);
@@ -137,7 +137,7 @@ public final class Roots {
             root.cancel();
           }
         });
-    responder.report(Outcome.getDefaultInstance());
+    responder.report(new RootReport.Running(Optional.empty(), false).encode());
     root.start();
   }
 
@@ -145,11 +145,14 @@ public final class Roots {
    * Holds an answer until the scope is cancelled or the asker's time is up, and gives its report.
    */
   private Outcome held(
-      Outcome outcome, RunRequest request, Responder<Outcome> responder, Scope scope) {
-    scope.add(context.transfers().results().charge(outcome.getSerializedSize()));
+      QueryResult.Answered answered,
+      RunRequest request,
+      Responder<Outcome> responder,
+      Scope scope) {
+    scope.add(context.transfers().results().charge(answered.encode().getSerializedSize()));
     long millis = Math.clamp(request.getRemainingMillis(), 0, Timetable.LONGEST_MILLIS);
     scope.add(context.loop().schedule(millis + ANSWER_GRACE_MILLIS, responder::putOff));
-    return outcome.toBuilder().setAnswer(archive.offer(outcome.getAnswer(), scope)).build();
+    return answered.withAnswer(archive.offer(answered.answer(), scope)).encode();
   }
 
   private static RunRequest aged(RunRequest request, long ageMillis) {

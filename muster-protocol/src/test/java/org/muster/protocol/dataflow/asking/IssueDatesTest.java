@@ -3,10 +3,13 @@ package org.muster.protocol.dataflow.asking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Decline;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.testkit.world.World;
 
 /** The site's clock was three hours fast, and has been put right. */
@@ -22,27 +25,29 @@ class IssueDatesTest {
 
   @Test
   void noQuestionIsDatedAheadWithoutNeed() {
-    dates.learnFrom(Outcome.newBuilder().setRefusal(declinedFor(Decline.Rule.QUESTIONS)).build());
+    dates.learnFrom(new QueryResult.Refused(declinedFor(Decline.Rule.QUESTIONS)));
     assertThat(dates.next()).isEqualTo(loop.wallClock());
   }
 
   @Test
   void afterARefusalAsAReplayQuestionsAreDatedAfterTheLatestUntilTheClockPassesIt() {
-    dates.learnFrom(Outcome.newBuilder().setRefusal(declinedFor(Decline.Rule.REPLAY)).build());
+    dates.learnFrom(new QueryResult.Refused(declinedFor(Decline.Rule.REPLAY)));
     assertThat(dates.next()).isGreaterThan(latest);
     world.runFor(Duration.ofHours(4).toMillis());
     assertThat(dates.next()).isEqualTo(loop.wallClock());
   }
 
   @Test
-  void soTheyAreAfterAnAnswerThatLacksASiteForThatReason() {
-    dates.learnFrom(Outcome.newBuilder().setUnlessStored(declinedFor(Decline.Rule.REPLAY)).build());
+  void anAnswerThatLacksASiteForThatReasonHasTheSameEffect() {
+    dates.learnFrom(
+        new QueryResult.Answered(
+            PackedAnswer.getDefaultInstance(), declinedFor(Decline.Rule.REPLAY), List.of()));
     assertThat(dates.next()).isGreaterThan(latest);
   }
 
-  private static Outcome.Refusal.Builder declinedFor(Decline.Rule rule) {
+  private static Outcome.Refusal declinedFor(Decline.Rule rule) {
     Outcome.Refusal.Builder refusal = Outcome.Refusal.newBuilder();
     refusal.addMissingBuilder().getDeclineBuilder().setRule(rule);
-    return refusal;
+    return refusal.build();
   }
 }

@@ -1,4 +1,4 @@
-package org.muster.peer.process;
+package org.muster.protocol.dataflow.question;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.PlanChecker;
@@ -19,9 +20,9 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
 /** What the asking peer does with each outcome of a pass, whoever made that outcome up. */
@@ -32,11 +33,8 @@ class PassRulesTest {
   /** A candidate, and a wide gap. */
   private static final List<Integer> FINDINGS = List.of(7, 65_536 + 2_400);
 
-  private static final Outcome UNPROVED =
-      Outcome.newBuilder()
-          .setFailure("in any words")
-          .setCause(FailureCause.newBuilder().setUnproved(true))
-          .build();
+  private static final QueryResult UNPROVED =
+      new QueryResult.Failed("in any words", FailureCause.newBuilder().setUnproved(true).build());
 
   private final Pass.Scout scout = (Pass.Scout) first(PassPlanner.suiting(1));
 
@@ -64,7 +62,7 @@ class PassRulesTest {
 
   @Test
   void aScoutThatIsTurnedAwayEndsItsQuestion() {
-    assertThat(PassRules.after(scout, Outcome.newBuilder().setOverloaded("").build())).isEmpty();
+    assertThat(PassRules.after(scout, new QueryResult.Overloaded(""))).isEmpty();
   }
 
   @Test
@@ -96,8 +94,7 @@ class PassRulesTest {
   void onlyThePlainPlanCanFailAQuestionOrBeDeclinedForIt() {
     Pass hinted = scout.next().apply(FINDINGS);
 
-    assertThat(after(hinted, Outcome.newBuilder().setFailure("division by zero").build()))
-        .isEqualTo(scout.plain());
+    assertThat(after(hinted, new QueryResult.Failed("division by zero"))).isEqualTo(scout.plain());
     assertThat(after(hinted, refusal(Reason.DECLINED))).isEqualTo(scout.plain());
     assertThat(PassRules.after(hinted, refusal(Reason.UNREACHABLE))).isEmpty();
   }
@@ -139,23 +136,23 @@ class PassRulesTest {
     return new Planner().firstPass(SQL, Instant.now(), CostEstimator.TYPICAL, passes);
   }
 
-  private static Pass after(Pass pass, Outcome outcome) {
+  private static Pass after(Pass pass, QueryResult outcome) {
     return PassRules.after(pass, outcome).orElseThrow().get();
   }
 
-  private static Outcome answerWith(String rows) {
-    return Outcome.newBuilder()
-        .setAnswer(
-            AnswerCodec.draft(
-                Query.getDefaultInstance(),
-                Manifest.getDefaultInstance(),
-                ByteString.copyFromUtf8(rows)))
-        .build();
+  private static QueryResult answerWith(String rows) {
+    return new QueryResult.Answered(
+        AnswerCodec.draft(
+            Query.getDefaultInstance(),
+            Manifest.getDefaultInstance(),
+            ByteString.copyFromUtf8(rows)),
+        Outcome.Refusal.getDefaultInstance(),
+        List.of());
   }
 
-  private static Outcome refusal(Reason reason) {
-    Outcome.Builder outcome = Outcome.newBuilder();
-    outcome.getRefusalBuilder().addMissingBuilder().setSite("site-0001").setReason(reason);
-    return outcome.build();
+  private static QueryResult refusal(Reason reason) {
+    var refusal = Outcome.Refusal.newBuilder();
+    refusal.addMissingBuilder().setSite("site-0001").setReason(reason);
+    return new QueryResult.Refused(refusal.build());
   }
 }

@@ -1,4 +1,4 @@
-package org.muster.peer.process;
+package org.muster.protocol.dataflow.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.muster.core.plan.Pass;
 import org.muster.core.query.MissingSite;
-import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.protocol.dataflow.wire.QueryResult.Answered;
+import org.muster.protocol.dataflow.wire.QueryResult.Failed;
+import org.muster.protocol.dataflow.wire.QueryResult.Overloaded;
+import org.muster.protocol.dataflow.wire.QueryResult.Refused;
 import org.muster.protocol.verification.SignedAnswer;
-import org.muster.sql.passes.Pass;
 
 /** How the asking peer goes from one pass of a question to the next. */
 final class PassRules {
@@ -47,35 +52,40 @@ final class PassRules {
   }
 
   /**
-   * What follows a pass's outcome. Empty if the outcome is the question's. The supplier plans the
+   * What follows a pass's result. Empty if the result is the question's. The supplier plans the
    * next pass, so it must not be called on the loop.
    */
-  static Optional<Supplier<Pass>> after(Pass pass, Outcome outcome) {
+  static Optional<Supplier<Pass>> after(Pass pass, QueryResult result) {
     return switch (pass) {
       case Pass.Plain _ -> Optional.empty();
-      // The plain plan would cost an overloaded pact still more.
-      case Pass.Scout _ when outcome.hasOverloaded() -> Optional.empty();
-      case Pass.Scout scout ->
-          Optional.of(outcome.hasAnswer() ? () -> following(scout, outcome) : scout::plain);
-      case Pass.Hinted hinted when outcome.hasFailure() && outcome.getCause().getUnproved() ->
-          Optional.of(hinted.retry());
-      case Pass.Hinted hinted -> afterOtherOutcome(outcome, hinted.plain());
+      case Pass.Scout scout -> afterScout(scout, result);
+      case Pass.Hinted hinted -> afterHinted(hinted, result);
     };
   }
 
-  /**
-   * After any other failure, or if sites declined, the question is asked without the hint. The hint
-   * may have caused the failure, and sites may charge the plain plan to another of their budgets.
-   */
-  private static Optional<Supplier<Pass>> afterOtherOutcome(Outcome outcome, Pass.Plain plain) {
-    return outcome.hasFailure() || wasDeclined(outcome)
-        ? Optional.of(() -> plain)
-        : Optional.empty();
+  private static Optional<Supplier<Pass>> afterScout(Pass.Scout scout, QueryResult result) {
+    return switch (result) {
+      case Answered answered -> Optional.of(() -> following(scout, answered.answer()));
+      case Refused _, Failed _ -> Optional.of(scout::plain);
+      // The plain plan would cost an overloaded pact still more.
+      case Overloaded _ -> Optional.empty();
+    };
+  }
+
+  private static Optional<Supplier<Pass>> afterHinted(Pass.Hinted hinted, QueryResult result) {
+    return switch (result) {
+      case Failed failed when failed.cause().getUnproved() -> Optional.of(hinted.retry());
+      // The hint may have caused the failure.
+      case Failed _ -> Optional.of(hinted::plain);
+      // Sites may charge the plain plan to another of their budgets.
+      case Refused refused when wasDeclined(refused) -> Optional.of(hinted::plain);
+      case Answered _, Refused _, Overloaded _ -> Optional.empty();
+    };
   }
 
   /** Whether most of a refusal's missing sites declined the query under their policies. */
-  private static boolean wasDeclined(Outcome outcome) {
-    List<MissingSite> missing = outcome.getRefusal().getMissingList();
+  private static boolean wasDeclined(Refused refused) {
+    List<MissingSite> missing = refused.refusal().getMissingList();
     return 2
             * missing.stream()
                 .filter(site -> site.getReason() == MissingSite.Reason.DECLINED)
@@ -87,10 +97,10 @@ final class PassRules {
    * Plans the pass after a scout from the scout's rows. Other members computed those, so they may
    * be malformed.
    */
-  private static Pass following(Pass.Scout scout, Outcome outcome) {
+  private static Pass following(Pass.Scout scout, PackedAnswer answer) {
     JsonNode rows;
     try {
-      ByteString text = SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows();
+      ByteString text = SignedAnswer.parse(AnswerCodec.open(answer)).rows();
       if (text.size() > MOST_SCOUT_BYTES) {
         return scout.plain();
       }

@@ -1,9 +1,8 @@
-package org.muster.sql.passes;
+package org.muster.core.plan;
 
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.muster.core.plan.Plan;
 
 /** One query in the series that answers a question, and what to ask after it. */
 public sealed interface Pass {
@@ -21,7 +20,7 @@ public sealed interface Pass {
   record Scout(Plan plan, Function<List<Integer>, Pass> next, Plain plain) implements Pass {}
 
   /**
-   * Answers the question with a hint, or fails as {@link org.muster.core.plan.Proofs#FAILED}.
+   * Answers the question with a hint, or fails as {@link Proofs#FAILED}.
    *
    * @param retry plans the pass that follows a failed proof
    * @param plain what to ask after any other failure, which the hint may have caused
