@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.muster.core.schema.IpAddress;
 import org.muster.store.WithdrawalMessages.Bar;
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /** The hashes of what has been removed, and must stay out if it is delivered again. */
 final class Bars implements SideTable {
@@ -48,31 +47,6 @@ final class Bars implements SideTable {
           connection,
           "INSERT INTO bars SELECT DISTINCT *, %d, %b FROM %s"
               .formatted(bar.getUntilMillis(), areErased, Sql.numbers(bar.getHashesList())));
-    }
-  }
-
-  /** Adds those that a store lacks because release 0.2.0 carried out their removals. */
-  static void addMissing(
-      Connection connection, List<SavedWithdrawal> carriedOut, long retainedFromMillis)
-      throws SQLException {
-    record Entry(Bar bar, boolean isErased) {}
-    List<Entry> wanted =
-        carriedOut.stream()
-            .flatMap(
-                saved ->
-                    saved.getBarsList().stream()
-                        .filter(
-                            bar ->
-                                bar.getHashesCount() > 0
-                                    && bar.getUntilMillis() >= retainedFromMillis)
-                        .map(bar -> new Entry(bar, !saved.getAddress().isEmpty())))
-            .toList();
-    Map<Long, Long> known =
-        among(connection, wanted.stream().map(each -> each.bar().getHashes(0)).toList());
-    for (Entry each : wanted) {
-      if (known.getOrDefault(each.bar().getHashes(0), Head.NEVER) < each.bar().getUntilMillis()) {
-        add(connection, List.of(each.bar()), each.isErased());
-      }
     }
   }
 

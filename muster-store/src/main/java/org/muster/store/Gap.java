@@ -58,6 +58,6 @@ public record Gap(
         Math.min(fromMillis, other.fromMillis),
         Math.max(toMillis, other.toMillis),
         cause,
-        records == null || more == null ? null : records + more);
+        records == null || more == null || records + more < 0 ? null : records + more);
   }
 }

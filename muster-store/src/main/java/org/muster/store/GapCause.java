@@ -63,5 +63,9 @@ public enum GapCause {
   ASSUMED_TIME,
 
   /** Flows were stored under a sampling rate that their exporter did not state. */
-  ASSUMED_RATE
+  ASSUMED_RATE;
+
+  boolean isDoubt() {
+    return compareTo(POSSIBLY_REPEATED) >= 0;
+  }
 }

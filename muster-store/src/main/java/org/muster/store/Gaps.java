@@ -5,25 +5,18 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
-import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Schema;
 
 /** The stored {@link Gap}s. */
 final class Gaps implements SideTable {
   /** Sources report a lasting loss about once a second, and that is shown as one gap. */
-  private static final long JOINED_WITHIN_MILLIS = 2_000;
-
-  /**
-   * More would swell the manifest of a large pact, so each cause then gets one that spans its own.
-   */
-  private static final int MOST_SHOWN_APART = 4;
+  static final long JOINED_WITHIN_MILLIS = 2_000;
 
   static final long CLOCKS_AGREE_MILLIS = 60_000;
 
@@ -77,14 +70,19 @@ final class Gaps implements SideTable {
 
   static void add(DuckDBConnection connection, long batch, Origin origin, List<Gap> gaps)
       throws SQLException {
+    List<Gap> separate = new ArrayList<>();
+    for (Gap gap : gaps) {
+      if (!extendDoubt(connection, origin, gap)) {
+        separate.add(gap);
+      }
+    }
     try (DuckDBAppender appender = connection.createAppender("gaps")) {
-      for (Gap gap : gaps) {
-        Table table = gap.table();
+      for (Gap gap : separate) {
         appender
             .beginRow()
             .append(batch)
             .append(origin.source())
-            .append(table == null ? null : Schema.name(table))
+            .append(tableName(gap))
             .append(gap.fromMillis())
             .append(gap.toMillis())
             .append(gap.cause().name())
@@ -96,76 +94,44 @@ final class Gaps implements SideTable {
   }
 
   /**
-   * A snapshot's gaps and held records that touch what a question reads of each table, with the
-   * earliest first.
-   *
-   * @param unstored shown without their counts, since the snapshot may have some of them too
+   * Widens the source's stored doubt that this one continues, and returns false if there is none. A
+   * doubt that lasts for a week then takes one row, and not one for each second. The wider span is
+   * about several batches, so it gets the number -1 and is withdrawn with none of them.
    */
-  static List<CoveredSite.Gap> touching(
-      Connection connection, Head snapshot, List<Gap> unstored, Map<Table, Period> windows)
+  private static boolean extendDoubt(Connection connection, Origin origin, Gap gap)
       throws SQLException {
-    List<String> all = new ArrayList<>();
-    all.add(
-        """
-        (SELECT table_name, from_millis, to_millis, cause, records FROM gaps
-          WHERE batch <= %1$d AND records IS DISTINCT FROM %2$d
-        EXCEPT ALL SELECT table_name, from_millis, to_millis, cause, 1 FROM gaps
-          WHERE batch <= %1$d AND records = %2$d)"""
-            .formatted(snapshot.sequence(), Gap.FILLED));
-    if (snapshot.heldRecords() > 0) {
-      all.add(HeldArea.asGaps(snapshot));
+    if (!gap.cause().isDoubt() || gap.records() != null || origin.importId() != null) {
+      return false;
     }
-    for (Gap gap : unstored) {
-      Table table = gap.table();
-      all.add(
-          "SELECT %s, %d, %d, '%s', NULL"
-              .formatted(
-                  table == null ? "NULL" : "'" + Schema.name(table) + "'",
-                  gap.fromMillis(),
-                  gap.toMillis(),
-                  gap.cause()));
-    }
-    List<String> tests = new ArrayList<>();
-    windows.forEach(
-        (table, window) ->
-            tests.add(
-                "coalesce(table_name = '%s', %b) AND to_millis * 1000 >= %d AND from_millis * 1000 < %d"
-                    .formatted(
-                        Schema.name(table),
-                        Schema.definition(table).isLog(),
-                        window.fromMicros(),
-                        window.untilMicros())));
     String sql =
         """
-        WITH starts AS (
-          SELECT *, coalesce(from_millis > %d + max(to_millis) OVER (PARTITION BY cause
-            ORDER BY from_millis ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), true) AS is_new
-          FROM (%s) WHERE %s),
-        runs AS (
-          SELECT *, if(count_if(is_new) OVER () > %d, 0,
-            count_if(is_new) OVER (PARTITION BY cause ORDER BY from_millis)) AS run
-          FROM starts)
-        SELECT min(from_millis), max(to_millis), lower(cause),
-          if(count(records) = count(*), try_cast(sum(records) AS BIGINT), NULL) AS lost
-        FROM runs GROUP BY cause, run ORDER BY 1, 3"""
-            .formatted(
-                JOINED_WITHIN_MILLIS,
-                String.join(" UNION ALL ", all),
-                String.join(" OR ", tests),
-                MOST_SHOWN_APART);
-    return Sql.list(
-        connection,
-        sql,
-        row -> {
-          CoveredSite.Gap.Builder gap =
-              CoveredSite.Gap.newBuilder()
-                  .setFromMillis(row.getLong(1))
-                  .setToMillis(row.getLong(2))
-                  .setCause(row.getString(3));
-          Optional.ofNullable(Sql.nullableLong(row, "lost"))
-              .filter(lost -> lost >= 0)
-              .ifPresent(gap::setRecords);
-          return gap.build();
-        });
+        UPDATE gaps SET batch = -1, from_millis = least(from_millis, $1), to_millis = greatest(to_millis, $2)
+        WHERE to_millis >= $1 - %d AND from_millis <= $2 + %<d AND records IS NULL
+          AND cause = $3 AND source = $4 AND table_name IS NOT DISTINCT FROM $5"""
+            .formatted(JOINED_WITHIN_MILLIS);
+    return Sql.update(
+            connection,
+            sql,
+            gap.fromMillis(),
+            gap.toMillis(),
+            gap.cause().name(),
+            origin.source(),
+            tableName(gap))
+        > 0;
+  }
+
+  private static @Nullable String tableName(Gap gap) {
+    Table table = gap.table();
+    return table == null ? null : Schema.name(table);
+  }
+
+  /** SQL for the table, span, cause and count of each of a snapshot's stored gaps. */
+  static String endingFrom(long millis, Head snapshot) {
+    return """
+        (SELECT table_name, from_millis, to_millis, cause, records FROM gaps
+          WHERE batch <= %1$d AND to_millis >= %3$d AND records IS DISTINCT FROM %2$d
+        EXCEPT ALL SELECT table_name, from_millis, to_millis, cause, 1 FROM gaps
+          WHERE batch <= %1$d AND to_millis >= %3$d AND records = %2$d)"""
+        .formatted(snapshot.sequence(), Gap.FILLED, millis);
   }
 }

@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -137,8 +136,7 @@ record HeldArea(DuckDBConnection connection, String table) {
   SavedWithdrawal dropping(Filter filter) throws SQLException {
     String marks =
         "SELECT %s FROM held WHERE %s".formatted(ReleasedRecords.MARK, filter.condition());
-    return SavedWithdrawal.newBuilder()
-        .setId(UUID.randomUUID().getLeastSignificantBits())
+    return WithdrawalJournal.newEntry()
         .addAllDropped(
             Sql.list(connection, marks, row -> row.getLong(1), filter.parameters().toArray()))
         .addBars(WithdrawnLines.barOfHeld(connection, filter))
@@ -251,11 +249,10 @@ record HeldArea(DuckDBConnection connection, String table) {
   static String asGaps(Head snapshot) {
     return """
         SELECT if(of_blocklist, 'blocklist', NULL), if(is_undated, %3$d, greatest(dated - doubt, %3$d)),
-          least(if(is_undated, greatest(dated, held_at), dated + doubt), %4$d), '%5$s', count(*)
+          least(if(is_undated, greatest(dated, held_at), dated + doubt), %4$d), '%5$s', 1
         FROM (SELECT of_blocklist, dated, held_at, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt,
             cause = '%9$s' AS is_undated
           FROM held WHERE batch <= %1$d)
-        GROUP BY 1, 2, 3
         UNION ALL
         SELECT NULL, %3$d, %4$d, '%5$s', %2$d - count(*) FROM held WHERE batch <= %1$d
         HAVING count(*) < %2$d"""

@@ -46,7 +46,7 @@ public final class HostErasure {
     return any.toString();
   }
 
-  private static boolean isLogged(IpAddress address, SiteStore store) throws StoreException {
+  static boolean isLogged(IpAddress address, SiteStore store) throws StoreException {
     boolean[] found = {false};
     try (Snapshot snapshot = store.pin()) {
       for (Table table : StoredTables.LOGS) {

@@ -29,7 +29,8 @@ final class ReopeningDatabase implements Closeable {
       LatestBatches latest,
       Tombstones tombstones,
       SilentHours silentHours,
-      IncompleteLists incompleteLists) {}
+      IncompleteLists incompleteLists,
+      GapCache gaps) {}
 
   interface Work<T> {
     T run(Open open) throws SQLException, IOException;
@@ -227,7 +228,8 @@ final class ReopeningDatabase implements Closeable {
         new LatestBatches(),
         tombstones,
         new SilentHours(),
-        new IncompleteLists());
+        new IncompleteLists(),
+        new GapCache(head.sequence()));
   }
 
   private StoreException wentBackFailure() {

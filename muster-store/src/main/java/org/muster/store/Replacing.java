@@ -35,7 +35,7 @@ public final class Replacing {
   }
 
   /** Withdraws the old batches, and returns how many rows they had. */
-  public long withdraw(Collection<Long> batches) throws SQLException {
+  public long withdraw(Collection<Long> batches) throws SQLException, StoreException {
     oldRows = digestOfRows("batch IN " + Sql.numbers(batches));
     sharers.addAll(new SharedBatches(connection).sharersOf(batches));
     sharers.addAll(

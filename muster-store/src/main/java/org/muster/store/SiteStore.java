@@ -22,6 +22,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.WithdrawalMessages.Bar;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /**
@@ -125,13 +126,8 @@ public final class SiteStore implements Closeable {
         });
   }
 
-  void uphold(List<SavedWithdrawal> carriedOut) throws StoreException {
-    commit(
-        null,
-        false,
-        transaction ->
-            Bars.addMissing(
-                transaction.connection(), carriedOut, transaction.head().retainedFromMillis()));
+  void addBars(List<Bar> bars, boolean areErased) throws StoreException {
+    commit(null, false, transaction -> Bars.add(transaction.connection(), bars, areErased));
   }
 
   public RecentErasures recentErasures() {
@@ -166,7 +162,7 @@ public final class SiteStore implements Closeable {
           false,
           transaction -> {
             transaction.settleHeld(HeldArea.Filter.where("dated < " + millis), false);
-            new Gaps().dropBefore(transaction.connection(), millis);
+            transaction.dropGapsBefore(millis);
           });
     }
   }
@@ -177,7 +173,7 @@ public final class SiteStore implements Closeable {
    */
   public void endStopsAt(long nowMillis) throws StoreException {
     if (head().doubts().lastGapMillis() > nowMillis + Gaps.CLOCKS_AGREE_MILLIS) {
-      commit(null, false, transaction -> Gaps.endStopsAt(transaction.connection(), nowMillis));
+      commit(null, false, transaction -> transaction.endStopsAt(nowMillis));
     }
   }
 
@@ -213,19 +209,19 @@ public final class SiteStore implements Closeable {
           }
           deleteReplacedBlocklists(open);
           withdrawals.settle(open.database().writer());
-          Transaction transaction = new Transaction(open, head(), networks);
-          Receipt receipt = transaction.prepare(key, change);
+          Transaction transaction = new Transaction(open, head(), networks, withdrawals::append);
+          Receipt receipt;
           try {
-            withdrawals.draft(transaction.withdrawals());
-          } catch (StoreException noRoom) {
-            open.database().execute("ROLLBACK");
-            throw noRoom;
+            receipt = transaction.prepare(key, change);
+          } catch (StoreException | RuntimeException rolledBack) {
+            withdrawals.settle(open.database().writer());
+            throw rolledBack;
           }
           if (receipt.sequence() > head().sequence()) {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
-          transaction.withdrawals().forEach(recentErasures::note);
+          transaction.erasures().forEach(recentErasures::note);
           try {
             withdrawals.settle(open.database().writer());
           } finally {
@@ -242,7 +238,10 @@ public final class SiteStore implements Closeable {
   private Ledger.Rehearsal rehearsalOf(Transaction.Change change, Open open) {
     return (from, to) -> {
       for (SiteNetworks then : List.of(networks, new SiteNetworks(List.of()))) {
-        if (new Transaction(open, from, then).rehearse(change).chain().equals(to.chain())) {
+        if (new Transaction(open, from, then, _ -> {})
+            .rehearse(change)
+            .chain()
+            .equals(to.chain())) {
           return true;
         }
       }
@@ -459,6 +458,7 @@ public final class SiteStore implements Closeable {
                         .withOldestOf(TableReader.ofWriter(open.database().writer(), head)));
             open.ledger().recordRetention(head);
             pins.publish(head);
+            withdrawals.expire(open.database().writer());
           }
           return millis;
         });

@@ -39,6 +39,7 @@ public final class Snapshot implements AutoCloseable {
   private final Tombstones tombstones;
   private final SilentHours silentHours;
   private final IncompleteLists incompleteLists;
+  private final GapCache gaps;
   private final Database database;
   private final Twin twin;
   private final Runnable release;
@@ -61,6 +62,7 @@ public final class Snapshot implements AutoCloseable {
     tombstones = open.tombstones();
     silentHours = open.silentHours();
     incompleteLists = open.incompleteLists();
+    gaps = open.gaps();
     this.site = site;
     this.head = head;
     this.unstored = unstored;
@@ -75,7 +77,7 @@ public final class Snapshot implements AutoCloseable {
 
   /**
    * The same in full, for a question that reads these times of each table. That takes a statement
-   * only if its blocklist is new, records are held, or a gap ends after one of them begins.
+   * only if its blocklist is new, or its gaps or held records have changed.
    */
   public CoveredSite covered(Supplier<Map<Table, Period>> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
@@ -97,7 +99,10 @@ public final class Snapshot implements AutoCloseable {
             window ->
                 !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {
-      read(_ -> covered.addAllGaps(Gaps.touching(connection, head, others, affected)));
+      long fromMicros =
+          affected.values().stream().mapToLong(Period::fromMicros).min().orElseThrow();
+      List<Gap> stored = gaps.endingFrom(Math.floorDiv(fromMicros, 1000), this);
+      covered.addAllGaps(ManifestGaps.of(stored, others, affected));
     }
     return covered.build();
   }

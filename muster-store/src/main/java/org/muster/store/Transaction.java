@@ -33,11 +33,17 @@ public final class Transaction {
     void apply(Transaction transaction) throws SQLException, StoreException;
   }
 
+  /** Takes what the {@link WithdrawalJournal} must have before this is committed. */
+  interface Journal {
+    void append(SavedWithdrawal entry) throws StoreException;
+  }
+
   private final Open open;
+  private final Journal journal;
   private final SiteNetworks networks;
   private final long nowMillis = System.currentTimeMillis();
   private final List<Ledger.Line> lines = new ArrayList<>();
-  private final List<SavedWithdrawal> withdrawals = new ArrayList<>();
+  private final List<SavedWithdrawal> erasures = new ArrayList<>();
   private final LatestBatches written = new LatestBatches();
 
   /** Those of the held records whose rows the next batch has. */
@@ -46,9 +52,11 @@ public final class Transaction {
   private final Head before;
   private Head head;
   private long newestMillis = Head.NEVER;
+  private boolean changesGaps;
 
-  Transaction(Open open, Head before, SiteNetworks networks) {
+  Transaction(Open open, Head before, SiteNetworks networks, Journal journal) {
     this.open = open;
+    this.journal = journal;
     this.before = before;
     this.networks = networks;
     head = before;
@@ -90,6 +98,7 @@ public final class Transaction {
       presumedRepeats().add(sequence, batch.origin(), remarks.presumedRepeats(), nowMillis);
     }
     if (!remarks.gaps().isEmpty()) {
+      changesGaps = true;
       Gaps.add(connection(), sequence, batch.origin(), remarks.gaps());
       remarks.gaps().forEach(gap -> head = head.with(head.doubts().and(gap)));
     }
@@ -112,7 +121,7 @@ public final class Transaction {
    * those had outgrown.
    */
   Receipt withdraw(Withdrawal withdrawal) throws SQLException, StoreException {
-    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), this);
     Receipt receipt = add(withdrawing.run(withdrawal));
     // The limit on size looks after a restored store by itself.
     if (!(withdrawal instanceof Withdrawal.Before)) {
@@ -123,8 +132,8 @@ public final class Transaction {
   }
 
   /** Withdraws batches whose records this transaction stores with other values. */
-  Receipt replace(Collection<Long> batches) throws SQLException {
-    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+  Receipt replace(Collection<Long> batches) throws SQLException, StoreException {
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), this);
     Receipt receipt = add(withdrawing.replace(batches));
     journal(withdrawing.saved());
     return receipt;
@@ -132,11 +141,11 @@ public final class Transaction {
 
   /** A restored backup must not repeat this, since it lacks the longer line. */
   void outgrow(long batch) throws SQLException {
-    add(new Withdrawing(open.ledger(), connection(), head).outgrow(batch));
+    add(new Withdrawing(open.ledger(), this).outgrow(batch));
   }
 
   void empty(long batch, List<Long> withdrawnLines) throws SQLException {
-    add(new Withdrawing(open.ledger(), connection(), head).empty(batch, withdrawnLines));
+    add(new Withdrawing(open.ledger(), this).empty(batch, withdrawnLines));
   }
 
   /** Carries out a withdrawal that another copy of this store has made. */
@@ -147,9 +156,7 @@ public final class Transaction {
       return;
     }
     WithdrawnRows found = StretchRows.addedTo(saved, this);
-    new Withdrawing(open.ledger(), connection(), head)
-        .repeat(saved, found.wholeBatches())
-        .ifPresent(this::add);
+    new Withdrawing(open.ledger(), this).repeat(saved, found.wholeBatches()).ifPresent(this::add);
     found.takeFromMixedBatches();
     if (saved.getReplaced()) {
       new CutLines(this).forgetReplaced();
@@ -159,9 +166,12 @@ public final class Transaction {
     uphold(saved);
   }
 
-  void journal(SavedWithdrawal saved) throws SQLException {
-    withdrawals.add(saved);
+  void journal(SavedWithdrawal saved) throws SQLException, StoreException {
+    journal.append(saved);
     uphold(saved);
+    if (!saved.getAddress().isEmpty()) {
+      erasures.add(saved);
+    }
   }
 
   private void uphold(SavedWithdrawal saved) throws SQLException {
@@ -169,9 +179,8 @@ public final class Transaction {
     Bars.add(connection(), saved.getBarsList(), !saved.getAddress().isEmpty());
   }
 
-  /** Those that the {@link WithdrawalJournal} must have before this is committed. */
-  List<SavedWithdrawal> withdrawals() {
-    return withdrawals;
+  List<SavedWithdrawal> erasures() {
+    return erasures;
   }
 
   /** Returns the sources that hold records which this would settle. */
@@ -219,6 +228,16 @@ public final class Transaction {
     if (!gaps.isEmpty()) {
       append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(origin));
     }
+  }
+
+  void dropGapsBefore(long millis) throws SQLException {
+    changesGaps = true;
+    new Gaps().dropBefore(connection(), millis);
+  }
+
+  void endStopsAt(long millis) throws SQLException {
+    changesGaps = true;
+    Gaps.endStopsAt(connection(), millis);
   }
 
   /** Returns how many records are held for a cause by now. */
@@ -288,10 +307,14 @@ public final class Transaction {
 
   /** Commits, and returns the head to publish. After a failure only the files know the outcome. */
   Head commit() throws SQLException {
-    if (head.withdrawalSequence() != before.withdrawalSequence()) {
+    boolean withdraws = head.withdrawalSequence() != before.withdrawalSequence();
+    if (withdraws) {
       open.tombstones().set(Tombstone.readAll(connection()));
     }
     open.database().commit(connection());
+    if (changesGaps || withdraws) {
+      open.gaps().changedAt(head.sequence());
+    }
     open.latest().addAll(written);
     return head;
   }
@@ -412,6 +435,7 @@ public final class Transaction {
   }
 
   private void countHeld(long change) {
+    changesGaps |= change != 0;
     head = head.with(head.doubts().holding(change));
   }
 

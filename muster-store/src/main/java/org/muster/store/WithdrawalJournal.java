@@ -1,62 +1,100 @@
 package org.muster.store;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.schema.Row;
 import org.muster.store.WithdrawalMessages.Bar;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
-import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 import org.muster.store.WithdrawalMessages.Stretch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a store's withdrawals in a file that is not restored with it, so that an older copy of the
- * store can repeat those that it lacks. The file's next version is written before a withdrawal is
- * committed, and takes its place before anyone sees the result. Both happen in the store's turn.
+ * store can repeat those that it lacks. An entry is appended before its withdrawal is committed,
+ * and is confirmed before anyone sees the result. Both happen in the store's turn.
  */
 public final class WithdrawalJournal {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalJournal.class);
 
+  private static final String WAIVED = ".waived";
+
   private final SiteStore store;
 
-  /** An entry with the ID 0 has only bars, so no store needs to repeat it. */
-  private final CopyOnWriteArrayList<Long> carriedOut = new CopyOnWriteArrayList<>(List.of(0L));
+  private final Set<Long> carriedOut = ConcurrentHashMap.newKeySet();
 
-  private volatile @Nullable Path file;
+  /** Each value that the {@link #digest} has had. */
+  private final Set<Long> digests = ConcurrentHashMap.newKeySet();
+
+  private volatile long digest;
+  private volatile @Nullable JournalFile file;
   private volatile boolean isSettled = true;
   private volatile long sequenceAtOpening;
   private volatile List<Stretch> formerStretches = List.of();
+  private volatile List<String> uncarried = List.of();
+
+  /** No hash in the file expires before retention has passed this time. */
+  private volatile long firstExpiryMillis = Long.MAX_VALUE;
 
   WithdrawalJournal(SiteStore store) {
     this.store = store;
+    // An entry with the ID 0 has only bars, so no store needs to repeat it.
+    noteCarriedOut(0);
+  }
+
+  static SavedWithdrawal.Builder newEntry() {
+    return SavedWithdrawal.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
   }
 
   /** Repeats the file's withdrawals that the store lacks. Call it before any batch or question. */
-  public void open(Path file) throws IOException {
-    this.file = file;
+  public void open(Path path) throws IOException {
+    JournalFile journal = new JournalFile(path);
+    file = journal;
     sequenceAtOpening = store.head().sequence();
     isSettled = false;
     store.settleWithdrawals();
-    for (SavedWithdrawal withdrawal : upgrade(file)) {
-      store.recentErasures().note(withdrawal);
-      if (!carriedOut.contains(withdrawal.getId())) {
-        long rows = store.repeat(withdrawal).withdrawnRows();
-        carriedOut.add(withdrawal.getId());
-        LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
-      }
+    FormerJournal.complete(journal, store);
+    FormerJournal.addMissingBars(journal, store, carriedOut::contains);
+    List<Stretch> stretches = new ArrayList<>();
+    journal.forEach(
+        entry -> {
+          stretches.addAll(entry.getStretchesList());
+          noteExpiry(entry);
+          store.recentErasures().note(entry);
+          if (!carriedOut.contains(entry.getId())) {
+            long rows = store.repeat(entry).withdrawnRows();
+            noteCarriedOut(entry.getId());
+            LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
+          }
+        });
+    formerStretches = List.copyOf(stretches);
+    uncarried =
+        Files.exists(journal.sibling(WAIVED)) ? List.of() : FormerJournal.uncarried(journal, store);
+  }
+
+  /** The removals of release 0.2.0 that may come undone, in words, until they are waived. */
+  public List<String> uncarried() {
+    return uncarried;
+  }
+
+  /** Takes the operator's word that the {@link #uncarried} removals have been seen to. */
+  public void waiveUncarried() throws IOException {
+    JournalFile journal = file;
+    if (journal != null && !uncarried.isEmpty()) {
+      DurableFiles.replace(journal.sibling(WAIVED), ByteString.EMPTY);
+      uncarried = List.of();
     }
   }
 
@@ -91,66 +129,109 @@ public final class WithdrawalJournal {
 
   /** Stands for all the withdrawals that the store has carried out; 0 for none. Returns at once. */
   public long digest() {
-    return carriedOut.stream().mapToLong(id -> id).reduce(0, (all, id) -> all ^ id);
+    return digest;
   }
 
   /** Whether the store has all the withdrawals of an earlier {@link #digest}. Returns at once. */
-  public boolean includes(long digest) {
-    long rest = digest;
-    for (Iterator<Long> ids = carriedOut.iterator(); rest != 0 && ids.hasNext(); ) {
-      rest ^= ids.next();
-    }
-    return rest == 0;
+  public boolean includes(long earlier) {
+    return digests.contains(earlier);
   }
 
-  /** Writes the file's next version, with withdrawals that are about to be committed. */
-  void draft(List<SavedWithdrawal> withdrawals) throws StoreException {
-    isSettled &= withdrawals.isEmpty();
-    Path journal = file;
-    if (journal == null || withdrawals.isEmpty()) {
+  /** Writes a withdrawal that is about to be committed. */
+  void append(SavedWithdrawal entry) throws StoreException {
+    isSettled = false;
+    JournalFile journal = file;
+    if (journal == null) {
       return;
     }
     try {
-      write(
-          draftOf(journal),
-          Iterables.concat(Lists.transform(read(journal), this::lessExpired), withdrawals));
+      journal.append(entry);
     } catch (IOException e) {
       throw new StoreException(
           "Nothing was withdrawn, since %s cannot be written (%s): make room on its disk."
-              .formatted(journal, e.getMessage()),
+              .formatted(journal.path(), e.getMessage()),
           e);
     }
+    noteExpiry(entry);
   }
 
-  /** Drops may be routine, so one keeps only its ID once retention would take its records. */
-  private SavedWithdrawal lessExpired(SavedWithdrawal entry) {
-    return entry.getDroppedCount() > 0
-            && entry.getBars(0).getUntilMillis() < store.head().retainedFromMillis()
-        ? SavedWithdrawal.newBuilder().setId(entry.getId()).build()
-        : entry;
-  }
-
-  /** Puts a draft in the file's place if its withdrawals were committed, or else deletes it. */
+  /** Keeps the pending entries if their withdrawals were committed, or else drops them. */
   void settle(Connection connection) throws SQLException, StoreException {
     if (isSettled) {
       return;
     }
-    carriedOut.addAllAbsent(WithdrawalIds.all(connection));
-    Path journal = file;
-    try {
-      if (journal != null && Files.isRegularFile(draftOf(journal))) {
-        List<SavedWithdrawal> drafted = read(draftOf(journal));
-        if (!drafted.isEmpty() && isCommitted(drafted.getLast(), connection)) {
-          DurableFiles.move(draftOf(journal), journal);
-        } else {
-          DurableFiles.delete(draftOf(journal));
+    WithdrawalIds.all(connection).forEach(this::noteCarriedOut);
+    JournalFile journal = file;
+    if (journal != null) {
+      try {
+        FormerJournal.settleDraft(journal, entry -> isCommitted(entry, connection));
+        if (journal.hasPending()) {
+          Optional<SavedWithdrawal> last = journal.lastPending();
+          if (last.isPresent() && isCommitted(last.get(), connection)) {
+            journal.keepPending();
+          } else {
+            journal.dropPending();
+          }
         }
+      } catch (IOException e) {
+        throw new StoreException(
+            "Cannot update %s (%s): check its disk.".formatted(journal.path(), e.getMessage()), e);
       }
-    } catch (IOException e) {
-      throw new StoreException(
-          "Cannot replace %s (%s): check its disk.".formatted(journal, e.getMessage()), e);
     }
     isSettled = true;
+  }
+
+  /** Takes the hashes of records that retention has passed out of the file. */
+  void expire(Connection connection) throws SQLException, StoreException {
+    JournalFile journal = file;
+    long retainedFrom = store.head().retainedFromMillis();
+    long due = firstExpiryMillis;
+    if (journal == null || due >= retainedFrom) {
+      return;
+    }
+    settle(connection);
+    firstExpiryMillis = Long.MAX_VALUE;
+    try {
+      journal.rewrite(entry -> noteExpiry(lessExpired(entry, retainedFrom)));
+    } catch (IOException e) {
+      // Retention is what makes room on a full disk, so it goes on, and tries again next time.
+      firstExpiryMillis = due;
+      LOG.warn("Cannot shorten {}: {}", journal.path(), e.getMessage());
+    }
+  }
+
+  /** What is left still names the batches or the address, for a backup that is older yet. */
+  private static SavedWithdrawal lessExpired(SavedWithdrawal entry, long retainedFromMillis) {
+    SavedWithdrawal.Builder rest = entry.toBuilder();
+    List<Bar.Builder> expired =
+        rest.getBarsBuilderList().stream()
+            .filter(bar -> bar.getUntilMillis() < retainedFromMillis)
+            .toList();
+    expired.forEach(Bar.Builder::clearHashes);
+    if (!expired.isEmpty() && expired.size() == rest.getBarsCount()) {
+      rest.clearRows().clearFirstSecond().clearLastSecond().clearReleased().clearDropped();
+    }
+    return rest.build();
+  }
+
+  private SavedWithdrawal noteExpiry(SavedWithdrawal entry) {
+    boolean hasRecords =
+        entry.getRowsCount() + entry.getReleasedCount() + entry.getDroppedCount() > 0;
+    long last =
+        entry.getBarsList().stream().mapToLong(Bar::getUntilMillis).max().orElse(Long.MAX_VALUE);
+    firstExpiryMillis =
+        entry.getBarsList().stream()
+            .filter(bar -> bar.getHashesCount() > 0)
+            .mapToLong(Bar::getUntilMillis)
+            .reduce(Math.min(firstExpiryMillis, hasRecords ? last : Long.MAX_VALUE), Math::min);
+    return entry;
+  }
+
+  private synchronized void noteCarriedOut(long id) {
+    if (carriedOut.add(id)) {
+      digests.add(digest ^ id);
+      digest ^= id;
+    }
   }
 
   private boolean isCommitted(SavedWithdrawal entry, Connection connection) throws SQLException {
@@ -160,54 +241,5 @@ public final class WithdrawalJournal {
     Bar bar = entry.getBars(0);
     return Bars.among(connection, bar.getHashesList()).getOrDefault(bar.getHashes(0), Head.NEVER)
         >= bar.getUntilMillis();
-  }
-
-  private static Path draftOf(Path file) {
-    return file.resolveSibling(file.getFileName() + ".next");
-  }
-
-  /** Returns the file's withdrawals, and saves what had to be added to those of release 0.2.0. */
-  private List<SavedWithdrawal> upgrade(Path file) throws IOException {
-    List<SavedWithdrawal> found = read(file);
-    if (found.isEmpty()) {
-      return found;
-    }
-    long written = Files.getLastModifiedTime(file).toMillis();
-    List<SavedWithdrawal> completed =
-        store.onWriter(
-            connection ->
-                FormerErasures.completed(
-                    connection, FormerWithdrawals.completed(connection, found), written));
-    formerStretches =
-        completed.stream().flatMap(saved -> saved.getStretchesList().stream()).toList();
-    List<SavedWithdrawal> done =
-        completed.stream().filter(saved -> carriedOut.contains(saved.getId())).toList();
-    if (!done.isEmpty()) {
-      store.uphold(done);
-    }
-    if (!completed.equals(found)) {
-      write(file, completed);
-    }
-    return completed;
-  }
-
-  private static void write(Path file, Iterable<SavedWithdrawal> withdrawals) throws IOException {
-    SavedWithdrawals all = SavedWithdrawals.newBuilder().addAllWithdrawals(withdrawals).build();
-    DurableFiles.replace(file, all.toByteString(), DurableFiles.OWNER_ONLY);
-  }
-
-  private static List<SavedWithdrawal> read(Path file) throws IOException {
-    if (!Files.exists(file)) {
-      return List.of();
-    }
-    try {
-      return SavedWithdrawals.parseFrom(Files.readAllBytes(file)).getWithdrawalsList();
-    } catch (InvalidProtocolBufferException damaged) {
-      throw new IOException(
-          file
-              + " is damaged. Delete it, and if the logs are from a backup, repeat the withdrawals"
-              + " and erasures that came after that.",
-          damaged);
-    }
   }
 }

@@ -3,6 +3,9 @@ package org.muster.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -32,14 +35,17 @@ final class Withdrawing {
   /** Names the bookmark by which a blocklist says which batch it was copied from. */
   static final String COPIED_LIST = "copied blocklist";
 
+  /** The lines of a larger withdrawal go into several entries, so that none fills the heap. */
+  static final long LINES_IN_AN_ENTRY = 100_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Withdrawing.class);
 
   private final Ledger ledger;
+  private final Transaction transaction;
   private final DuckDBConnection connection;
   private final Head before;
   private final long sequence;
-  private final SavedWithdrawal.Builder saved =
-      SavedWithdrawal.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
+  private final SavedWithdrawal.Builder saved = WithdrawalJournal.newEntry();
   private long blocklistSequence;
   private long completeFromMillis;
   private Set<SideTable> spared = Set.of();
@@ -47,17 +53,18 @@ final class Withdrawing {
   private long rows;
   private long heldRecords;
 
-  Withdrawing(Ledger ledger, DuckDBConnection connection, Head before) {
+  Withdrawing(Ledger ledger, Transaction transaction) {
     this.ledger = ledger;
-    this.connection = connection;
-    this.before = before;
+    this.transaction = transaction;
+    connection = transaction.connection();
+    before = transaction.head();
     sequence = before.sequence() + 1;
     blocklistSequence = before.blocklistSequence();
     completeFromMillis = before.cuts().completeFromMillis();
   }
 
   /** Carries out what the operator or the limit on size asks for, unless it must be refused. */
-  Ledger.Line run(Withdrawal withdrawal) throws SQLException {
+  Ledger.Line run(Withdrawal withdrawal) throws SQLException, StoreException {
     return line(
         switch (withdrawal) {
           case Withdrawal.OfBatches named -> asked(named.sequences(), named.withShared());
@@ -68,7 +75,7 @@ final class Withdrawing {
   }
 
   /** Withdraws batches whose records are about to be stored with other values. */
-  Ledger.Line replace(Collection<Long> batches) throws SQLException {
+  Ledger.Line replace(Collection<Long> batches) throws SQLException, StoreException {
     saved.setReplaced(true);
     bar(batches, false);
     return line(batches(batches));
@@ -184,7 +191,8 @@ final class Withdrawing {
     return batches;
   }
 
-  private Kind asked(Collection<Long> batches, boolean withShared) throws SQLException {
+  private Kind asked(Collection<Long> batches, boolean withShared)
+      throws SQLException, StoreException {
     if (!withShared) {
       new SharedBatches(connection).checkUnshared(batches);
     }
@@ -192,14 +200,36 @@ final class Withdrawing {
     return batches(batches);
   }
 
-  private void bar(Collection<Long> batches, boolean inAnyValues) throws SQLException {
-    saved.addBars(WithdrawnLines.barOf(connection, batches, inAnyValues));
+  private void bar(Collection<Long> batches, boolean inAnyValues)
+      throws SQLException, StoreException {
     TableReader reader = TableReader.ofWriter(connection, before);
+    List<List<Long>> parts = followedInParts(batches);
+    for (int i = 0; i < parts.size(); i++) {
+      SavedWithdrawal.Builder entry =
+          i == 0 ? saved : WithdrawalJournal.newEntry().setReplaced(saved.getReplaced());
+      entry.addBars(WithdrawnLines.barOf(connection, parts.get(i), batches, inAnyValues));
+      WithdrawnRows.describe(reader, parts.get(i), entry);
+      if (i > 0) {
+        transaction.journal(entry.build());
+      }
+    }
     saved
         .addAllBars(WithdrawnLines.barsOfUnhashed(reader, batches))
         .addAllBars(WithdrawnLists.barsOf(connection, batches))
         .addAllReleased(ReleasedRecords.of(connection, batches));
-    WithdrawnRows.describe(reader, WithdrawnLines.followed(connection, batches), saved);
+  }
+
+  /** Returns those of the batches that a follower has delivered, in at least one part. */
+  private List<List<Long>> followedInParts(Collection<Long> batches) throws SQLException {
+    String sql =
+        """
+        SELECT batch, (sum(count(*)) OVER (ORDER BY batch) - count(*)) // %d FROM record_hashes
+        WHERE batch IN %s GROUP BY batch ORDER BY batch"""
+            .formatted(
+                LINES_IN_AN_ENTRY, Sql.numbers(WithdrawnLines.followed(connection, batches)));
+    ListMultimap<Long, Long> parts = MultimapBuilder.treeKeys().arrayListValues().build();
+    Sql.list(connection, sql, row -> parts.put(row.getLong(2), row.getLong(1)));
+    return parts.isEmpty() ? List.of(List.of()) : List.copyOf(Multimaps.asMap(parts).values());
   }
 
   /** Adds the blocklists that are one of these and some of its held entries. */

@@ -40,13 +40,15 @@ public final class WithdrawnLines {
   /**
    * Returns what keeps followers from storing some batches again.
    *
+   * @param batches all that are withdrawn, of which {@code followed} are some
    * @param inAnyValues false if only the values that the lines gave were wrong
    */
-  static Bar barOf(Connection connection, Collection<Long> batches, boolean inAnyValues)
+  static Bar barOf(
+      Connection connection, List<Long> followed, Collection<Long> batches, boolean inAnyValues)
       throws SQLException {
     String listed = Sql.numbers(batches);
     Bar.Builder bar = Bar.newBuilder().setUntilMillis(System.currentTimeMillis());
-    for (long batch : followed(connection, batches)) {
+    for (long batch : followed) {
       // A retried packet's equal line may stay in another batch, and only its place tells it apart.
       String sql =
           """

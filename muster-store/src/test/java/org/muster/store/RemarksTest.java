@@ -146,6 +146,64 @@ class RemarksTest {
   }
 
   @Test
+  void manyHeldRecordsAreReadOnceForAllQuestions() throws Exception {
+    remark(
+        "a",
+        LongStream.range(0, 10 * GapCache.MOST_KEPT)
+            .mapToObj(
+                second ->
+                    new HeldRecord(
+                        POSSIBLY_CUT,
+                        "",
+                        "",
+                        ImmutableList.copyOf(flows(second * 1_000, 1).rows())))
+            .toArray(Remark[]::new));
+    List<String> all = gaps(Table.FLOWS, Period.ALWAYS);
+    assertThat(all).singleElement().asString().endsWith(" " + 10 * GapCache.MOST_KEPT);
+
+    // A question that read them again would miss them.
+    store.transact(
+        null, behind -> Database.execute(behind.connection(), "UPDATE held SET dated = 0"));
+    store.append(flows(0, 1));
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEqualTo(all);
+
+    store.settleHeld(new HeldSelection(null, null), false);
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+  }
+
+  @Test
+  void aWindowMeetsEachGapThatItTouchesHoweverManyThereAre() throws Exception {
+    long step = 7_001;
+    remark(
+        "a",
+        LongStream.range(0, 3 * GapCache.MOST_KEPT)
+            .mapToObj(number -> gap(number * step, number * step, 1L))
+            .toArray(Remark[]::new));
+
+    for (long number = 3 * GapCache.MOST_KEPT - 1; number >= 0; number -= 997) {
+      long micros = number * step * 1000;
+      assertThat(gaps(Table.FLOWS, new Period(micros, micros + 1))).hasSize(1);
+    }
+    assertThat(gaps(Table.FLOWS, new Period(3 * GapCache.MOST_KEPT * step * 1000, Long.MAX_VALUE)))
+        .isEmpty();
+  }
+
+  @Test
+  void aLastingDoubtIsOneSpanThatOutlastsItsFirstBatch() throws Exception {
+    for (long from = 0; from < 50_000; from += 1_000) {
+      remark("a", new Gap(Table.FLOWS, from, from + 999, GapCause.ASSUMED_RATE, null));
+    }
+    remark("a", new Gap(Table.FLOWS, 60_000, 61_000, GapCause.ASSUMED_RATE, null));
+    assertThat(
+            store.<Long>onWriter(
+                stored -> Database.number(stored, "SELECT count(*) FROM gaps").orElseThrow()))
+        .isEqualTo(2);
+
+    store.withdraw(Withdrawal.ofBatches(List.of(1L, 51L)));
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).containsExactly("0 49999 ?");
+  }
+
+  @Test
   void aRecordOfTheRepeatedHourIsAGapOfBothItsTimes() throws Exception {
     long later = held("").times().max().orElseThrow() * 1000 + Period.HOUR_MICROS;
     remark("a", new HeldRecord(HoldCause.REPEATED_HOUR, "", "line", held("").rows()));

@@ -7,12 +7,14 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import com.google.common.io.ByteSource;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -26,7 +28,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
@@ -300,6 +301,64 @@ class WithdrawalTest {
   }
 
   @Test
+  void anEntryThatACrashLeftPendingCountsJustIfItWasCommitted(@TempDir Path outside)
+      throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    store.append(flows(0, 3));
+    store.append(flows(10, 5));
+    withdraw(1);
+    int first = (int) Files.size(journal);
+    Path uncommitted = Files.createDirectory(outside.resolve("uncommitted"));
+    HotCopy.take(folder, (name, content) -> Files.copy(content, uncommitted.resolve(name)));
+    withdraw(2);
+    byte[] both = Files.readAllBytes(journal);
+    assertThat(both).hasSizeGreaterThan(first);
+
+    try (SiteStore crashed = SiteStore.open(uncommitted, "site")) {
+      for (int written = first; written <= both.length; written++) {
+        Files.write(journal, Arrays.copyOf(both, written));
+        Files.write(outside.resolve("withdrawals.pending"), Longs.toByteArray(first));
+        crashed.withdrawals().open(journal);
+        assertThat(journal).hasBinaryContent(Arrays.copyOf(both, first));
+      }
+      assertThat(count(crashed, Table.FLOWS)).isEqualTo(5);
+
+      Files.write(journal, both);
+      Files.write(outside.resolve("withdrawals.pending"), Longs.toByteArray(first));
+      store.withdrawals().open(journal);
+      crashed.withdrawals().open(journal);
+      assertThat(count(crashed, Table.FLOWS)).isZero();
+    }
+  }
+
+  @Test
+  void anErasuresHashesLeaveTheJournalWithRetention(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    IpAddress busy = IpAddress.parse("203.0.113.7");
+    LogBatch rows =
+        LogBatch.of(
+            Table.FLOWS,
+            LongStream.range(0, 5_000)
+                .mapToObj(time -> new Flow(time, 5, busy, busy, null, null, 1, 1, 1, null))
+                .toList());
+    try (SiteStore backup = SiteStore.open(outside.resolve("copy"), "site")) {
+      backup.append(rows);
+      store.append(rows);
+      store.withdraw(Withdrawal.ofAddress(busy));
+      assertThat(Files.size(journal)).isGreaterThan(80_000);
+
+      store.retainFrom(System.currentTimeMillis() + 1);
+
+      assertThat(Files.size(journal)).isLessThan(200);
+      backup.withdrawals().open(journal);
+      assertThat(count(backup, Table.FLOWS)).isZero();
+      assertThat(backup.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
+    }
+  }
+
+  @Test
   void aRepeatIsNotRefusedForWantOfAnEarlierBlocklist(@TempDir Path outside) throws Exception {
     Path journal = outside.resolve("withdrawals");
     store.withdrawals().open(journal);
@@ -375,8 +434,8 @@ class WithdrawalTest {
   }
 
   @Test
-  @ExpectedFailure("erasure-missed-other-spellings")
-  void andTakesTheMappedFormThatItLeft(@TempDir Path outside) throws Exception {
+  void theMappedFormThatAnOldErasureLeftIsReportedUntilItIsErased(@TempDir Path outside)
+      throws Exception {
     Path journal = outside.resolve("withdrawals");
     store.withdrawals().open(journal);
     IpAddress mapped = IpAddress.parse("::ffff:203.0.113.7");
@@ -394,10 +453,33 @@ class WithdrawalTest {
 
     for (int start = 0; start < 2; start++) {
       store.withdrawals().open(journal);
-      assertThat(count(store, Table.FLOWS)).isOne();
-      assertThat(store.head().sequence()).isEqualTo(4);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(2);
+      assertThat(store.withdrawals().uncarried())
+          .containsExactly(
+              "the erasure of 203.0.113.7, which is still logged as ::ffff:203.0.113.7");
       assertThat(store.withdrawals().includes(digest)).isTrue();
     }
+
+    HostErasure.of(IpAddress.parse("203.0.113.7"), store);
+    store.withdrawals().open(journal);
+    assertThat(count(store, Table.FLOWS)).isZero();
+    assertThat(store.withdrawals().uncarried()).isEmpty();
+  }
+
+  @Test
+  void aDropThatAnOldReleaseDidNotJournalIsReported(@TempDir Path outside) throws Exception {
+    HeldRecord cut = new HeldRecord(HoldCause.POSSIBLY_CUT, "", "line", List.of());
+    for (int drop = 0; drop < 2; drop++) {
+      store.append(flows(0, 0).withRemarks(List.of(cut)));
+      store.settleHeld(new HeldSelection(null, null), false);
+    }
+    store.transact(
+        null, old -> Database.execute(old.connection(), "UPDATE owner SET former_batch = 2"));
+
+    store.withdrawals().open(outside.resolve("withdrawals"));
+
+    assertThat(store.withdrawals().uncarried())
+        .containsExactly("the drop of held records in batch 2");
   }
 
   @Test

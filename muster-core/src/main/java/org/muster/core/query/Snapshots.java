@@ -9,7 +9,7 @@ public final class Snapshots {
   private static final int LONGEST_ID_BYTES = 64;
 
   /** A site that has more must join them, so that a large pact's manifest stays small. */
-  public static final int MOST_GAPS = 12;
+  public static final int MOST_GAPS = 24;
 
   /** Exporters report late, so a site's logs may end this long before a window does. */
   public static final long USUAL_LAG_MILLIS = 600_000;

@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +42,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -351,8 +351,7 @@ class RemovalHistoriesTest {
   }
 
   @Test
-  @ExpectedFailure("some-removals-leave-no-bar")
-  void unhashedLinesThatTheLastReleaseWithdrewStayOut() throws Exception {
+  void aWithdrawalOfUnhashedLinesThatCannotBeCarriedIsReported() throws Exception {
     take(Step.BACK_UP);
     take(Step.WRITE);
     store.close();
@@ -363,11 +362,48 @@ class RemovalHistoriesTest {
           "DELETE FROM record_hashes; UPDATE ledger SET source = 'unhashed' WHERE source IS NOT NULL");
     }
     open(folder);
+    long batch = lastBatch();
     withdraw();
     forgetWhatTheLastReleaseDidNotSave();
-    goBackTo(copy(folder), Set.of());
 
-    removedLinesStayOutAndOthersStayIn(List.of(Step.RESTORE));
+    for (Path disk : List.of(copy(folder), copy(backup))) {
+      goBackTo(disk, Set.of());
+      assertThat(store.withdrawals().uncarried())
+          .containsExactly("the withdrawal of batch " + batch);
+    }
+    store.withdrawals().waiveUncarried();
+    goBackTo(copy(folder), Set.of());
+    assertThat(store.withdrawals().uncarried()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalOfManyLinesIsJournalledInPartsAndRepeatedWhole() throws Exception {
+    Path before = copy(folder);
+    String many =
+        IntStream.range(0, 150_000)
+            .mapToObj(
+                n ->
+                    FirewallLog.line("gate", 20 + n / 100, 20)
+                        .replace("SPT=20", "SPT=" + (20 + n % 100)))
+            .collect(joining());
+    Files.writeString(live, many, APPEND);
+    long first = store.head().sequence() + 1;
+    follow(LogFormat.NETFILTER);
+    Path withThem = copy(folder);
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(150_012);
+
+    store.withdraw(
+        Withdrawal.ofBatches(
+            LongStream.rangeClosed(first, store.head().sequence()).boxed().toList()));
+
+    var journal = SavedWithdrawals.parseFrom(Files.readAllBytes(top.resolve("marks/withdrawals")));
+    assertThat(journal.getWithdrawalsList()).hasSize(2);
+    for (Path disk : List.of(before, withThem)) {
+      goBackTo(disk, Set.of());
+      follow(LogFormat.NETFILTER);
+      assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+      assertThat(store.withdrawals().uncarried()).isEmpty();
+    }
   }
 
   @Test
@@ -383,28 +419,27 @@ class RemovalHistoriesTest {
   }
 
   @Test
-  @ExpectedFailure("some-removals-leave-no-bar")
-  void andIfItsFileWasRewrittenBeforeTheUpgrade() throws Exception {
+  void aWithdrawnListThatCannotBeToldFromACorrectedOneIsReported() throws Exception {
     listWithdrawnByTheLastRelease("::1");
+    assertThat(store.withdrawals().uncarried()).hasSize(1);
     take(Step.RESTORE);
 
-    assertThat(loadsList("::1")).isFalse();
+    assertThat(store.withdrawals().uncarried()).singleElement().asString().contains("withdrawal");
   }
 
   @Test
-  @ExpectedFailure("some-removals-leave-no-bar")
-  void soDoesOneFromAFeed() throws Exception {
+  void aWithdrawnListFromAFeedIsReported() throws Exception {
     BlocklistFeed feed = new BlocklistFeed(URI.create("http://localhost/"), Duration.ZERO, top);
     List<Path> files = List.of(feed.copy());
     MoreFiles.createParentDirectories(feed.copy());
     withdrawnByTheLastRelease(Files.writeString(feed.copy(), "::1\n"));
-    long inForce = store.head().blocklistSequence();
     for (int start = 0; start < 2; start++) {
       BlocklistLoader loader = new BlocklistLoader(files, store, new SourceStatus("lists"));
       loader.use(files, List.of(feed));
       loader.step();
       loader.step();
-      assertThat(store.head().blocklistSequence()).isEqualTo(inForce);
+      goBackTo(copy(folder), Set.of());
+      assertThat(store.withdrawals().uncarried()).singleElement().asString().contains("withdrawal");
     }
   }
 

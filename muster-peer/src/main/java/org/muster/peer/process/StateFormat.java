@@ -17,14 +17,17 @@ import org.muster.runtime.files.FileDisk;
  */
 final class StateFormat {
   /** The format that this release writes. CONTRIBUTING.md says when to raise it. */
-  static final int CURRENT = 5;
+  static final int CURRENT = 6;
+
+  /** Earlier formats kept nothing of a followed pattern that had no file. */
+  private static final int FIRST_WITH_PATTERNS = 5;
 
   private static final String FILE = "format";
   private static final String UPGRADED = "upgraded";
 
   private StateFormat() {}
 
-  /** A file that is there from an upgrade until the site's sources have started. */
+  /** A file that is there from the upgrade of such a format until the site's sources have started. */
   static Path upgradeMark(Path folder) {
     return folder.resolve(UPGRADED);
   }
@@ -47,7 +50,7 @@ final class StateFormat {
   static void record(Path folder) throws IOException {
     int found = read(folder);
     if (found < CURRENT) {
-      if (found > 0) {
+      if (found > 0 && found < FIRST_WITH_PATTERNS) {
         new FileDisk(folder).write(UPGRADED, ByteString.EMPTY);
       }
       new FileDisk(folder).write(FILE, ByteString.copyFrom(CURRENT + "\n", US_ASCII));

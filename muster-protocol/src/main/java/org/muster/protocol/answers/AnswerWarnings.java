@@ -64,7 +64,8 @@ final class AnswerWarnings {
     gaps.forEach(gap -> records.merge(gap.getCause(), gap.getRecords(), LongMath::saturatedAdd));
     List<String> causes = new ArrayList<>();
     records.forEach((cause, count) -> causes.add(describe(cause, count, manifest)));
-    String who = lacking == 1 ? "1 covered site lacks" : lacking + " covered sites lack";
+    String who =
+        lacking == 1 ? "1 covered site lacks or doubts" : lacking + " covered sites lack or doubt";
     return List.of(
         Warnings.of(
             "gaps",
