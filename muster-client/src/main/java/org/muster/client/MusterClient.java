@@ -95,7 +95,7 @@ public final class MusterClient {
 
   /** The same, with just those lost withdrawals that the site reports now. */
   public void acceptLoss() throws IOException {
-    call("POST", "/v1/recovery/accept", BodyPublishers.noBody());
+    call("POST", "/v1/recovery/accept?withdrawals=known", BodyPublishers.noBody());
   }
 
   /** Says that this is the pact's first start, or that the site is still its only member. */

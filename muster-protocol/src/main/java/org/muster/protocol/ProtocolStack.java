@@ -150,6 +150,9 @@ public final class ProtocolStack {
     if (recovery.machineWentBack()) {
       membership.distrustMarks();
     }
+    if (recovery.rosterPredatesReboot()) {
+      membership.distrustRoster();
+    }
     membership.start(
         new ContactAddresses(contacts, transport::identify).without(expelled), recovery::check);
     portCheck.start();
@@ -294,6 +297,7 @@ public final class ProtocolStack {
     SortedMap<String, Long> counters = dataflow.counters();
     counters.put("calls_held", (long) overlay.calls().held());
     counters.put("answer_bytes_held", answers.heldBytes());
+    counters.put("unnoted_batches", recovery.unnotedBatches());
     counters.put("answer_copies", (long) answers.copies());
     return counters;
   }

@@ -62,7 +62,8 @@ public final class SiteCommand {
     out().println(member.site() + " is admitted. Start its peer, or restart it, to tell the pact.");
   }
 
-  @Command(description = "Sign a new address for this site. It needs no steward.")
+  @Command(
+      description = "Move this site to a new address, or to this machine. It needs no steward.")
   void move(
       @Parameters(paramLabel = CONFIGURATION) Path configuration,
       @Parameters(paramLabel = "HOST:PORT") String address,

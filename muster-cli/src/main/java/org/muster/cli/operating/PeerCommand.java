@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.muster.core.identity.Signatures;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.enrolment.HomeMachine;
 import org.muster.peer.process.PeerHooks;
 import org.muster.peer.process.PeerProcess;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,13 @@ public class PeerCommand implements Callable<Integer> {
     if (sites.isEmpty()) {
       throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
     }
-    PeerProcess process = PeerProcess.start(sites, hooks(files));
+    PeerProcess process;
+    try {
+      process = PeerProcess.start(sites, hooks(files));
+    } catch (HomeMachine.CopyException copy) {
+      System.err.println(copy.getMessage());
+      return RUNS_ELSEWHERE;
+    }
     started.complete(process);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
     System.err.println(process.awaitFailure());

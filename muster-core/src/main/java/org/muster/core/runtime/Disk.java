@@ -50,6 +50,14 @@ public interface Disk {
   long stamp(String name) throws IOException;
 
   /**
+   * Returns a number that changes whenever the disk may have been set back to an image without any
+   * other sign, which takes a reboot. It is always 0 for a disk that keeps no watch on that.
+   */
+  default long boot() {
+    return 0;
+  }
+
+  /**
    * Deletes a file, and returns whether it existed. That is durable, unless the kind of disk says
    * otherwise.
    */

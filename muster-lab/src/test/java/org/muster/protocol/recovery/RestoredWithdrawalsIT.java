@@ -1,6 +1,7 @@
 package org.muster.protocol.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.protocol.recovery.LostDiskIT.shell;
 
 import java.io.IOException;
@@ -67,6 +68,9 @@ class RestoredWithdrawalsIT {
     Launcher.Result unaware = muster(site, "site", "accept-loss");
     assertThat(unaware.exit()).isNotZero();
     assertThat(unaware.err()).contains("withdrawn or erased are back");
+    assertThatThrownBy(
+            () -> site.client().call("POST", "/v1/recovery/accept", BodyPublishers.noBody()))
+        .hasMessageContaining("withdrawn or erased are back");
     assertThat(site.client().status().recovering()).isTrue();
 
     succeed(site, "site", "accept-loss", "--withdrawals-too");

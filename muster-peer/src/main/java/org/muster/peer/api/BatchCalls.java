@@ -28,6 +28,7 @@ import org.muster.store.HoldCause;
 import org.muster.store.HostErasure;
 import org.muster.store.ImportEntry;
 import org.muster.store.Origin;
+import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
 import org.muster.store.Withdrawal;
 
@@ -47,6 +48,9 @@ public final class BatchCalls {
 
     /** Completes when the change may be acknowledged. */
     <T> CompletableFuture<T> change(Work<T> work);
+
+    /** See {@link TableCalls.Intake#isNoted}. */
+    boolean isNoted(long sequence);
 
     /** Whether a withdrawal that a restore has lost may have meant another batch by this number. */
     CompletableFuture<Boolean> mayHaveReused(long sequence);
@@ -161,7 +165,7 @@ public final class BatchCalls {
     whenDone(
         call.exchange(),
         logs.change(store -> HostErasure.of(host, store)),
-        done -> call.exchange().reply(Replies.receipt(done).put("rows", done.withdrawnRows())));
+        done -> acknowledge(call, done, Replies.receipt(done).put("rows", done.withdrawnRows())));
   }
 
   private void withdraw(Call call, Withdrawal withdrawal) {
@@ -169,7 +173,8 @@ public final class BatchCalls {
         call.exchange(),
         logs.change(store -> store.withdraw(withdrawal)),
         receipt ->
-            call.exchange().reply(Replies.receipt(receipt).put("rows", receipt.withdrawnRows())));
+            acknowledge(
+                call, receipt, Replies.receipt(receipt).put("rows", receipt.withdrawnRows())));
   }
 
   private void settle(Call call, boolean stores) throws HttpException, IOException {
@@ -180,7 +185,12 @@ public final class BatchCalls {
     whenDone(
         call.exchange(),
         logs.change(store -> store.settleHeld(selection, stores)),
-        receipt -> call.exchange().reply(Replies.receipt(receipt)));
+        receipt -> acknowledge(call, receipt, Replies.receipt(receipt)));
+  }
+
+  private void acknowledge(Call call, Receipt receipt, ObjectNode body) {
+    String noted = Boolean.toString(logs.isNoted(receipt.sequence()));
+    call.exchange().reply(body, Map.of(TableCalls.NOTED, noted));
   }
 
   private static HoldCause causeNamed(String label) throws HttpException {

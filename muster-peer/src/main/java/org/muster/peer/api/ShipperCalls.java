@@ -132,7 +132,7 @@ public final class ShipperCalls implements Routes.Endpoint {
   }
 
   /** Bad records get a 200 too: after any other status, some shippers send them again for ever. */
-  private static Runnable reply(Exchange exchange, Shipment shipment, Shipment.Stored stored) {
+  private Runnable reply(Exchange exchange, Shipment shipment, Shipment.Stored stored) {
     ObjectNode receipt = Replies.receipt(stored.receipt());
     List<String> unmatched = shipment.reportMappings();
     if (!unmatched.isEmpty()) {
@@ -142,7 +142,9 @@ public final class ShipperCalls implements Routes.Endpoint {
       receipt.put("malformed_records", shipment.malformed());
       shipment.problems().forEach(receipt.putArray("problems")::add);
     }
-    return () -> TableCalls.acknowledge(exchange, receipt, stored.replayed());
+    return () ->
+        TableCalls.acknowledge(
+            exchange, receipt, stored.replayed(), logs.isNoted(stored.receipt().sequence()));
   }
 
   private static LineOptions optionsOf(Exchange exchange, LogFormat format) throws HttpException {

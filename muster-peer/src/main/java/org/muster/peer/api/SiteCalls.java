@@ -40,7 +40,7 @@ public final class SiteCalls {
   }
 
   private static Waiver waiverOf(Call call) throws HttpException {
-    return switch (call.exchange().parameter("withdrawals").orElse("known")) {
+    return switch (call.exchange().parameter("withdrawals").orElse("none")) {
       case "none" -> Waiver.NO_WITHDRAWALS;
       case "known" -> Waiver.KNOWN_WITHDRAWALS;
       case "any" -> Waiver.ANY_WITHDRAWALS;
@@ -60,7 +60,8 @@ public final class SiteCalls {
                   409,
                   "conflict",
                   "Nothing was accepted. Rows that were withdrawn or erased are back. Repeat those commands as"
-                      + " `muster status` says, and then run `muster site accept-loss --withdrawals-too`."));
+                      + " `muster status` says, and then run `muster site accept-loss --withdrawals-too`,"
+                      + " or call this with ?withdrawals=known."));
     }
   }
 

@@ -32,6 +32,8 @@ import org.muster.store.RequestKey;
 
 /** The HTTP calls that describe the tables and take in batches. */
 public final class TableCalls {
+  static final String NOTED = "Batch-Noted";
+
   private static final long MAX_BATCH_BYTES = 64 << 20;
   private static final int MAX_KEY_LENGTH = 256;
 
@@ -52,6 +54,9 @@ public final class TableCalls {
      * wait on the disk until then.
      */
     CompletableFuture<Admitted> take(Supplier<ImportedRecords> records);
+
+    /** Whether enough other members have noted this batch that its loss would be noticed. */
+    boolean isNoted(long sequence);
   }
 
   private TableCalls() {}
@@ -100,7 +105,15 @@ public final class TableCalls {
     LogBatch batch =
         ImportCalls.withNotes(batchOf(exchange, table, body), exchange)
             .withRequestKey(key.isEmpty() ? null : RequestKey.of(key.get(), table, body));
-    whenDone(exchange, intake.append(batch), outcome -> acknowledge(exchange, outcome));
+    whenDone(
+        exchange,
+        intake.append(batch),
+        outcome ->
+            acknowledge(
+                exchange,
+                Replies.receipt(outcome.receipt()),
+                outcome.replayed(),
+                intake.isNoted(outcome.receipt().sequence())));
   }
 
   private static LogBatch batchOf(Exchange exchange, Table table, ByteSource body) {
@@ -124,15 +137,13 @@ public final class TableCalls {
   }
 
   /**
-   * Acknowledges a batch. A replay gets the same body as the first reply, so only a header tells
-   * them apart.
+   * Acknowledges a batch. A replay gets the same body as the first reply, so what may differ
+   * between the two is in headers.
    */
-  static void acknowledge(Exchange exchange, Outcome outcome) {
-    acknowledge(exchange, Replies.receipt(outcome.receipt()), outcome.replayed());
-  }
-
-  static void acknowledge(Exchange exchange, ObjectNode receipt, boolean replayed) {
-    exchange.reply(receipt, Map.of("Idempotent-Replayed", Boolean.toString(replayed)));
+  static void acknowledge(Exchange exchange, ObjectNode receipt, boolean replayed, boolean noted) {
+    exchange.reply(
+        receipt,
+        Map.of("Idempotent-Replayed", Boolean.toString(replayed), NOTED, Boolean.toString(noted)));
   }
 
   private static ObjectNode describeTables() {

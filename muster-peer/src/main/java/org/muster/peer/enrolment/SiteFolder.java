@@ -37,6 +37,7 @@ public final class SiteFolder {
   private final Path recordsFile;
   private final Path detailsFile;
   private final List<String> contacts;
+  private final HomeMachine home;
 
   /** The founders and this site. */
   private final Roster roster;
@@ -65,6 +66,7 @@ public final class SiteFolder {
     recordsFile = identity.admission();
     detailsFile = detailsBeside(configurationFile, site);
     contacts = requireNonNullElse(configuration.links().contacts(), List.of());
+    home = HomeMachine.of(configuration);
     Roster founding = PublicFiles.charter(identity.charter());
     List<SiteRecords> own =
         Files.exists(recordsFile) ? List.of(PublicFiles.records(recordsFile)) : List.of();
@@ -140,8 +142,8 @@ public final class SiteFolder {
   }
 
   /**
-   * Makes a record of the site's new address. If {@code megabits} is 0, the link's capacity stays
-   * as it is.
+   * Makes a record of the site's new address, and makes this machine the site's. If {@code
+   * megabits} is 0, the link's capacity stays as it is.
    */
   public void move(String address, int megabits) throws IOException {
     Member member = memberOf(roster);
@@ -155,6 +157,7 @@ public final class SiteFolder {
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();
     keep(withAdmission(roster, records.move(site, move, SigningKey.read(keyFile))));
+    home.moveHere();
   }
 
   /** Makes the site's resignation, which takes effect when a peer publishes it. */

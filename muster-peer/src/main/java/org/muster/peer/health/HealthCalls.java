@@ -71,6 +71,7 @@ public final class HealthCalls {
             .put("links", report.network().clocksAheadMillis().size())
             .put("outbound_only", report.network().outboundOnly())
             .put("clock_ahead_ms", report.clockAhead().toMillis())
+            .put("unnoted_batches", report.standing().unnotedBatches())
             .put("disk_free_bytes", report.storage().freeBytes());
     report
         .storage()

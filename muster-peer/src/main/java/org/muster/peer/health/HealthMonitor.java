@@ -137,7 +137,8 @@ public final class HealthMonitor {
         overlay.roster().find(overlay.self()).map(Member::address),
         Optional.of(membership.lastTally())
             .filter(tally -> !membership.isReady() && tally.getSilent() > 0),
-        stack.recovery().awaitedWitnesses());
+        stack.recovery().awaitedWitnesses(),
+        stack.recovery().unnotedBatches());
   }
 
   private HealthReport.Network network() {

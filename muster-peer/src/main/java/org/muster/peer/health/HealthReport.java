@@ -45,6 +45,7 @@ record HealthReport(
    * @param address where the roster says that this site listens; empty once it has departed
    * @param rollCall the last one held for this peer's start, while it has not reached a majority
    * @param awaitedWitnesses the members that have yet to say whether the site has lost logs
+   * @param unnotedBatches how many this run has acknowledged before a quorum had noted them
    */
   public record Standing(
       Readiness readiness,
@@ -54,7 +55,8 @@ record HealthReport(
       int members,
       Optional<String> address,
       Optional<Tally> rollCall,
-      List<String> awaitedWitnesses) {
+      List<String> awaitedWitnesses,
+      long unnotedBatches) {
     boolean ready() {
       return readiness == Readiness.READY;
     }
@@ -189,7 +191,10 @@ record HealthReport(
           new Problem(
               Kind.NO_MAJORITY,
               "Only %d of %d members have answered, and this site waits for more than half. A new site can need one more. `muster members` shows who is silent."
-                  .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
+                      .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())
+                  + (tally.getAnswered() == tally.getSilent()
+                      ? " After a reboot, half will do if the stewards confirm that list, and you run `muster pact open`."
+                      : "")));
     } else {
       whyNotReady().ifPresent(why -> problems.add(new Problem(Kind.STARTING, why)));
     }

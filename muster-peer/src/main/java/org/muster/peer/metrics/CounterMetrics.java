@@ -64,6 +64,7 @@ final class CounterMetrics {
           .put("rounds", "Attempts to compute an answer that this peer started, as a root.")
           .put("seals", "Seals that this peer made, as an aggregator.")
           .put("spilled_bytes", "Other sites' rows that this peer has written to temporary files.")
+          .put("unnoted_batches", "Batches that were acknowledged before a quorum had noted them.")
           .buildOrThrow();
 
   private CounterMetrics() {}

@@ -89,6 +89,11 @@ final class MeteredIntake implements TableCalls.Intake {
             });
   }
 
+  @Override
+  public boolean isNoted(long sequence) {
+    return intake.isNoted(sequence);
+  }
+
   /** Counts a batch's records, and returns the label for its outcome. */
   private String count(TableCalls.@Nullable Outcome outcome, @Nullable Throwable problem) {
     if (outcome != null) {

@@ -40,8 +40,6 @@ import org.muster.runtime.transport.Claim;
 import org.muster.runtime.transport.Credentials;
 import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,7 +119,8 @@ final class Peer implements Closeable {
         // The stored roster has a later move than this machine's.
         return;
       }
-      closer.register(store.unstoredGaps().show(() -> lostLogs(stack.recovery()))::run);
+      closer.register(
+          store.unstoredGaps().show(() -> RecoveryGaps.of(stack.recovery(), store.head()))::run);
       stack.keepReceiptsWith(ledger::sealed);
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
@@ -232,13 +231,6 @@ final class Peer implements Closeable {
     failure.complete(
         why
             + ", so this peer stops. To run the site here, stop the other, and run `muster site move` here.");
-  }
-
-  /** It is in no batch, since the sequence goes on from what the disk holds. */
-  private List<Gap> lostLogs(Recovery recovery) {
-    long from = Math.max(0, store.head().retainedFromMillis());
-    long until = recovery.lostUntilMillis();
-    return from < until ? List.of(new Gap(null, from, until, GapCause.LOST_LOGS, null)) : List.of();
   }
 
   private void reportRestore(ProtocolStack stack) {

@@ -67,6 +67,11 @@ final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
     return CompletableFuture.supplyAsync(() -> recovery.mayHaveReused(sequence), loop::execute);
   }
 
+  @Override
+  public boolean isNoted(long sequence) {
+    return recovery.isNoted(sequence);
+  }
+
   private <T> CompletableFuture<T> whenNoted(T outcome) {
     CompletableFuture<T> noted = new CompletableFuture<>();
     loop.execute(() -> recovery.whenNoted(() -> noted.complete(outcome)));

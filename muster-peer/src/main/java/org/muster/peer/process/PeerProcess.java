@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.muster.peer.backup.StateFolder;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.enrolment.HomeMachine;
 import org.muster.store.SiteStore;
 
 /** The peers of one process, from its start to its graceful leave. */
@@ -63,6 +64,8 @@ public final class PeerProcess implements Closeable {
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       StateFormat.check(site.stateDir());
+      HomeMachine home = HomeMachine.of(site);
+      home.check();
       StateFolder.prepare(site.stateDir());
 
       stores.add(
@@ -73,6 +76,7 @@ public final class PeerProcess implements Closeable {
                   SiteRules.storeLimits(site, sites.size()),
                   site.ownNetworks())));
       StateFormat.record(site.stateDir());
+      home.record();
     }
     for (Path pidFile :
         sites.stream()

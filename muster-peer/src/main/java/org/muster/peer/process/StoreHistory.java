@@ -19,6 +19,15 @@ public record StoreHistory(SiteStore store) implements OwnBatches {
   }
 
   @Override
+  public long writtenAtOpeningMillis() {
+    try {
+      return store.writtenAtMillis(sequenceAtOpening());
+    } catch (StoreException reportedAsDamage) {
+      return 0;
+    }
+  }
+
+  @Override
   public boolean contradicts(Mark earlier) throws StoreException {
     return store
         .chainAt(earlier.sequence())

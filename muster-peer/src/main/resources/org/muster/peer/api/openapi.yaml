@@ -124,6 +124,7 @@ paths:
                   links: {type: integer}
                   outbound_only: {type: boolean, description: Other members cannot dial this site.}
                   clock_ahead_ms: {type: integer}
+                  unnoted_batches: {type: integer, description: "How many batches were acknowledged before enough members had noted them, since the peer started."}
                   disk_free_bytes: {type: integer}
                   newest_record_age_ms: {type: integer}
                   memory: {$ref: '#/components/schemas/MemoryShare'}
@@ -409,7 +410,7 @@ paths:
         - name: withdrawals
           in: query
           description: Which lost withdrawals to give up. With `none`, a site that knows of any gives a 409.
-          schema: {type: string, enum: [none, known, any], default: known}
+          schema: {type: string, enum: [none, known, any], default: none}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -1040,11 +1041,18 @@ components:
         Idempotent-Replayed:
           description: True if the key had been seen before, so that this call stored nothing.
           schema: {type: boolean}
+        Batch-Noted:
+          description: False if too few other members have noted the batch as yet, so that its loss with this site's machine could go unnoticed.
+          schema: {type: boolean}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Receipt"}
     Change:
       description: The change is on disk, as a batch of its own.
+      headers:
+        Batch-Noted:
+          description: As for any other batch.
+          schema: {type: boolean}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Receipt"}

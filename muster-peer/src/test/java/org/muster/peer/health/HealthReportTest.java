@@ -21,7 +21,15 @@ class HealthReportTest {
 
   private Standing standing =
       new Standing(
-          Readiness.READY, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+          Readiness.READY,
+          false,
+          false,
+          false,
+          4,
+          Optional.of("a:1"),
+          Optional.empty(),
+          List.of(),
+          0);
   private Network network = new Network(List.of(0L, 20L, -30L), false);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
 
@@ -80,7 +88,8 @@ class HealthReportTest {
             4,
             Optional.of("a:1"),
             Optional.of(tally),
-            List.of());
+            List.of(),
+            0);
     assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
 
     network = new Network(List.of(), false);
@@ -92,7 +101,15 @@ class HealthReportTest {
     for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
       standing =
           new Standing(
-              readiness, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+              readiness,
+              false,
+              false,
+              false,
+              4,
+              Optional.of("a:1"),
+              Optional.empty(),
+              List.of(),
+              0);
       assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
     }
   }

@@ -49,6 +49,11 @@ class PeerMetricsTest {
 
   private static final class IdleIntake implements TableCalls.Intake {
     @Override
+    public boolean isNoted(long sequence) {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<TableCalls.Outcome> append(LogBatch batch) {
       return new CompletableFuture<>();
     }

@@ -56,6 +56,7 @@ public final class Membership implements RosterSync {
   private boolean isInOverlay;
   private boolean hasTally;
   private boolean trustsMarks = true;
+  private boolean mayBeAnImage;
   private boolean openingAwaitsTally;
   private volatile boolean caughtUp;
   private volatile Tally lastTally = Tally.getDefaultInstance();
@@ -128,6 +129,15 @@ public final class Membership implements RosterSync {
     trustsMarks = false;
   }
 
+  /**
+   * Says that the machine has rebooted, so that the roster and the marks may be those of an image.
+   * The site then takes no tie either, unless its operator {@linkplain #openPact vouches} for the
+   * roster. Call it before {@link #start}.
+   */
+  public void distrustRoster() {
+    mayBeAnImage = true;
+  }
+
   /** Whether this peer has heard enough from its contacts to trust its roster. */
   public boolean isBootstrapped() {
     return bootstrap != null && bootstrap.isFinished();
@@ -169,8 +179,8 @@ public final class Membership implements RosterSync {
 
   /**
    * Takes the operator's word that the pact has no members but those that this site knows. It is an
-   * act at a running peer, so that no copy of a disk can repeat it. It does nothing at a site that
-   * has a vote, or at a newcomer.
+   * act at a running peer, so that no copy of a disk can repeat it. At a site that has a vote, it
+   * only allows a tie after a reboot. It does nothing at a newcomer.
    *
    * @return false if the marks show that there were other members, and the word is refused
    */
@@ -178,6 +188,7 @@ public final class Membership implements RosterSync {
     if (files.lacksFormerSites()) {
       return false;
     }
+    mayBeAnImage = false;
     if (files.standing().getUnopened()) {
       takeVote();
     } else if (hasLostItsVote()) {
@@ -456,7 +467,9 @@ public final class Membership implements RosterSync {
 
   private Predicate<Tally> quorumToStartWith(List<SiteRecords> news) {
     if (wasEstablished()) {
-      return news.isEmpty() && trustsMarks ? Quorum::isReachedForReading : Quorum::isReached;
+      return news.isEmpty() && trustsMarks && !mayBeAnImage
+          ? Quorum::isReachedForReading
+          : Quorum::isReached;
     }
     return files.wasLost() || files.lacksFormerSites()
         ? Quorum::isReached

@@ -50,7 +50,7 @@ final class Announcer {
 
   private long revision;
   private Note lastSigned = Note.getDefaultInstance();
-  private Note lastNoted = Note.getDefaultInstance();
+  private volatile Note lastNoted = Note.getDefaultInstance();
   private long lastNotedAt;
   private Note lastFollowedUp = Note.getDefaultInstance();
   private long lastFollowedUpAt;
@@ -109,6 +109,7 @@ final class Announcer {
     }
   }
 
+  /** It may be called from any thread. */
   long notedSequence() {
     return lastNoted.getSequence();
   }

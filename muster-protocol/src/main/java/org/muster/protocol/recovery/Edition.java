@@ -16,6 +16,7 @@ final class Edition {
   private final Loop loop;
   private final SavedFile file;
   private final long atStart;
+  private final long writtenAtStart;
   private long saved;
   private long highestNoted;
   private boolean isRising;
@@ -26,13 +27,20 @@ final class Edition {
   Edition(Loop loop, Disk disk) throws IOException {
     this.loop = loop;
     file = new SavedFile(loop, disk, "edition");
-    atStart = file.load(SavedEdition.parser()).map(SavedEdition::getNumber).orElse(0L);
+    SavedEdition found = file.load(SavedEdition.parser()).orElse(SavedEdition.getDefaultInstance());
+    atStart = found.getNumber();
+    writtenAtStart = found.getWrittenMillis();
     saved = atStart;
   }
 
   /** Returns the edition that is on the disk. Only that may be announced. */
   long number() {
     return saved;
+  }
+
+  /** When an earlier run last raised it, or 0. */
+  long writtenBeforeStartMillis() {
+    return writtenAtStart;
   }
 
   /** Takes in a note, and returns whether the disk has gone back since. */
@@ -52,7 +60,8 @@ final class Edition {
       isRising = true;
       long next = Math.max(saved, highestNoted) + 1;
       file.save(
-          SavedEdition.newBuilder().setNumber(next).build()::toByteString,
+          SavedEdition.newBuilder().setNumber(next).setWrittenMillis(loop.wallClock()).build()
+              ::toByteString,
           written -> {
             isRising = false;
             if (written) {

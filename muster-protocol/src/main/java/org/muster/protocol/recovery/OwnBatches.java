@@ -19,6 +19,11 @@ public interface OwnBatches {
     return newest().sequence();
   }
 
+  /** When that batch was committed, or 0 if that is not known. It may block. */
+  default long writtenAtOpeningMillis() {
+    return 0;
+  }
+
   /**
    * Returns whether this earlier mark describes batches other than those on the disk. It may block.
    */

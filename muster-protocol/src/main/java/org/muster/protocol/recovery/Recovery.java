@@ -50,6 +50,8 @@ public final class Recovery {
   private final MarkedNote markedNote;
   private final Edition edition;
   private final Anchor anchor;
+  private final Reboots reboots;
+  private final long lastWriteMillis;
 
   private final long run;
   private final Mark atStart;
@@ -60,7 +62,7 @@ public final class Recovery {
   private volatile long lostUntilMillis;
 
   /** Null until the check is over. */
-  private @Nullable Announcer announcer;
+  private volatile @Nullable Announcer announcer;
 
   /** Whether the check found no other member to ask, and none has been asked since. */
   private volatile boolean checkedAlone;
@@ -69,6 +71,8 @@ public final class Recovery {
 
   /** The last batch whose sender may have been told that it is stored. */
   private long acknowledgedSequence;
+
+  private long unnotedBatches;
 
   /** Whether this run has found that its disk is empty or older. */
   private boolean wentBack;
@@ -118,6 +122,9 @@ public final class Recovery {
     anchor = new Anchor(loop, marks);
     markedNote = new MarkedNote(loop, marks);
     incarnation = new OwnIncarnation(overlay, disk, markedNote.atStart(), this::present);
+    reboots = new Reboots(overlay, incarnation, marks.boot());
+    lastWriteMillis =
+        Math.max(edition.writtenBeforeStartMillis(), history.writtenAtOpeningMillis());
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     numberAtStart = incarnation.number();
     placement = overlay.roster().placementOf(overlay.self());
@@ -136,6 +143,10 @@ public final class Recovery {
    * @param diskWasLost whether the site knows already that its disk is empty or older
    */
   public void start(boolean diskWasLost) {
+    boolean hasRunBefore =
+        !witness.beganWithoutNotebook()
+            || !incarnation.get().equals(Incarnation.getDefaultInstance());
+    reboots.start(hasRunBefore, lastWriteMillis);
     if (witness.beganWithoutNotebook()) {
       incarnation.update(next -> next.setUnfilled(true));
     }
@@ -200,9 +211,30 @@ public final class Recovery {
    * with its memory sees no other sign of that than new connections.
    */
   public void madeConnection() {
+    watchClock();
     if (announcer != null) {
       announcer.askAgain();
     }
+  }
+
+  private void watchClock() {
+    if (reboots.noticeClockJump()) {
+      witness.clockJumped();
+      if (announcer != null) {
+        announcer.askAgain();
+        announcer.whenAllHaveNoted(() -> {});
+      }
+    }
+  }
+
+  /** The spans from which the site may lack batches. It may be called from any thread. */
+  public List<Reboot> reboots() {
+    return reboots.all();
+  }
+
+  /** Whether the roster may be that of an image, since it has not caught up after a reboot. */
+  public boolean rosterPredatesReboot() {
+    return incarnation.get().getRosterPredatesReboot();
   }
 
   /** How many restores or copies of a whole machine lie between the site's first state and this. */
@@ -274,10 +306,21 @@ public final class Recovery {
     return standing() == Standing.CHECKING ? inquiry.silent() : List.of();
   }
 
-  /** Runs the task once others have noted every batch committed so far, or after a second. */
+  /**
+   * Runs the task once others have noted every batch committed so far, or after a second. {@link
+   * #isNoted} then says which it was.
+   */
   public void whenNoted(Runnable task) {
-    acknowledgedSequence = history.newest().sequence();
-    Once once = new Once(task);
+    watchClock();
+    long sequence = history.newest().sequence();
+    long newBatches = sequence > acknowledgedSequence ? 1 : 0;
+    acknowledgedSequence = sequence;
+    Once once =
+        new Once(
+            () -> {
+              unnotedBatches += isNoted(sequence) ? 0 : newBatches;
+              task.run();
+            });
     limitWait(once);
     if (standing == Standing.INTACT) {
       mark();
@@ -289,6 +332,16 @@ public final class Recovery {
       afterCheck.add(once);
       loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, () -> afterCheck.remove(once));
     }
+  }
+
+  /** How many batches this run has acknowledged before a quorum had noted them. */
+  public long unnotedBatches() {
+    return unnotedBatches;
+  }
+
+  /** Whether a quorum has noted this batch in this run. It may be called from any thread. */
+  public boolean isNoted(long sequence) {
+    return announcer instanceof Announcer started && sequence <= started.notedSequence();
   }
 
   /**
@@ -338,6 +391,7 @@ public final class Recovery {
 
   /** Begins to have the newest batch noted, unless it has been. Only an intact site may call it. */
   public void announce() {
+    watchClock();
     requireNonNull(announcer).whenQuorumHas(history.newest().sequence(), () -> {});
   }
 
@@ -389,6 +443,7 @@ public final class Recovery {
     } else if (standing != Standing.INTACT && !incarnation.get().hasWithdrawalsOwedFrom()) {
       incarnation.update(next -> next.setWithdrawalsOwedFrom(numberAtStart));
     }
+    reboots.confirmByOperator();
     if (standing == Standing.INTACT) {
       accepted = true;
       checkedAlone = false;
@@ -428,7 +483,7 @@ public final class Recovery {
   public void check() {
     boolean caughtUp = rosterCaughtUp.getAsBoolean();
     if (caughtUp) {
-      witness.rosterHasCaughtUp();
+      rosterHasCaughtUp();
     }
     if (announcer != null) {
       return;
@@ -508,6 +563,7 @@ public final class Recovery {
     }
     announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::noted);
     layAnchorOnceCaughtUp();
+    confirmReboots();
     witness.ownDiskWasCompared();
     if (hasRefilled) {
       incarnation.update(next -> next.setRefilling(false));
@@ -522,10 +578,21 @@ public final class Recovery {
     edition.follow(() -> witness.savedNews() + copies.getAsLong());
   }
 
+  private void rosterHasCaughtUp() {
+    witness.rosterHasCaughtUp();
+    incarnation.update(Incarnation.Builder::clearRosterPredatesReboot);
+  }
+
+  private void confirmReboots() {
+    if (announcer != null && beingLookedUp.isEmpty()) {
+      reboots.confirmByWitnesses();
+    }
+  }
+
   /** An operator may end the check before the roster, which went back too, has caught up. */
   private void layAnchorOnceCaughtUp() {
     if (rosterCaughtUp.getAsBoolean()) {
-      witness.rosterHasCaughtUp();
+      rosterHasCaughtUp();
       anchor.lay(
           incarnation.get().getAnchor(),
           stamp ->
@@ -595,6 +662,8 @@ public final class Recovery {
     if (reply.hasEarlier()) {
       compare(reply.getEarlier(), true);
     }
+    reboots.heard(site, reply);
+    confirmReboots();
   }
 
   /** A witness that has missed a batch may have missed later ones too. */
@@ -654,6 +723,7 @@ public final class Recovery {
             loop.schedule(RETRY_MILLIS, () -> lookUp(noted));
           } else {
             beingLookedUp.removeAll(noted).forEach(note -> judge(note, contradicted.get()));
+            confirmReboots();
           }
         });
   }
@@ -773,6 +843,7 @@ public final class Recovery {
         .setChain(newest.chain())
         .setLostUntilMillis(incarnation.get().getLostUntilMillis())
         .setEdition(edition.number())
+        .setLastReboot(reboots.lastId())
         .setRun(run);
   }
 

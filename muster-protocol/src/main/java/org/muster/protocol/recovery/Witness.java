@@ -56,6 +56,10 @@ final class Witness {
   private final Set<Long> knownAtLoss;
   private final Set<String> dubious;
   private final boolean beganWithoutNotebook;
+  private final long boot;
+
+  /** The sites that have sent a note since the last reboot or lost disk. It is saved lazily. */
+  private final Set<String> firstHand = new TreeSet<>();
 
   /**
    * For each site, the members that have its present note from this witness, or are being sent it.
@@ -88,6 +92,10 @@ final class Witness {
     dubious = new TreeSet<>(notebook.getDubiousList());
     incomplete = notebook.getIncomplete();
     beganWithoutNotebook = saved.isEmpty();
+    boot = marks.boot();
+    if (notebook.getBoot() == boot) {
+      firstHand.addAll(notebook.getFirstHandList());
+    }
     soleNotes = new SoleNotes(overlay.loop(), marks);
     soleNotes.bySite().forEach(this::recall);
   }
@@ -147,8 +155,15 @@ final class Witness {
   void ownDiskWentBack() {
     incomplete = true;
     renewed.clear();
+    firstHand.clear();
     knownAtLoss.clear();
     recordSitesKnownAtLoss();
+    writer.saveNewState();
+  }
+
+  /** The machine may have been set back together with its memory. */
+  void clockJumped() {
+    firstHand.clear();
     writer.saveNewState();
   }
 
@@ -172,9 +187,15 @@ final class Witness {
     NoteReply.Builder reply =
         NoteReply.newBuilder().setDoubtful(!vouchesFor(site)).setForgetful(isForgetfulOf(site));
     Optional.ofNullable(notes.get(site)).ifPresent(reply::setEarlier);
+    reply.setFirstHand(
+        firstHand.contains(site)
+            && reply.hasEarlier()
+            && !reply.getDoubtful()
+            && !reply.getForgetful());
     Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
     if (request.hasNote()) {
       keep(site, request.getNote());
+      firstHand.add(site);
       if (incomplete && renewed.add(site)) {
         writer.changed(site);
       }
@@ -353,6 +374,8 @@ final class Witness {
         .addAllRenewed(renewed)
         .addAllKnownAtLoss(knownAtLoss)
         .addAllDubious(dubious)
+        .setBoot(boot)
+        .addAllFirstHand(firstHand)
         .build()
         .toByteString();
   }

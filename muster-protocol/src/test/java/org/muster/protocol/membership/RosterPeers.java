@@ -107,6 +107,7 @@ final class RosterPeers {
     Directory directory;
     Membership membership;
     Census census;
+    private long bootWhenReady;
 
     Replica(Host host, List<SiteRecords> configured, Replica... contacts) {
       this.contacts = Stream.of(contacts).map(Replica::address).toList();
@@ -162,6 +163,11 @@ final class RosterPeers {
       } catch (IOException e) {
         throw new UncheckedIOException(requireNonNull(e.getMessage()), e);
       }
+      // In a whole peer, the recovery protocol keeps track of this.
+      if (host.keyDisk().boot() != bootWhenReady) {
+        membership.distrustRoster();
+      }
+      membership.whenReady(() -> bootWhenReady = host.keyDisk().boot());
       membership.start(new ContactAddresses(contacts, host.transport()::identify), () -> {});
     }
   }

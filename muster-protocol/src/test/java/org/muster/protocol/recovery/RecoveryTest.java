@@ -773,9 +773,17 @@ class RecoveryTest {
 
   /** This history leaves the same disks as the last test's. */
   @Test
-  @ExpectedFailure("intact-site-recovers-after-its-witnesses-are-wiped")
-  void aWholeSiteIsCountedAfterACutAndAWipedWitness() {
-    assertThat(afterACutAndAWipedWitness(false)).isEqualTo(INTACT);
+  void aWholeSiteWaitsForItsOperatorAfterACutAndAWipedWitness() {
+    assertThat(afterACutAndAWipedWitness(false)).isEqualTo(RECOVERING);
+    assertIsCountedOnceAccepted(1);
+  }
+
+  private void assertIsCountedOnceAccepted(int batches) {
+    Site site = Objects.requireNonNull(sites.get(SeededPact.siteName(0)));
+    assertThat(site.accept()).isTrue();
+    assertThat(site.standing()).isEqualTo(INTACT);
+    assertThat(site.restart()).isEqualTo(INTACT);
+    assertThat(site.batches).hasSize(batches);
   }
 
   private Standing afterACutAndAWipedWitness(boolean losesABatch) {
@@ -875,9 +883,9 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("five-neighbours-lost-their-disks")
-  void aSiteWithAllItsBatchesIsCountedAfterItAndFourWitnessesLostTheirState() {
-    assertThat(afterItAndFourWitnessesLostTheirState(false)).isEqualTo(INTACT);
+  void aSiteWithAllItsBatchesWaitsForItsOperatorAfterItAndFourWitnessesLostTheirState() {
+    assertThat(afterItAndFourWitnessesLostTheirState(false)).isEqualTo(RECOVERING);
+    assertIsCountedOnceAccepted(1);
   }
 
   @Test
@@ -937,10 +945,16 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("older-disk-counted-without-its-batches")
-  void anImageIsNotCountedWhileItsOnlyWitnessIsAway() {
+  void anImageHasAGapForItsUnnotedBatchWhileItsOnlyWitnessIsAway() {
     Site site = startPact();
-    assertThat(restoreAfterACutWith(site.witnesses().getFirst(), site)).isNotEqualTo(INTACT);
+    assertThat(restoreAfterACutWith(site.witnesses().getFirst(), site)).isEqualTo(INTACT);
+    assertThat(site.lastWasNoted).isFalse();
+    assertThat(site.recovery.reboots())
+        .singleElement()
+        .satisfies(
+            reboot ->
+                assertThat(site.lastStoredAt)
+                    .isBetween(reboot.getLastWriteMillis(), reboot.getStartMillis()));
   }
 
   /** The others see just what they do in the last test. */
@@ -1170,7 +1184,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("notes-died-one-disk-at-a-time")
   void anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
@@ -1187,7 +1200,8 @@ class RecoveryTest {
     holder.boot();
     absent.boot();
     world.runFor(10_000);
-    assertThat(site.restart()).isNotEqualTo(INTACT);
+    site.restart();
+    assertHidesNoLoss(site);
   }
 
   @ParameterizedTest
@@ -1434,8 +1448,7 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("sites-restored-together-were-counted")
-  void aPactThatIsSetBackToImagesIsNotCounted() {
+  void aPactThatIsSetBackToImagesComesBackWithGapsThatHaveNoStart() {
     roster = SeededPact.of(3).roster();
     startPact();
     List<Site> all = List.copyOf(sites.values());
@@ -1449,7 +1462,135 @@ class RecoveryTest {
     }
     all.forEach(Site::boot);
     world.runFor(10_000);
-    assertThat(all).noneMatch(site -> site.standing() == INTACT);
+    assertThat(all).allMatch(site -> site.standing() == INTACT).allSatisfy(this::assertHidesNoLoss);
+
+    // The witnesses now have first-hand notes again, but only of what the images hold.
+    for (Site site : all) {
+      assertThat(site.restart()).isEqualTo(INTACT);
+      assertThat(site.unconfirmedReboots()).containsExactly(true);
+    }
+    Site site = all.getFirst();
+    site.host.losePower();
+    site.restart();
+    assertThat(site.unconfirmedReboots()).containsExactly(true, false);
+    site.restore(backups.getFirst());
+    site.restart();
+    assertHidesNoLoss(site);
+  }
+
+  /** It is not counted, or it has a gap that covers every record up to its lost batch. */
+  private void assertHidesNoLoss(Site site) {
+    if (site.standing() == INTACT) {
+      assertThat(site.recovery.reboots())
+          .anyMatch(
+              reboot -> reboot.getUnconfirmed() && reboot.getStartMillis() >= site.lastStoredAt);
+    }
+  }
+
+  @Test
+  void aRestartedProcessHasNoGap() {
+    Site site = startPact();
+    site.ingest();
+    assertThat(site.restart()).isEqualTo(INTACT);
+    assertThat(site.recovery.reboots()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 24})
+  void sitesThatRebootInTurnHaveGapsFromTheirLastWritesAlone(int members) {
+    roster = SeededPact.of(members).roster();
+    startPact();
+    for (Site site : sites.values()) {
+      long before = site.host.loop().wallClock();
+      site.ingest();
+      world.runFor(10_000);
+      site.host.losePower();
+      assertThat(site.restart()).isEqualTo(INTACT);
+      assertThat(site.restart()).isEqualTo(INTACT);
+      assertThat(site.unconfirmedReboots()).containsExactly(false);
+      assertThat(site.recovery.reboots().getFirst().getLastWriteMillis())
+          .isGreaterThanOrEqualTo(before);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aRebootIsConfirmedOnlyByAReadQuorumThatHasNotRebooted(int rebooted) {
+    Site site = startPact();
+    site.ingest();
+    List<Site> witnesses = site.witnesses();
+    world.runFor(Witness.LAZY_SAVE_MILLIS);
+    site.host.losePower();
+    witnesses.subList(0, rebooted).forEach(witness -> witness.host.losePower());
+    witnesses.forEach(Site::boot);
+    world.runFor(10_000);
+
+    assertThat(site.restart()).isEqualTo(INTACT);
+    assertThat(site.unconfirmedReboots()).containsExactly(rebooted == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 24})
+  void aPactThatLosesPowerComesBackAndItsOperatorsCanBoundTheGaps(int members) {
+    roster = SeededPact.of(members).roster();
+    Site site = startPact();
+    sites.values().forEach(Site::ingest);
+    sites.values().forEach(each -> each.host.losePower());
+    sites.values().forEach(Site::boot);
+    world.runFor(10_000);
+    assertThat(sites.values()).allMatch(each -> each.standing() == INTACT);
+    assertThat(site.unconfirmedReboots()).containsExactly(true);
+
+    assertThat(site.accept()).isTrue();
+    world.runFor(1_000);
+    site.restart();
+    assertThat(site.unconfirmedReboots()).containsExactly(false);
+  }
+
+  @Test
+  void manyRebootsTakeBoundedRoomAndNoneIsForgotten() {
+    roster = SeededPact.of(1).roster();
+    Site site = startPact();
+    long first = site.host.loop().wallClock();
+    for (int reboot = 0; reboot < 40; reboot++) {
+      site.host.losePower();
+      site.restart();
+    }
+    assertThat(site.recovery.reboots()).hasSizeLessThan(20);
+    assertThat(site.recovery.reboots().getFirst().getLastWriteMillis()).isLessThanOrEqualTo(first);
+  }
+
+  @Test
+  void aJumpOfTheClockCountsAsAReboot() {
+    Site site = startPact();
+    site.ingest();
+    site.host.setClockError(Reboots.CLOCK_JUMP_MILLIS);
+    site.recovery.announce();
+    assertThat(site.recovery.reboots()).isEmpty();
+
+    site.host.setClockError(86_400_000);
+    site.recovery.announce();
+    assertThat(site.unconfirmedReboots()).containsExactly(true);
+    Reboot jump = site.recovery.reboots().getFirst();
+    assertThat(jump.getStartMillis() - jump.getLastWriteMillis()).isGreaterThan(86_000_000);
+    world.runFor(1_000);
+    assertThat(site.unconfirmedReboots()).containsExactly(false);
+  }
+
+  @Test
+  void aBatchThatMissesItsQuorumIsCountedAndIsNotedLater() {
+    Site site = startPact();
+    site.ingest();
+    assertThat(site.lastWasNoted).isTrue();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    site.ingest();
+    assertThat(site.lastWasNoted).isFalse();
+    assertThat(site.recovery.isNoted(1)).isTrue();
+
+    cut.cancel();
+    assertThat(world.runUntil(60_000, () -> site.recovery.isNoted(2))).isTrue();
+    site.ingest();
+    assertThat(site.recovery.unnotedBatches()).isOne();
   }
 
   @Test
@@ -1494,12 +1635,11 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("older-disk-counted-without-its-batches")
   void imagesOfIdleWitnessesAreNotBelieved() {
     Site site = startPact();
     rollBackWithMostWitnesses(site, false, 0).forEach(Site::boot);
     world.runFor(60_000);
-    assertThat(site.standing()).isNotEqualTo(INTACT);
+    assertHidesNoLoss(site);
   }
 
   @Test
@@ -2268,7 +2408,7 @@ class RecoveryTest {
   }
 
   private record Backup(
-      SimulatedDisk.Backup files, SimulatedDisk.Backup marks, List<Long> batches) {}
+      SimulatedDisk.Backup files, SimulatedDisk.Backup marks, List<Long> batches, long storedAt) {}
 
   private final class Site implements OwnBatches {
     final String name;
@@ -2284,6 +2424,12 @@ class RecoveryTest {
     long withdrawals;
     long readAtStart;
 
+    /** When the last batch was stored, and when the last that is still on the disk was. */
+    long lastStoredAt;
+
+    long onDiskSince;
+    boolean lastWasNoted;
+
     Site(String name) {
       this.name = name;
       host = world.addHost(name);
@@ -2293,6 +2439,11 @@ class RecoveryTest {
     @Override
     public long sequenceAtOpening() {
       return batches.size() - readAtStart;
+    }
+
+    @Override
+    public long writtenAtOpeningMillis() {
+      return onDiskSince;
     }
 
     @Override
@@ -2313,8 +2464,17 @@ class RecoveryTest {
     long ingest() {
       batches.add(++contents);
       long start = world.now();
-      return world.<Long>await(
-          5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
+      lastStoredAt = host.loop().wallClock();
+      onDiskSince = lastStoredAt;
+      long took =
+          world.<Long>await(
+              5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
+      lastWasNoted = recovery.isNoted(batches.size());
+      return took;
+    }
+
+    List<Boolean> unconfirmedReboots() {
+      return recovery.reboots().stream().map(Reboot::getUnconfirmed).toList();
     }
 
     void beginToIngest() {
@@ -2416,7 +2576,8 @@ class RecoveryTest {
     }
 
     Backup backUp() {
-      return new Backup(host.disk().backUp(), host.keyDisk().backUp(), List.copyOf(batches));
+      return new Backup(
+          host.disk().backUp(), host.keyDisk().backUp(), List.copyOf(batches), onDiskSince);
     }
 
     /** Puts back an image of the whole machine, which leaves no sign of that. */
@@ -2435,6 +2596,7 @@ class RecoveryTest {
       wipe();
       host.disk().restore(backup.files());
       batches.addAll(backup.batches());
+      onDiskSince = backup.storedAt();
     }
 
     /** Loses the whole machine, with the marks beside its key. */

@@ -42,16 +42,18 @@ public final class FileDisk implements Disk {
 
   private final Path folder;
   private final List<Observer> observers;
+  private final long boot;
   private final AtomicLong writes = new AtomicLong();
 
   /** Makes the folder if need be, and removes what a crash left half written. */
   public FileDisk(Path folder) throws IOException {
-    this(folder, List.of());
+    this(folder, List.of(), 0);
   }
 
-  FileDisk(Path folder, List<Observer> observers) throws IOException {
+  FileDisk(Path folder, List<Observer> observers, long boot) throws IOException {
     this.folder = folder.toAbsolutePath();
     this.observers = observers;
+    this.boot = boot;
     DurableFiles.createFolders(this.folder);
     try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
       for (Path file : unfinished) {
@@ -145,6 +147,11 @@ public final class FileDisk implements Disk {
     } catch (NoSuchFileException e) {
       return NO_STAMP;
     }
+  }
+
+  @Override
+  public long boot() {
+    return boot;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * other times are later.
  *
  * <p>A rollback of the volume keeps all those times. Until the machine reboots, the {@link
- * FolderMemory} shows that. Thread-safe.
+ * FolderMemory} shows that. After a reboot, {@link #ownDisk} has another {@linkplain FileDisk#boot
+ * boot}, as it has at every start if there is no such memory. Thread-safe.
  */
 public final class Tripwire {
   private static final Logger LOG = LoggerFactory.getLogger(Tripwire.class);
@@ -51,14 +53,15 @@ public final class Tripwire {
     this(
         folder,
         Path.of("/dev/shm"),
+        bootSeconds(),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("tripwire").daemon().factory()));
   }
 
-  Tripwire(Path folder, Path memoryRoot, Executor renewer) throws IOException {
+  Tripwire(Path folder, Path memoryRoot, long bootSeconds, Executor renewer) throws IOException {
     this.renewer = renewer;
     FileDisk disk = new FileDisk(folder);
     file = disk.file(FILE);
-    FolderMemory memory = memoryOf(folder, memoryRoot);
+    FolderMemory memory = memoryOf(folder, memoryRoot, bootSeconds);
     boolean isRolledBack = memory != null && memory.isContradicted();
     mustStayTripped = (isRolledBack || isCopy(file)) && !changeStamps(disk);
     if (isRolledBack && !mustStayTripped) {
@@ -66,14 +69,19 @@ public final class Tripwire {
     }
     ownDisk =
         memory == null || mustStayTripped
-            ? cover(folder)
-            : new FileDisk(folder, List.of(memory, (_, _) -> renewSoon()));
+            ? new FileDisk(folder, List.of((_, _) -> renewSoon()), FolderMemory.newBoot())
+            : new FileDisk(folder, List.of(memory, (_, _) -> renewSoon()), memory.boot());
     renew();
   }
 
-  private static @Nullable FolderMemory memoryOf(Path folder, Path root) {
+  /** On Linux the monotonic clock counts from the boot. */
+  private static long bootSeconds() {
+    return Instant.now().minusNanos(System.nanoTime()).getEpochSecond();
+  }
+
+  private static @Nullable FolderMemory memoryOf(Path folder, Path root, long bootSeconds) {
     try {
-      return new FolderMemory(folder, root);
+      return new FolderMemory(folder, root, bootSeconds);
     } catch (IOException unusable) {
       LOG.warn("Only other members can show a rollback of {}: {}", folder, unusable.toString());
       return null;
@@ -109,7 +117,7 @@ public final class Tripwire {
    * folder, so a write does not wait for the tripwire's disk.
    */
   public FileDisk cover(Path folder) throws IOException {
-    return new FileDisk(folder, List.of((_, _) -> renewSoon()));
+    return new FileDisk(folder, List.of((_, _) -> renewSoon()), 0);
   }
 
   private void renewSoon() {

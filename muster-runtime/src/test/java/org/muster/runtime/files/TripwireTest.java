@@ -29,7 +29,7 @@ class TripwireTest {
 
   @BeforeEach
   void startForTheFirstTime() throws IOException {
-    tripwire = new Tripwire(marks, memory, Runnable::run);
+    tripwire = new Tripwire(marks, memory, 0, Runnable::run);
     tripwire.ownDisk().writeStamp("anchor");
     stamp = new FileDisk(marks).stamp("anchor");
   }
@@ -96,7 +96,7 @@ class TripwireTest {
   @ValueSource(strings = {"1", "2"})
   void aWriteThatWasCutShortIsNoRollback(String found) throws Exception {
     tripwire.ownDisk().write("note", ByteString.copyFromUtf8("1"));
-    new FolderMemory(marks, memory)
+    new FolderMemory(marks, memory, 0)
         .beforeWrite(marks.resolve("note"), ByteString.copyFromUtf8("2"));
     Files.writeString(marks.resolve("note"), found);
 
@@ -107,7 +107,7 @@ class TripwireTest {
   void aRollbackIsNoticedThoughNothingWasWrittenSinceTheReboot() throws Exception {
     tripwire.ownDisk().write("note", ByteString.copyFromUtf8("2"));
     shell("rm -r " + memory + "/*");
-    assertThat(new Tripwire(marks, memory, Runnable::run).ownDisk().read("note")).isPresent();
+    assertThat(new Tripwire(marks, memory, 0, Runnable::run).ownDisk().read("note")).isPresent();
 
     Files.writeString(marks.resolve("note"), "1");
 
@@ -122,8 +122,39 @@ class TripwireTest {
     assertThat(stampAtNextStart()).isEqualTo(stamp);
 
     Path noFolder = Files.createFile(memory.resolve("file"));
-    assertThat(new Tripwire(marks, noFolder, Runnable::run).ownDisk().stamp("anchor"))
+    assertThat(new Tripwire(marks, noFolder, 0, Runnable::run).ownDisk().stamp("anchor"))
         .isEqualTo(stamp);
+  }
+
+  @Test
+  void theBootChangesOnlyWithLostMemoryOrAJumpOfTheClock() throws Exception {
+    long first = tripwire.ownDisk().boot();
+    assertThat(bootAt(0)).isEqualTo(first);
+    assertThat(bootAt(5)).isEqualTo(first);
+    assertThat(bootAt(-3_600)).isEqualTo(first);
+
+    long afterJump = bootAt(0);
+    shell("rm -r " + memory + "/*");
+    long afterReboot = bootAt(0);
+
+    assertThat(List.of(0L, first, afterJump, afterReboot)).doesNotHaveDuplicates();
+    assertThat(bootAt(0)).isEqualTo(afterReboot);
+  }
+
+  @Test
+  void anUpgradeFromAReleaseThatKeptNoBootIsNoReboot() throws Exception {
+    shell("rm " + memory + "/*/*.boot");
+    assertThat(List.of(bootAt(0), bootAt(0))).containsOnly(0L);
+  }
+
+  @Test
+  void withoutMemoryEveryStartIsAReboot() throws Exception {
+    memory = Files.createFile(memory.resolve("file"));
+    assertThat(List.of(0L, bootAt(0), bootAt(0))).doesNotHaveDuplicates();
+  }
+
+  private long bootAt(long bootSeconds) throws IOException {
+    return new Tripwire(marks, memory, bootSeconds, Runnable::run).ownDisk().boot();
   }
 
   @Test
@@ -146,7 +177,7 @@ class TripwireTest {
   @Test
   void aWriteToTheStateDoesNotWaitForTheDiskOfTheMarks() throws Exception {
     List<Runnable> stalled = new ArrayList<>();
-    FileDisk disk = new Tripwire(marks, memory, stalled::add).cover(state);
+    FileDisk disk = new Tripwire(marks, memory, 0, stalled::add).cover(state);
     long length = Files.size(marks.resolve("tripwire"));
 
     disk.write("notebook", ByteString.EMPTY);
@@ -161,7 +192,7 @@ class TripwireTest {
 
   private long stampAtNextStart() throws Exception {
     Thread.sleep(50);
-    return new Tripwire(marks, memory, Runnable::run).ownDisk().stamp("anchor");
+    return new Tripwire(marks, memory, 0, Runnable::run).ownDisk().stamp("anchor");
   }
 
   /** Does what {@code rsync -a} does, which leaves a link alone that leads where it should. */

@@ -72,9 +72,10 @@ public final class Host {
     transport.close(powered);
   }
 
-  /** The machine falls silent, and writes that were under way are lost. */
+  /** The machine falls silent, and writes that were under way are lost. It will reboot. */
   public void losePower() {
     powered = false;
+    keyDisk.reboot();
     crash();
   }
 

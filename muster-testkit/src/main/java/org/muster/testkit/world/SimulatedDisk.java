@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
   private boolean unreadable;
   private boolean lookUpsFail;
   private long stamp = 1;
+  private long boot;
   private long writes;
   private long capacity = AMPLE_BYTES;
 
@@ -107,6 +108,16 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long boot() {
+    return boot;
+  }
+
+  /** The machine that holds this disk reboots. */
+  void reboot() {
+    boot++;
+  }
+
+  @Override
   public boolean delete(String name) {
     return files.remove(name) != null;
   }
@@ -172,8 +183,9 @@ public final class SimulatedDisk implements Disk {
     stamp++;
   }
 
-  /** Puts back an image of the whole disk. */
+  /** Puts back an image of the whole disk, which takes a reboot. */
   public void restore(Backup backup) {
+    reboot();
     files.clear();
     files.putAll(backup.files());
     folders.forEach(

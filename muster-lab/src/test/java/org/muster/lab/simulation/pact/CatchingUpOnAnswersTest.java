@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.promises.Progress;
 import org.muster.protocol.Readiness;
@@ -148,14 +147,21 @@ class CatchingUpOnAnswersTest {
 
   /** To the newcomers, this is a join while a minority is down. */
   @Test
-  @ExpectedFailure("newcomers-vouched-for-each-other")
-  void noNewcomerIsReadyWithoutAnAnswerOfSilentJuniors() {
+  void aNewcomerThatIsReadyWithoutAnAnswerOfSilentJuniorsStaysUnfilledUntilItHasIt() {
     AnswerPact trial = new AnswerPact(3);
     String id = storeAmongJuniors(trial);
-    var _ = admitEightWithout(trial.holdersOf(id), trial);
+    List<Site> holders = trial.holdersOf(id);
+    List<Cancellable> outages = admitEightWithout(holders, trial);
 
     Site newcomer = trial.pact.sites().getLast();
-    assertThat(newcomer.stack().isReady() && !trial.holdersOf(id).contains(newcomer)).isFalse();
+    assertThat(newcomer.stack().isReady()).isTrue();
+    assertThat(newcomer.stack().recovery().isUnfilled()).isTrue();
+    assertThat(trial.holdersOf(id)).isEqualTo(holders);
+
+    outages.forEach(Cancellable::cancel);
+    assertThat(trial.world.runUntil(120_000, () -> !newcomer.stack().recovery().isUnfilled()))
+        .isTrue();
+    assertThat(trial.holdersOf(id)).contains(newcomer).containsAll(holders);
   }
 
   @Test
@@ -227,63 +233,71 @@ class CatchingUpOnAnswersTest {
 
   /** One of the two may have gone back, and have lost an answer that only the third still has. */
   @Test
-  @ExpectedFailure("newcomer-waits-for-members-that-check-their-disks")
-  void aSiteCanJoinTwoRestartedMembersOfThree() {
-    assertCanJoinTwoOfThree(/* haveRestarted= */ true, /* thirdReturns= */ false);
-  }
-
-  @Test
-  void aSiteThatJoinsTwoRestartedMembersIsReadyOnceTheThirdIsBack() {
-    assertCanJoinTwoOfThree(/* haveRestarted= */ true, /* thirdReturns= */ true);
-  }
-
-  @Test
-  void aSiteCanJoinTwoOfThreeMembers() {
-    assertCanJoinTwoOfThree(/* haveRestarted= */ false, /* thirdReturns= */ false);
-  }
-
-  private static void assertCanJoinTwoOfThree(boolean haveRestarted, boolean thirdReturns) {
+  void aSiteThatJoinsTwoRestartedMembersOfThreeWaitsUntilTheThirdIsBack() {
     AnswerPact trial = new AnswerPact(3);
-    List<Site> founders = List.copyOf(trial.pact.sites());
-    trial.store(founders.getFirst(), 8);
-    trial.world.runFor(10_000);
-    Cancellable absence = trial.faults.strike(founders.getLast(), Outage.CRASH);
-    if (haveRestarted) {
-      founders.subList(0, 2).forEach(site -> trial.faults.strike(site, Outage.CRASH).cancel());
-    }
+    Cancellable absence = stopTheThirdOnceThereAreAnswers(trial);
+    trial
+        .pact
+        .sites()
+        .subList(0, 2)
+        .forEach(site -> trial.faults.strike(site, Outage.CRASH).cancel());
     Site newcomer = trial.pact.admit();
-    if (thirdReturns) {
-      trial.world.runFor(90_000);
-      absence.cancel();
-    }
+    assertThat(trial.world.runUntil(90_000, newcomer.stack()::isReady)).isFalse();
+    assertThat(newcomer.stack().readiness()).isEqualTo(Readiness.AWAITING_ANSWERS);
 
+    absence.cancel();
     assertThat(trial.world.runUntil(90_000, newcomer.stack()::isReady)).isTrue();
   }
 
   @Test
-  void someOfEightWipedSitesGetReadyThoughThreeMembersAreGone() {
-    assertReadyBesideThreeDestroyed(8);
+  void aSiteCanJoinTwoOfThreeMembers() {
+    AnswerPact trial = new AnswerPact(3);
+    var _ = stopTheThirdOnceThereAreAnswers(trial);
+
+    assertThat(trial.world.runUntil(90_000, trial.pact.admit().stack()::isReady)).isTrue();
+  }
+
+  private static Cancellable stopTheThirdOnceThereAreAnswers(AnswerPact trial) {
+    trial.store(trial.pact.sites().getFirst(), 8);
+    trial.world.runFor(10_000);
+    return trial.faults.strike(trial.pact.sites().getLast(), Outage.CRASH);
   }
 
   @Test
-  @ExpectedFailure("many-wiped-sites-wait-for-destroyed-ones")
-  void someOfNineWipedSitesGetReadyThoughThreeMembersAreGone() {
-    assertReadyBesideThreeDestroyed(9);
+  void someOfEightWipedSitesGetReadyThoughThreeMembersAreGone() {
+    AnswerPact trial = new AnswerPact(32);
+    assertThat(anyGetsReady(trial, wipeBesideThreeDestroyed(trial, 8))).isTrue();
   }
 
-  private static void assertReadyBesideThreeDestroyed(int wipedSites) {
+  /** Those twelve may have been all the holders of an answer, and the three may only be cut off. */
+  @Test
+  void nineWipedSitesWaitForTheirOperatorsIfThreeMembersAreGone() {
     AnswerPact trial = new AnswerPact(32);
+    List<Site> wiped = wipeBesideThreeDestroyed(trial, 9);
+    assertThat(anyGetsReady(trial, wiped)).isFalse();
+    assertThat(wiped).allMatch(site -> site.stack().readiness() == Readiness.AWAITING_ANSWERS);
+
+    // The first acceptance may be needed for the site's own logs.
+    for (int round = 0; round < 2; round++) {
+      wiped.forEach(Site::acceptLoss);
+      trial.world.runFor(40_000);
+    }
+    assertThat(wiped).allMatch(site -> site.stack().isReady());
+  }
+
+  private static boolean anyGetsReady(AnswerPact trial, List<Site> sites) {
+    return trial.world.runUntil(
+        90_000, () -> sites.stream().anyMatch(site -> site.stack().isReady()));
+  }
+
+  private static List<Site> wipeBesideThreeDestroyed(AnswerPact trial, int wipedSites) {
     List<Site> sites = List.copyOf(trial.pact.sites());
     trial.store(sites.getFirst(), 1);
     trial.world.runFor(10_000);
     sites.subList(29, 32).forEach(site -> trial.faults.strike(site, Outage.CRASH));
     List<Site> wiped = sites.subList(10, 10 + wipedSites);
     wiped.forEach(site -> wipe(trial, site));
-
-    assertThat(
-            trial.world.runUntil(
-                90_000, () -> wiped.stream().anyMatch(site -> site.stack().isReady())))
-        .isTrue();
+    return wiped;
   }
 
   @Test
