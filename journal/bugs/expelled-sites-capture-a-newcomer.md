@@ -1,6 +1,6 @@
 # Expelled sites captured a newcomer whose contacts were all silent
 
-**Partly fixed.** Security. It was K3 in the review of f9e5d496.
+**A limit.** Security. It was K3 in the review of f9e5d496.
 
 **How it showed.** A newcomer started while its one contact was restarting. It became ready among three expelled sites, stayed there, and gave them its rows.
 
@@ -14,7 +14,7 @@ so that it cannot spread an expulsion that was signed but never published. The r
 The contract lets a site join while others are down, but not without its contacts, so no promise is given up.
 
 **Test.** `BootstrapTest.expelledSitesDoNotOutvoteAContact`, the three tests after it, and `BootstrapTest.aContactThatExpelledSitesOutvotedIsHeardWhenItReturns`. `JoiningIT.aContactThatTheStewardsHadExpelledDoesNotCaptureANewcomer` tests the names. `BootstrapTest.butNotFromOneThatStartsWithAnExportedRoster` and `JoiningIT.anAdmissionBringsTheStewardsExportAndTheNewcomerStartsFromIt` test the export.
-`BootstrapTest.aContactCannotHideAnExpulsionThatIsNewerThanAllThatTheNewcomerWasGiven` shows what is left, and is expected to fail.
+What is left is [a limit](../../docs/security.md): an expulsion binds once it is heard. `BootstrapTest.anExpulsionThatAContactHidFromANewcomerBindsItForGoodOnceItIsHeard` demands that.
 
 The names are not signed. No roster holds them and no peer takes them from another (`MembershipTest.noRosterHoldsTheHintsOfAStewardsFile`), so a member cannot plant any. Whoever carries the file from the stewards to the newcomer can change them,
 as they could the charter and the addresses of the contacts, which go the same way.

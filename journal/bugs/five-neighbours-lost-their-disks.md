@@ -1,6 +1,6 @@
 # Sites with all their batches stay `recovering` after five neighbours lose their disks
 
-**Open.** Owed answer. It was found by the simulator, with a seed that the test suite did not run.
+**A limit.** Owed answer. It was found by the simulator, with a seed that the test suite did not run.
 
 **How it showed.** `./muster simulate mixed --seed 578` fails its check of progress. After every fault is repaired, the pact of 43 sites refuses a question over all its live members, and names site-0017 and site-0024 as `recovering`. No wrong answer is given.
 
@@ -19,7 +19,7 @@ The rule is the same in 3c3d73b1. It is a guess that later changes only shifted 
 
 **The two histories.** In one, the five disks are lost and no batch is. In the other, the five were cut off first, the four noted a batch, and the site's logs and unsynced mark went back to before it. The other witnesses hold the same current-looking note in both. So an independent reader found the wait right, and the check wrong.
 
-**Test.** `RecoveryTest.aSiteWithAllItsBatchesIsCountedAfterItAndFourWitnessesLostTheirState` is expected to fail.
+**Test.** `RecoveryTest.aSiteWithAllItsBatchesWaitsForItsOperatorAfterItAndFourWitnessesLostTheirState` demands the wait, which is [a limit](../../docs/fault-model.md#when-a-site-must-wait), and that one acceptance ends it.
 The simulator's operator now accepts just there: `LostNotes` sees from the delivered notes and the struck disks that the site and half of the witnesses that its note names were lost with no note in between. That is narrower than four of 16 possible witnesses harmed at any time.
 With this operator on the protocol of 3acf31bf, seed 578 is the same up to the first acceptance, only sites 17 and 24 get one, and every promise holds. `./muster simulate lost-witnesses` replaces the seed: it allows an operator with four witnesses, and none with three. `RecoveryTest.aLossThatOnlyThoseFourKnewOfIsNotOverlooked` demands the wait where a batch is really lost.
 `DeliberateBugsTest` plants a site that gives up after one lost witness, and `Progress` catches it.

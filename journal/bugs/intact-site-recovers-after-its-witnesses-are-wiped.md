@@ -1,6 +1,6 @@
 # A site that has lost nothing can stay `recovering` after its witnesses are wiped
 
-**Partly fixed.** Owed answer. `simulate mixed` found it, with seeds 652, 723 and 766. One cause is mended. No peer can mend the other.
+**A limit.** Owed answer. `simulate mixed` found it, with seeds 652, 723 and 766. One cause is mended. No peer can mend the other.
 
 **How it shows.** In pacts of 3, 15 and 8, some sites lose their disks in the first seconds. Another site, whose disk is whole, is then `recovering` for good, and questions that need every site are refused. Nothing is lost or wrong.
 
@@ -20,7 +20,7 @@ In the second it would be counted without a batch that a quorum had noted. Seed 
 - Compare the time of the wipe with that of the mark. Safety may not rest on clocks.
 - The guess that the simulator's stricter operator was the cause is wrong: all three seeds fail with its excuse never lapsing, too.
 
-**Test.** `RecoveryTest.aWitnessBehindACutLinkIsPassedEachNote`, both of whose cases fail without the fix. `aWholeSiteIsCountedAfterACutAndAWipedWitness` is the first history, and is expected to fail. `aLossThatOnlyAWipedWitnessKnewOfIsNotOverlooked` is the second.
+**Test.** `RecoveryTest.aWitnessBehindACutLinkIsPassedEachNote`, both of whose cases fail without the fix. `aWholeSiteWaitsForItsOperatorAfterACutAndAWipedWitness` is the first history, and demands the wait, which is [a limit](../../docs/fault-model.md#when-a-site-must-wait). `aLossThatOnlyAWipedWitnessKnewOfIsNotOverlooked` is the second.
 `ScenariosTest.aSiteThatCannotTellWhatItLacksIsCountedOnceItsOperatorAccepts` runs seed 652.
 
 **The simulator's check was changed**, since it demanded what no peer can do. Its operator accepted a loss only at a site that had lost its own disk. It now does so too at one that restarted

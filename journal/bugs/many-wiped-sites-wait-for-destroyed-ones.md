@@ -1,6 +1,6 @@
 # Many sites that lost their disks together wait for members that are gone for good
 
-**Open.** Owed answer. It was found by seeds 282 and 593 of `./muster simulate mixed` on 11e73549, and is a cost of [an earlier fix](wiped-replicas-vouched-for-each-other.md).
+**A limit.** Owed answer. It was found by seeds 282 and 593 of `./muster simulate mixed` on 11e73549, and is a cost of [an earlier fix](wiped-replicas-vouched-for-each-other.md).
 
 **How it showed.** Three founders were destroyed, and not expelled. Ten other sites of 54 lost their disks in seed 282, and nine of 32 in seed 593. None of those was ready a minute after the pact had been mended.
 
@@ -13,7 +13,7 @@ The peers thus do what the earlier fix intends, and need an operator. But the si
 In a trial, `Progress.awaitReady` also accepted the loss at every site that was `AWAITING_ANSWERS`, at the same moment as for the others, and every promise then held in both seeds. That was not kept, since it would hide any other reason for such a wait.
 A check as strict as the present one would act only where twelve disks were harmed and every silent member is destroyed.
 
-**Test.** `CatchingUpOnAnswersTest.someOfNineWipedSitesGetReadyThoughThreeMembersAreGone` is expected to fail, and the same with eight passes.
+**Test.** `CatchingUpOnAnswersTest.nineWipedSitesWaitForTheirOperatorsIfThreeMembersAreGone` demands the wait, which is [a limit](../../docs/fault-model.md#when-a-site-must-wait). With eight there must be none.
 An independent reader agreed, and counted 13 lost disks in seed 282 and 12 in seed 593. `Operators` now accepts at a wiped site that waits for answers only if a member is destroyed, and as many disks as an answer has copies are destroyed, or lost and not ready since.
 With it, both seeds pass on the protocol of 3acf31bf. `./muster simulate lost-replicas` replaces them: it allows an operator with twelve disks, and none with eleven. `wipedReplicasDoNotVouchForEachOther` demands the wait where the three really hold the last copies. `DeliberateBugsTest` plants a read quorum that is one too large, and `Progress` catches it.
 

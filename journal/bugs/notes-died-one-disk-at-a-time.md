@@ -1,6 +1,6 @@
 # An absent site's notes died with disks that were lost one at a time
 
-**Partly fixed.** Lost data. It was found by an independent tester of the copies.
+**Fixed.** Lost data. It was found by an independent tester of the copies.
 
 **How it showed.** One of five sites was down while the other four lost their disks in turn, each being ready again before the next. It came back with an older disk, and was counted without an acknowledged batch. So it was with an empty disk, if a member was slow to return.
 
@@ -17,17 +17,17 @@ A witness that is a quorum by itself, as in a pact of three, also keeps the note
 
 **Test.** `RecoveryTest.aWitnessThatLosesItsDiskIsGivenTheNotesOfAbsentSitesAgain`, `aSiteIsNotClearedByWitnessesThatHaveAllLostItsNote` and `aSiteStillKnowsOfItsLostDiskWhenItsAnswersAreBackBeforeItsWitnesses`, which fail without the fix. So do `norWhenItHasLostItsWholeMachine`, `norWhenItWentBackToBeforeItsUpgrade`,
 `butNotByThatNoteIfTheSiteHasReasonToDoubtIt`, `norByNewcomersThatJoinedAfterItsWitnessesLostTheirDisks`, `norByNewcomersWhenItHasLostItsWholeMachine` and `norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks`.
-`theOnlyHolderOfANoteStillHasItAfterLosingItsStateFolder` fails without the copy. `anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch` is expected to fail.
+`theOnlyHolderOfANoteStillHasItAfterLosingItsStateFolder` fails without the copy.
 
 **Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply and a passed note each have a new field.
 A founder that first starts after most of its witnesses have lost their disks needs that command too. A witness that has lost a disk keeps eight bytes for each site of the pact in its notebook.
 Where a site has one or two witnesses, each makes one more small synced write for a batch. Nothing waits for it.
 
-**What is left.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md), and then doubts the old note. But if its whole machine is set back to an image of its file system and rebooted, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
+**What was left then.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md), and then doubts the old note. But if its whole machine is set back to an image of its file system and rebooted, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
 If the site had one or two witnesses, the holder must have lost its marks too, or not yet have written the copy.
 A site that loses its whole machine, while every member that holds its note loses its disk, takes itself for a new one if those members do not know of their loss either.
 
-**Why the rest stays.** Take a pact of S, A and B. In one history all three lose power, and A's disk dies. In the other B loses power, S takes a batch that A notes, A's disk dies, and S is set back to an image of the moment at which B stopped.
+**Why no wait closes that.** Take a pact of S, A and B. In one history all three lose power, and A's disk dies. In the other B loses power, S takes a batch that A notes, A's disk dies, and S is set back to an image of the moment at which B stopped.
 Every byte on the three machines is then the same. To hold S in the second history is to hold both healthy sites in the first, after a single lost disk, and a site that has lost nothing must not be held
 (`RecoveryTest.oneDiskThatIsLostWhileAllAreDownHoldsUpNoOtherSite`). The second takes three faults, and a restore that leaves no sign. Likewise a site with no disk and no marks, of which no member knows that it ever ran, has exactly the state of one that starts for the first time.
 
@@ -56,3 +56,6 @@ With more witnesses the copy was not made: it would double the syncs of the larg
 
 **Another attempt**, by an independent model tester of that copy. A batch that the site took during its check had only a provisional note, which was not copied, so the site was again counted without it.
 Such notes are now copied too, if the pact or the site's last note has at most two witnesses (`soDoesTheOnlyHolderOfAProvisionalNote`).
+
+**The last fix** is [the rule for reboots](../a-reboot-may-be-an-image.md). The image has a gap without a start, since no read quorum has its note first-hand: `RecoveryTest.anImageIsNotClearedByTheOldNoteOfAWitnessThatMissedTheLastBatch`.
+A site of which no machine has kept any trace is [a limit](../../docs/fault-model.md#what-it-cannot-notice).

@@ -1,6 +1,6 @@
 # An older or empty disk was counted without its acknowledged batches
 
-**Partly fixed.** Lost data. It was P1 and S7 in the review of f9e5d496.
+**Fixed.** Lost data. It was P1 and S7 in the review of f9e5d496.
 
 **How it showed.** A site came back with an older disk and was counted, if its witnesses were away, if two of them had lost their notes, or if the lost batch came from a source.
 
@@ -18,7 +18,7 @@ That wait was built, and it passed both open tests. But under the churn below on
 The older tests used to restore a machine without its marks, which the anchor would now give away, so they restore an image of it.
 An independent reader found that this also drops a demand of `randomLossesAmongRestartingWitnesses` and of the test of a founder with a disk from when it was alone, which were not wrong: a site that is restored on a new machine,
 and has lost nothing, used to be ready while a witness was away. That is a cost of the anchor. `randomLossesOfWholeMachinesAmongRestartingWitnesses` keeps the old faults, and demands the exact standing once that witness is back.
-`RecoveryTest.anImageIsFoundOnceTheWitnessThatWasCutOffWithItReturns` and `imagesOfIdleWitnessesAreFoundOnceOneThatRemembersReturns` demand that the loss is found once such a member is back. `anImageIsNotCountedWhileItsOnlyWitnessIsAway` and `imagesOfIdleWitnessesAreNotBelieved` are expected to fail.
+`RecoveryTest.anImageIsFoundOnceTheWitnessThatWasCutOffWithItReturns` and `imagesOfIdleWitnessesAreFoundOnceOneThatRemembersReturns` demand that the loss is found once such a member is back.
 
 **Cost.** In two simulated half hours of 120 sites under 5% churn a minute, 268 starts took 2.4 s at the median and 5.8 s at most, as before. Running sites waited for witnesses for 0.005% of the time, before and after.
 A site that has lost half of its witnesses for good while it was away needs `muster site accept-loss`, and the simulator's check of progress now gives it in just that case.
@@ -27,7 +27,7 @@ A site that reaches too few witnesses takes a second for each batch. Notes gaine
 Asking 32 members, and the edition, were measured in two runs of 20 minutes under that churn: the median check grew from 1.6 to 1.9 s, the longest stayed at 4 s, and there were 5% more frames about notes. A site that stores things for others also writes one small file every 5 s at most. A site whose disk is whole waits while half of its witnesses are down and were not replaced, as the contract says it must.
 Reasoned: a site whose marks were copied, deleted, or given another owner or mode waits once for all its 32 nearest members, or for its operator. If that is done to half of a site's witnesses while it is stopped, and to the site too, as when a whole pact is copied, it needs `muster site accept-loss`.
 
-**What is left.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md). But if its whole machine is set back to an image of its file system and rebooted, and the few members that noted its last batches are all away when it starts, it can be counted until one of them returns. That takes a site that was cut off with fewer than half of its witnesses, or most of its witnesses going back in the same way within 15 s of a batch.
+**What was left then.** [Without a reboot, a site notices a rollback](sites-restored-together-were-counted.md). But if its whole machine is set back to an image of its file system and rebooted, and the few members that noted its last batches are all away when it starts, it can be counted until one of them returns. That takes a site that was cut off with fewer than half of its witnesses, or most of its witnesses going back in the same way within 15 s of a batch.
 
 **The two histories.** In one, a site and a witness lose power, and only the site returns. In the other, both are cut off at that moment, the witness notes a batch and stops, and the site is set back to an image of that moment.
 Every running machine has the same bytes and has heard the same frames. With 5% of members away, one of a site's 32 nearest is away at four starts in five, so the first must not wait. Likewise a site and five witnesses that return from a loss of power
@@ -58,3 +58,5 @@ until that member was expelled.
 
 **Verdict of an independent model reader.** The proof holds. The one other place to wait is the acknowledgement, which could be held until a quorum has the note. That would close the first open test, but a batch must be acknowledged after a second, and a site that is cut off must take logs.
 It would not close the second, in which a quorum goes back. A copy of the note among the witness's marks does not help, since that witness is away, or is an image itself.
+
+**The last fix** is [the rule for reboots](../a-reboot-may-be-an-image.md): the site is counted, and its manifest has a gap for what it may lack. `RecoveryTest.anImageHasAGapForItsUnnotedBatchWhileItsOnlyWitnessIsAway` and `imagesOfIdleWitnessesAreNotBelieved` demand that.

@@ -1,6 +1,6 @@
 # A site with an older disk forgot a newcomer, and an answer over more than half did not name it
 
-**Partly fixed.** Wrong answer. It came with [the restart of a bare majority](bare-majority-could-not-restart.md), and was found by two independent testers, of the promises and of the operator's guide.
+**Fixed.** Wrong answer. It came with [the restart of a bare majority](bare-majority-could-not-restart.md), and was found by two independent testers, of the promises and of the operator's guide.
 
 **How it showed.** A site joined through six of eleven members while five were cut off. One of the six was restored from a backup, and reached only those five. It was ready, and an answer covered six of eleven without naming the newcomer.
 
@@ -12,15 +12,15 @@ A pact of three has only those two guards. There, a site that was set back to an
 restarting while one is down, or this. The contract demands the first two, and they are everyday events.
 
 **Test.** `MembershipTest.aSiteWithAnOlderDiskIsNotReadyUntilItHasRelearned`, and `aNewcomerJoinsWhileSomeAreDown`. The first had missed the bug, since it took its backup as soon as the pact was ready.
-It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `RestoredMachineTest` fails without the anchor's part. `anImageInAPactOfThreeOverlooksNoNewcomer` and `norDoesAnImageFromBeforeAnExpulsion` are expected to fail.
+It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `RestoredMachineTest` fails without the anchor's part.
 
 **Cost.** A newcomer cannot finish joining an odd number of members, five or more, while only a bare majority answers: it needs four of five, or seven of eleven. The same holds for a site that has lost its marks with its disk. Nothing changes for an even number. A site whose marks were lost or copied needs more than half of the others at its next start.
 That narrows the promise that a site can join while more than half are up. An independent reader accepted the changed test as that cost, and not because its demand was wrong.
 
-**What is left.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
+**What was left then.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
 So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are copied back by a tool such as `cp` or `rsync -a`, nor if they are [rolled back without a reboot](sites-restored-together-were-counted.md).
 
-**Why the rest stays.** Take a pact of A, B and C. In one history all lose power, and B and C return. In the other only C loses power, A and B admit a site, B is set back to an image of the moment at which C stopped, and B and C reach only each other.
+**Why no wait closes that.** Take a pact of A, B and C. In one history all lose power, and B and C return. In the other only C loses power, A and B admit a site, B is set back to an image of the moment at which C stopped, and B and C reach only each other.
 They have the same bytes in both, and in the first they must become ready. In the larger pact, both records are on only three of the five members that the older machine knows, so it and the other two are a tie that knows neither. Their disks are exactly those of three of five that restart after a loss of power, which must become ready.
 `Membership.mayPublish` could let a bare majority expel only both silent sites at once. But the older machine would then answer together with those two, who have not heard of their expulsion, so that would cost something and close nothing.
 
@@ -34,3 +34,6 @@ without naming the newcomer. The [tripwire](sites-restored-together-were-counted
 **Verdict of an independent model reader.** The proof holds for the roll call, but overstates the harm. The image also needs more than half of its witnesses before it is counted, which in a pact of three is both.
 So it is missing as `recovering`, and no answer covers more than half (`BecomingReadyTest.anImageThatForgotANewcomerIsNotCountedWithOneOfItsTwoWitnesses`).
 By reasoning, a wrong answer also takes `muster site accept-loss`, or witnesses of which most are on its side of the cut. That is just how a bare majority restarts, so no peer can refuse it.
+
+**The last fix** is [the rule for reboots](../a-reboot-may-be-an-image.md). An image has rebooted, and a rebooted site takes no tie. So a bare majority can restart its peers unaided, but not its machines.
+`MembershipTest.anImageInAPactOfThreeOverlooksNoNewcomer`, `anImageFromBeforeAnExpulsionOverlooksNoNewcomer` and `RestoredMachineTest` demand that.

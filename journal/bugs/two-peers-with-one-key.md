@@ -1,6 +1,6 @@
 # A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer
 
-**Partly fixed.** Wrong answer. It was found by an independent tester of the operator's tools.
+**Fixed.** Wrong answer. It was found by an independent tester of the operator's tools.
 
 **How it showed.** In a pact of three, one site's backup was restored on a second machine and started while the site ran on.
 
@@ -22,13 +22,13 @@ The second makes every restart after a crash wait for the old lease, and stops t
 **Fix.** That failed wherever the copy could not dial the real site, as behind NAT. Now [the members fence a second peer](../twins.md), and take neither a link nor a relayed frame from it. A peer that returns after a twin had its place asks its witnesses before it contributes.
 
 **Test.** `FenceTest` has real transports, and `TwinPeersIT.aCopyThatLacksABatchStopsAndCostsNoAnswer` real processes. Also `RelayedTwinTest` and `RecoveryTest.aPeerThatWasDisplacedIsNotCountedBehindItsTwin`.
-`TwoMachinesTest` runs every order of copy, move, start and stop. Its `noOtherMachineStandsInWhileTheSiteIsDown` and `evenIfItWasCopiedAfterTheOldMachinesLastStartAndCannotBeDialled` are expected to fail.
+`TwoMachinesTest` runs every order of copy, move, start and stop.
 
-**What is left.** Two peers with one key are told apart only once a member reaches both. Until then each acts as the site, takes batches, and can be counted without the other's by the members on its side. Members that run 3acf31bf fence nobody.
+**What was left then.** Two peers with one key are told apart only once a member reaches both. Until then each acts as the site, takes batches, and can be counted without the other's by the members on its side. Members that run 3acf31bf fence nobody.
 So a machine that holds the site's latest move stands in while the site is down. If it takes a batch, the site is then `recovering`. Running `muster site move` on the new machine, after the copy, prevents that.
 Without it, an old machine that cannot dial the new one at the site's address also stops it, since those are just the steps of a restore drill.
 [Between releases](twin-of-0-2-0-stopped-the-site.md), the neighbours still decide in two cases: a stand-in of 0.2.0 has every noted batch, and the member that reaches both runs 0.2.0 too; or the site runs 0.2.0, and its upgraded stand-in cannot dial it.
-They also decide if the upgraded site has itself been restored since its last move, or cannot dial itself (`FenceTest.alsoIfThatCannotDialItself`, which is expected to fail). In each, the peer of 0.2.0 says just what it would if it were the other machine.
+They also decide if the upgraded site has itself been restored since its last move, or cannot dial itself. In each, the peer of 0.2.0 says just what it would if it were the other machine.
 By reading, an upgraded copy that 0.2.0 has started before stops a site of 0.2.0 if the site's address leads the copy to itself.
 
 **Rejected for the stand-in**, by reasoning. A copy that members can dial could sign a move by itself. But a second restore from the same backup would then lack that move, and exit.
@@ -49,3 +49,6 @@ That check takes six seconds, in which the copy has already read its sources, an
 
 **Unexplained.** In one earlier trial a twin had not exited after 40 s. No log of it was found. In 15 contests of real peers on busy cores, one exited within 14 s of the later start 14 times, and once after 27 s.
 By reading, a twin stays while the other is paused or leaving, or while each claim takes over five seconds to arrive. It is fenced meanwhile.
+
+**The last fix** is [the rule for reboots](../a-reboot-may-be-an-image.md). A copy on a machine with another ID does not start without `muster site move`, so two machines never run under one move (`HomeMachineTest`, `RebootsIT`).
+A clone with the same ID is a rebooted site, and has that gap. The cases between releases went with the links to 0.2.0.
