@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -360,7 +362,7 @@ public final class SiteStore implements Closeable {
     return new Snapshot(
         site,
         head,
-        unstored,
+        ImmutableList.copyOf(Iterables.concat(unstored, unstoredGaps.lasting())),
         current,
         connection,
         () -> snapshot(_ -> pins.pin(head)),

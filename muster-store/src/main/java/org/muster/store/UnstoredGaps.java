@@ -32,6 +32,7 @@ public final class UnstoredGaps {
 
   private final Path file;
   private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
+  private final List<Supplier<List<Gap>>> lasting = new CopyOnWriteArrayList<>();
   private @Nullable Gap noted;
 
   UnstoredGaps(Path file) {
@@ -49,7 +50,21 @@ public final class UnstoredGaps {
     return () -> sources.remove(source);
   }
 
+  /** The same for gaps that no batch will ever have. Those do not keep a head from being reused. */
+  public Runnable showLasting(Supplier<List<Gap>> source) {
+    lasting.add(source);
+    return () -> lasting.remove(source);
+  }
+
   List<Gap> shown() {
+    return gapsOf(sources);
+  }
+
+  List<Gap> lasting() {
+    return gapsOf(lasting);
+  }
+
+  private static List<Gap> gapsOf(List<Supplier<List<Gap>>> sources) {
     List<Gap> gaps = new ArrayList<>();
     for (Supplier<List<Gap>> source : sources) {
       gaps.addAll(source.get());

@@ -204,6 +204,19 @@ class RemarksTest {
   }
 
   @Test
+  void aGapThatNoBatchWillHaveIsShownAndLeavesASeriesItsSnapshot() throws Exception {
+    store.unstoredGaps().showLasting(() -> List.of(gap(5, 9, null)));
+    store.append(flows(0, 1));
+    store.pinAtLeast(1, "series").close();
+    store.append(flows(1, 1));
+
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).containsExactly("5 9 ?");
+    try (Snapshot later = store.pinAtLeast(1, "series")) {
+      assertThat(later.head().sequence()).isOne();
+    }
+  }
+
+  @Test
   void aRecordOfTheRepeatedHourIsAGapOfBothItsTimes() throws Exception {
     long later = held("").times().max().orElseThrow() * 1000 + Period.HOUR_MICROS;
     remark("a", new HeldRecord(HoldCause.REPEATED_HOUR, "", "line", held("").rows()));

@@ -161,6 +161,7 @@ public final class HealthMonitor {
         sources.stream()
             .flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream())
             .toList(),
+        store.withdrawals().uncarried(),
         limits.get(),
         upkeep.get());
   }

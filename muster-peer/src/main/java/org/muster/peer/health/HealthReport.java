@@ -119,6 +119,7 @@ record HealthReport(
       long freeBytes,
       long totalBytes,
       List<String> failingSources,
+      List<String> uncarriedRemovals,
       SizeLimits limits,
       LogUpkeep upkeep) {}
 
@@ -154,6 +155,14 @@ record HealthReport(
               "Withdrawals are among what this disk has lost, so any of its rows that were later"
                   + " withdrawn or erased are back. Repeat those withdrawals and erasures, and then"
                   + " run `muster site accept-loss --withdrawals-too`."));
+    }
+    if (!storage.uncarriedRemovals().isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.WITHDRAWALS_LOST,
+              ("Release 0.2.0 kept too little to keep these in force: %s. Repeat any whose records"
+                      + " are back, take a new backup, and run `muster site accept-loss --withdrawals-too`.")
+                  .formatted(String.join("; ", storage.uncarriedRemovals()))));
     }
     if (longestStuck.isPositive()) {
       problems.add(

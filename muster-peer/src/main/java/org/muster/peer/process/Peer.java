@@ -120,7 +120,8 @@ final class Peer implements Closeable {
         return;
       }
       closer.register(
-          store.unstoredGaps().show(() -> RecoveryGaps.of(stack.recovery(), store.head()))::run);
+          store.unstoredGaps().showLasting(() -> RecoveryGaps.of(stack.recovery(), store.head()))
+              ::run);
       stack.keepReceiptsWith(ledger::sealed);
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,7 +14,6 @@ import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.runtime.transport.Traffic;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
 
 /** Reads the peer's state, on its loop, for callers on other threads. */
 final class PeerSite implements SiteView {
@@ -55,17 +55,20 @@ final class PeerSite implements SiteView {
     return outcome.thenApplyAsync(
         acceptance -> {
           if (acceptance == Acceptance.ACCEPTED) {
-            acceptLostRows();
+            acceptInStore(waiver);
           }
           return acceptance;
         },
         Thread.ofPlatform().name("accept-loss").daemon()::start);
   }
 
-  private void acceptLostRows() {
+  private void acceptInStore(Waiver waiver) {
     try {
       store.acceptLoss();
-    } catch (StoreException failure) {
+      if (waiver == Waiver.ANY_WITHDRAWALS) {
+        store.withdrawals().waiveUncarried();
+      }
+    } catch (IOException failure) {
       throw new CompletionException(failure);
     }
   }

@@ -27,7 +27,9 @@ final class StateFormat {
 
   private StateFormat() {}
 
-  /** A file that is there from the upgrade of such a format until the site's sources have started. */
+  /**
+   * A file that is there from the upgrade of such a format until the site's sources have started.
+   */
   static Path upgradeMark(Path folder) {
     return folder.resolve(UPGRADED);
   }

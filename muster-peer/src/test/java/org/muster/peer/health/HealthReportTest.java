@@ -125,6 +125,23 @@ class HealthReportTest {
   }
 
   @Test
+  void removalsThatAnUpgradeCouldNotCarryAreNamed() {
+    storage =
+        new Storage(
+            storage.newestRecordAge(),
+            Optional.empty(),
+            Optional.empty(),
+            storage.freeBytes(),
+            storage.totalBytes(),
+            List.of(),
+            List.of("the withdrawal of batch 7"),
+            storage.limits(),
+            storage.upkeep());
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.WITHDRAWALS_LOST);
+    assertThat(problems().getFirst().message()).contains("batch 7", "--withdrawals-too");
+  }
+
+  @Test
   void logsAndAnAuditLogThatNearTheirLimitsAreReported() {
     storage =
         new Storage(
@@ -133,6 +150,7 @@ class HealthReportTest {
             Optional.empty(),
             50 * GIGABYTE,
             100 * GIGABYTE,
+            List.of(),
             List.of(),
             new SizeLimits(0.79, true, false),
             new LogUpkeep(List.of(), null, null, false));
@@ -197,6 +215,7 @@ class HealthReportTest {
         freeGigabytes * GIGABYTE,
         100 * GIGABYTE,
         List.of(),
+        List.of(),
         new SizeLimits(0.5, false, false),
         new LogUpkeep(List.of(), null, null, false));
   }
@@ -210,6 +229,7 @@ class HealthReportTest {
         trouble,
         usual.freeBytes(),
         usual.totalBytes(),
+        List.of(),
         List.of(),
         usual.limits(),
         new LogUpkeep(List.of(), null, null, false));
