@@ -16,7 +16,9 @@ Nonces are random, since a machine that resumes from a snapshot would repeat a c
 Probes stay in the clear. One introduces two peers, and a frame for a run that has ended is repaired like any lost frame.
 
 **What could not be deleted.** The plan was to delete the rules that confine relays. A peer of 0.2.0 cannot decrypt, and must still be reached, so they stay for the way to such a peer.
-They can go with that release: `Dht.mayRelay`, `readableBy` and `hasNoWayTo`, and the copies for relays in `Delivery`.
+They went in 0.4.0, which refuses the links of 0.1.0 and 0.2.0 by their `Hello.release`. Raising the wire version would have shut out 0.3.0 too.
+A relayed frame without a sound key is now dropped, so no relay can force plain text by withholding one.
+Two fields of a twin's `Claim` could not be deleted: 0.3.0 signs them, and a parser that does not know them would write them in another place, so that the signature failed.
 
 **Downgrades.** A site that has shown a key is not taken for an old peer again while this peer runs. Nor is a site taken for one [on the word of an old frame](bugs/replayed-frame-turned-encryption-off.md).
 

@@ -53,15 +53,12 @@ public final class Dht {
   private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
-  private final Predicate<String> mayRead;
 
   public Dht(Overlay overlay, Reputation reputation) {
-    this(overlay, reputation, Audience.ALL, _ -> true);
+    this(overlay, reputation, Audience.ALL);
   }
 
-  private Dht(
-      Overlay overlay, Reputation reputation, Audience audience, Predicate<String> mayRead) {
-    this.mayRead = mayRead;
+  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
     this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
@@ -72,25 +69,9 @@ public final class Dht {
     return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
   }
 
-  /**
-   * The table as one query uses it: only the members that it addresses own keys, or can read its
-   * calls.
-   */
+  /** The table as one query uses it: only the members that it addresses own keys. */
   public Dht confinedTo(Query query) {
-    return query.getTerms().hasSites()
-        ? new Dht(overlay, reputation, Audience.of(query), mayRead)
-        : this;
-  }
-
-  /** The table for calls that carry rows: a relay that could read them must also pass this test. */
-  public Dht readableBy(Predicate<String> relays) {
-    return new Dht(overlay, reputation, audience, relays);
-  }
-
-  /** Whether the only known way to the site is through a member that may not relay. */
-  public boolean hasNoWayTo(String site) {
-    return !audience.isAll()
-        && overlay.calls().readerOnWayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
   }
 
   /** The first owners of a point among the members' IDs: those that are nearest to it. */
@@ -147,7 +128,7 @@ public final class Dht {
   /** Puts an item at one member. A member's name is a key that no other member can own. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> put(
       String member, Procedure<Q, R> namespace, Q item, long order, Session.Listener<R> listener) {
-    return overlay.calls().open(member, namespace, item, order, this::mayRelay, listener);
+    return overlay.calls().open(member, namespace, item, order, listener);
   }
 
   /**
@@ -156,7 +137,7 @@ public final class Dht {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
-    return overlay.calls().call(member, namespace, request, order, this::mayRelay, listener);
+    return overlay.calls().call(member, namespace, request, order, listener);
   }
 
   /** Has the handler told of each item that is put at this peer, and of each request. */
@@ -194,10 +175,6 @@ public final class Dht {
       penalty = 2 * penalty + (applies ? 1 : 0);
     }
     return penalty;
-  }
-
-  private boolean mayRelay(String site) {
-    return audience.includes(site, overlay.roster()) && mayRead.test(site);
   }
 
   Overlay overlay() {

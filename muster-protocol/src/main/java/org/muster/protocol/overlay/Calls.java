@@ -4,10 +4,8 @@ import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.runtime.Cancellable;
@@ -70,39 +68,13 @@ public final class Calls {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
-    return call(site, procedure, request, order, _ -> true, listener);
-  }
-
-  /**
-   * The same, but if the site cannot decrypt, then through none but these relays. While only
-   * another leads to such a site, it counts as silent. A relay that is refused is asked about again
-   * at each renewal.
-   */
-  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      String site,
-      Procedure<Q, R> procedure,
-      Q request,
-      long order,
-      Predicate<String> mayRelay,
-      ReplyListener<R> listener) {
-    return outgoingTo(site).call(procedure, request, request(procedure, order), mayRelay, listener);
+    return outgoingTo(site).call(procedure, request, request(procedure, order), listener);
   }
 
   /** Opens a session with a site, which may be this one. The order is as for {@link #call}. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       String site, Procedure<Q, R> procedure, Q request, long order, Session.Listener<R> listener) {
-    return open(site, procedure, request, order, _ -> true, listener);
-  }
-
-  /** The same, with the relays that may read it, as for a call. */
-  public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
-      String site,
-      Procedure<Q, R> procedure,
-      Q request,
-      long order,
-      Predicate<String> mayRelay,
-      Session.Listener<R> listener) {
-    return outgoingTo(site).open(procedure, request, request(procedure, order), mayRelay, listener);
+    return outgoingTo(site).open(procedure, request, request(procedure, order), listener);
   }
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
@@ -111,16 +83,6 @@ public final class Calls {
       var notice = request(procedure, URGENT).setCall(NOTICE).setBody(request.toByteString());
       links.send(site, Frame.newBuilder().setRequest(notice).build(), URGENT);
     }
-  }
-
-  /** The peer through which frames for the site now pass. */
-  public Optional<String> relayTo(String site) {
-    return Optional.ofNullable(links.detector().routeTo(site).relay());
-  }
-
-  /** The same, if that peer could read them. */
-  public Optional<String> readerOnWayTo(String site) {
-    return links.secrecy().readerOn(links.detector().routeTo(site));
   }
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */

@@ -331,7 +331,7 @@ public final class FailureDetector {
   }
 
   /** Tries for a new link, unless that has just been done. */
-  void dialAfresh(String site) {
+  private void dialAfresh(String site) {
     Contact contact = want(site);
     if (loop.now() - contact.lookedAt >= FRESH_LOOK_MILLIS) {
       contact.lookedAt = loop.now();
@@ -726,7 +726,7 @@ public final class FailureDetector {
   }
 
   /** Sends a probe that only asks whether the route works. */
-  void tryRoute(Route route) {
+  private void tryRoute(Route route) {
     sendProbe(route, UNTIMED, List.of());
   }
 

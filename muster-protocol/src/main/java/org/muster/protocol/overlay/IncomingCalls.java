@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -150,11 +149,6 @@ final class IncomingCalls {
     @Override
     public String caller() {
       return key.caller();
-    }
-
-    @Override
-    public Optional<String> relay() {
-      return links.secrecy().readerOn(route);
     }
 
     @Override

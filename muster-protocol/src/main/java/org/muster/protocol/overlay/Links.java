@@ -48,8 +48,7 @@ public final class Links {
 
     this.transport = transport;
     this.listener = listener;
-    this.secrecy =
-        new RelaySecrecy(self, proofs.run(), notary, site -> loop.execute(() -> introduced(site)));
+    this.secrecy = new RelaySecrecy(self, notary, site -> loop.execute(() -> introduced(site)));
     this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
     this.detector =
         new FailureDetector(
@@ -194,7 +193,7 @@ public final class Links {
             router
                 .unwrap(site, frame.getFromRelay())
                 .ifPresentOrElse(
-                    inner -> deliverRelayed(route, inner), () -> onUnproven.accept(origin, site));
+                    inner -> deliver(route, inner), () -> onUnproven.accept(origin, site));
           }
         }
         default -> deliver(Route.direct(site), frame);
@@ -215,17 +214,6 @@ public final class Links {
     private boolean isFenced(Frame.Relayed relayed) {
       return transport.keepsToAnotherRun(relayed.getSite(), relayed.getProof().getRun())
           && detector.isLinkedDirectly(relayed.getSite());
-    }
-
-    /** A request that comes before its caller is introduced is repaired like a lost one. */
-    private void deliverRelayed(Route route, Frame frame) {
-      boolean isStranger = secrecy.awaitsIntroduction(route);
-      if (isStranger && !frame.hasProbeReply()) {
-        detector.tryRoute(route);
-      }
-      if (!isStranger || !frame.hasRequest() || frame.getRequest().getCall() == Calls.NOTICE) {
-        deliver(route, frame);
-      }
     }
 
     private void deliver(Route route, Frame frame) {

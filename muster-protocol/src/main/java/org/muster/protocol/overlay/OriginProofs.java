@@ -52,10 +52,6 @@ final class OriginProofs {
     this.run = run;
   }
 
-  long run() {
-    return run;
-  }
-
   OriginProof sign(String destination, String relay, ByteString frame) {
     OriginProof.Builder proof =
         OriginProof.newBuilder()

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -42,23 +41,17 @@ final class OutgoingCalls {
   }
 
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      Procedure<Q, R> procedure,
-      Q body,
-      Frame.Request.Builder request,
-      Predicate<String> mayRelay,
-      ReplyListener<R> listener) {
-    return start(new Call<>(procedure, body, request, mayRelay, listener, null));
+      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, ReplyListener<R> listener) {
+    return start(new Call<>(procedure, body, request, listener, null));
   }
 
   <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       Procedure<Q, R> procedure,
       Q body,
       Frame.Request.Builder request,
-      Predicate<String> mayRelay,
       Session.Listener<R> listener) {
     return start(
-        new Call<>(
-            procedure, body, request.setVersion(1).setOpens(true), mayRelay, listener, listener));
+        new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
   }
 
   static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
@@ -100,8 +93,8 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
-      if (call.hasForbiddenRoute()) {
-        call.seekAnotherWay();
+      if (call.awaitsKey()) {
+        call.askForKey();
         continue;
       }
       call.setSilent(false);
@@ -142,9 +135,9 @@ final class OutgoingCalls {
     long usualMillis = detector.usualMillis(site);
     for (Call<?, ?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
-      if (call.hasForbiddenRoute()) {
+      if (call.awaitsKey()) {
         // The callee would send its reply back by the way that a renewal came.
-        loop.execute(call::seekAnotherWay);
+        loop.execute(call::askForKey);
         continue;
       }
       if (probing && (call.stage == Stage.HELD_BACK || call.silent)) {
@@ -182,7 +175,6 @@ final class OutgoingCalls {
   private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
     final Procedure<Q, R> procedure;
     final Frame.Request.Builder request;
-    final Predicate<String> mayRelay;
     final ReplyListener<R> listener;
 
     /** The same listener for a session, and null for a plain call. */
@@ -196,9 +188,6 @@ final class OutgoingCalls {
     int newestReport;
     long sentAt;
 
-    /** When a forbidden route begins to count as silence. */
-    long patientUntil = Long.MAX_VALUE;
-
     boolean probed;
     boolean silent;
 
@@ -206,12 +195,10 @@ final class OutgoingCalls {
         Procedure<Q, R> procedure,
         Q body,
         Frame.Request.Builder request,
-        Predicate<String> mayRelay,
         ReplyListener<R> listener,
         Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
       this.request = request.setBody(Messages.serialize(body));
-      this.mayRelay = mayRelay;
       this.listener = listener;
       this.session = session;
     }
@@ -292,7 +279,7 @@ final class OutgoingCalls {
      * about again, by a probe that waits its turn behind them in both directions.
      */
     boolean confirmsLoss(Frame.ProbeReply reply) {
-      if (hasForbiddenRoute()) {
+      if (awaitsKey()) {
         return false;
       }
       if (hasWaitedItsTurn(reply)) {
@@ -313,31 +300,18 @@ final class OutgoingCalls {
       return false;
     }
 
-    boolean hasForbiddenRoute() {
-      Route now = detector.routeTo(site);
-      return links.secrecy().awaitsIntroduction(now)
-          || links.secrecy().readerOn(now).filter(mayRelay.negate()).isPresent();
+    boolean awaitsKey() {
+      return links.secrecy().awaitsIntroduction(detector.routeTo(site));
     }
 
-    /**
-     * A probe brings the callee's key, and has an outbound-only callee dial this peer. A dial finds
-     * that a cut has healed. They are given time before the callee counts as silent.
-     */
-    void seekAnotherWay() {
-      if (!isOpen() || !hasForbiddenRoute()) {
-        return;
-      }
-      if (links.secrecy().awaitsIntroduction(detector.routeTo(site))) {
+    /** A probe brings the callee's key. */
+    void askForKey() {
+      if (isOpen() && awaitsKey()) {
         detector.check(site, -1);
-      } else if (patientUntil == Long.MAX_VALUE) {
-        patientUntil = loop.now() + FailureDetector.FRESH_LOOK_MILLIS;
-        detector.dialAfresh(site);
-        loop.schedule(FailureDetector.FRESH_LOOK_MILLIS, this::reviewSilence);
+        reviewSilence();
       }
-      reviewSilence();
     }
 
-    /** Goes on if the relay has been allowed meanwhile. */
     void resume() {
       reviewSilence();
       if (isOpen() && stage == Stage.HELD_BACK && !detector.suspects(site)) {
@@ -346,9 +320,7 @@ final class OutgoingCalls {
     }
 
     void reviewSilence() {
-      setSilent(
-          isOpen()
-              && (detector.suspects(site) || (loop.now() >= patientUntil && hasForbiddenRoute())));
+      setSilent(isOpen() && detector.suspects(site));
     }
 
     private void holdBack() {
@@ -359,9 +331,9 @@ final class OutgoingCalls {
     }
 
     void send() {
-      if (hasForbiddenRoute()) {
+      if (awaitsKey()) {
         holdBack();
-        loop.execute(this::seekAnotherWay);
+        loop.execute(this::askForKey);
         return;
       }
       queued.cancel();

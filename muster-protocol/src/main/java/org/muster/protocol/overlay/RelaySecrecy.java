@@ -4,10 +4,8 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.identity.Envelopes;
@@ -22,40 +20,28 @@ import org.muster.core.transport.Messages;
  * bears, under the signature of {@link OriginProofs}. Probes and their replies are never encrypted,
  * so one of each introduces two peers, and does so again after a restart.
  *
- * <p>A peer of release 0.2.0 shows no key, and is written to in the clear. A relay may have kept
- * frames from before a site's upgrade. So a site is taken for such a peer only if it has never
- * shown a key, and has answered a probe of this run: the probe names a call that does not exist,
- * and every release echoes its number.
+ * <p>A call waits for that introduction. Only a notice does not, so it must hold no secret.
  */
 final class RelaySecrecy {
   private record Partner(ByteString key, Envelopes.Channel channel) {}
 
   private final String self;
-  private final long challenge;
   private final Supplier<Envelopes> own;
   private final Consumer<String> onIntroduction;
   private final Map<String, Partner> partners = new HashMap<>();
-  private final Set<String> introduced = new HashSet<>();
 
   /**
-   * @param challenge a random number of this run
-   * @param onIntroduction hears of each site's first relayed frame, and of each new key
+   * @param onIntroduction hears of each new key
    */
-  RelaySecrecy(String self, long challenge, Notary notary, Consumer<String> onIntroduction) {
+  RelaySecrecy(String self, Notary notary, Consumer<String> onIntroduction) {
     this.self = self;
-    this.challenge = challenge;
     this.own = Suppliers.memoize(notary::newEnvelopes);
     this.onIntroduction = onIntroduction;
   }
 
-  /** Whether a probe must first show if frames on this route can be encrypted. */
+  /** Whether a probe must first bring the key for frames on this route. */
   boolean awaitsIntroduction(Route route) {
-    return route.relay() != null && !introduced.contains(route.site());
-  }
-
-  /** The route's relay, if it could read what is sent now. */
-  Optional<String> readerOn(Route route) {
-    return Optional.ofNullable(route.relay()).filter(_ -> !partners.containsKey(route.site()));
+    return route.relay() != null && !partners.containsKey(route.site());
   }
 
   ByteString wrap(String destination, Frame frame) {
@@ -64,39 +50,32 @@ final class RelaySecrecy {
         partner != null && (frame.hasRequest() || frame.hasReply())
             ? Frame.newBuilder().setEncrypted(partner.channel().encrypt(Messages.serialize(frame)))
             : frame.toBuilder();
-    if (frame.hasProbe() && !introduced.contains(destination)) {
-      outer.getProbeBuilder().addCalls(challenge);
-    }
     return Messages.serialize(outer.setExchangeKey(own.get().publicKey()).build());
   }
 
   /** A frame for an earlier run of this peer comes out empty, and is repaired like a lost one. */
   Frame unwrap(String origin, ByteString bytes) throws InvalidProtocolBufferException {
     Frame outer = Messages.parse(Frame.parser(), bytes);
-    if (!outer.getExchangeKey().isEmpty()
-        || outer.getProbeReply().getUnknownCallsList().contains(challenge)) {
-      learn(origin, outer.getExchangeKey());
-    }
+    Envelopes.Channel channel =
+        channelWith(origin, outer.getExchangeKey())
+            .orElseThrow(() -> new InvalidProtocolBufferException("It bears no sound key"));
     if (!outer.hasEncrypted()) {
       return outer;
     }
     return Messages.parse(
-        Frame.parser(),
-        Optional.ofNullable(partners.get(origin))
-            .flatMap(partner -> partner.channel().decrypt(outer.getEncrypted()))
-            .orElse(ByteString.EMPTY));
+        Frame.parser(), channel.decrypt(outer.getEncrypted()).orElse(ByteString.EMPTY));
   }
 
-  private void learn(String origin, ByteString key) {
+  private Optional<Envelopes.Channel> channelWith(String origin, ByteString key) {
     Partner known = partners.get(origin);
-    boolean isNewKey = !key.isEmpty() && (known == null || !known.key().equals(key));
-    if (isNewKey) {
-      own.get()
-          .with(self, origin, key)
-          .ifPresent(channel -> partners.put(origin, new Partner(key, channel)));
+    if (known != null && known.key().equals(key)) {
+      return Optional.of(known.channel());
     }
-    if (introduced.add(origin) || isNewKey) {
+    Optional<Envelopes.Channel> channel = own.get().with(self, origin, key);
+    if (channel.isPresent()) {
+      partners.put(origin, new Partner(key, channel.get()));
       onIntroduction.accept(origin);
     }
+    return channel;
   }
 }

@@ -1,13 +1,8 @@
 package org.muster.protocol.overlay;
 
-import java.util.Optional;
-
 /** The callee's end of one call. */
 public interface Responder<R> {
   String caller();
-
-  /** The peer that a reply would now pass through, and that could read it. */
-  Optional<String> relay();
 
   /** How long ago the caller wrote the request. It may have been held back, or put again. */
   long ageMillis();

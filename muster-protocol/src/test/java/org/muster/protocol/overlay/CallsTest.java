@@ -339,7 +339,7 @@ class CallsTest {
   }
 
   @Test
-  void framesFromBeforeAnUpgradeGetNoReplyInTheClear() {
+  void relayedFramesWithoutAKeyGetNoReply() {
     var oldRun = new OriginProofs(caller, ModelNotary.of(roster, caller), () -> roster, 1);
     host(caller).crash();
     world.runFor(10_000);
@@ -380,7 +380,7 @@ class CallsTest {
     world.runFor(5_000);
     events.clear();
     handled = 0;
-    return overlay(caller).calls().relayTo(callee).orElseThrow();
+    return Objects.requireNonNull(overlay(caller).detector().routeTo(callee).relay());
   }
 
   /** Gives the site four seconds' worth of rows to send before any of the calls' own. */

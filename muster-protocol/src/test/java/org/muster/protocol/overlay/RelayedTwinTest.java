@@ -58,7 +58,10 @@ class RelayedTwinTest {
 
   private void relayFrom(long run) {
     Frame notice =
-        Frame.newBuilder().setRequest(Frame.Request.newBuilder().setProcedure("note")).build();
+        Frame.newBuilder()
+            .setRequest(Frame.Request.newBuilder().setProcedure("note"))
+            .setExchangeKey(ModelNotary.of(roster, site.site()).newEnvelopes().publicKey())
+            .build();
     var proofs =
         new OriginProofs(site.site(), ModelNotary.of(roster, site.site()), () -> roster, run);
     var relayed =

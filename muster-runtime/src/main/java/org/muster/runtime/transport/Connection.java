@@ -111,7 +111,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Sends the message ahead of the link's queue, if the other end would understand it. */
   void say(Contest message) {
-    if (run() != Run.UNNUMBERED && channel().bytesBeforeWritable() < MOST_UNSENT_BYTES) {
+    if (channel().bytesBeforeWritable() < MOST_UNSENT_BYTES) {
       write(Chunks.of(channel().alloc(), Chunks.CONTEST, message.toByteArray()));
       flush();
     }

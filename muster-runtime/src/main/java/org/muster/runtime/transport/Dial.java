@@ -35,7 +35,6 @@ final class Dial implements Cancellable {
   private final long addedRoundTripMillis;
   private @Nullable Channel channel;
   private boolean over;
-  private String refusal = "";
 
   /** Prepares a dial. If the site is null, any member may answer. */
   Dial(
@@ -58,11 +57,6 @@ final class Dial implements Cancellable {
   void start(String address) {
     // TCP costs one round trip here; TLS and the hellos cost two more in the handshake.
     loop.schedule(addedRoundTripMillis, () -> resolve(address));
-  }
-
-  /** Why the other end says that it turned this peer away, if it did. */
-  String refusal() {
-    return refusal;
   }
 
   void failSoon() {
@@ -157,7 +151,7 @@ final class Dial implements Cancellable {
   private void startHandshake(Channel connected) {
     handshaker.startHandshake(
         connected,
-        new Handshake.Dialled(site, 2 * addedRoundTripMillis, reason -> refusal = reason),
+        new Handshake.Dialled(site, 2 * addedRoundTripMillis),
         authenticated -> end(Optional.of(authenticated)));
   }
 

@@ -99,10 +99,7 @@ final class Fence {
     Contest passed =
         message.hasClaim()
             ? Contest.newBuilder().setTwinsClaim(message.getClaim()).build()
-            : Contest.newBuilder()
-                .setTwinsChallenge(message.getChallenge())
-                .setSiteAddress(from.authenticated().member().address())
-                .build();
+            : Contest.newBuilder().setTwinsChallenge(message.getChallenge()).build();
     if (holds(from)) {
       first.say(passed);
     } else if (message.hasChallenge()) {

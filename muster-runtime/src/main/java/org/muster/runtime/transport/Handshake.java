@@ -1,7 +1,5 @@
 package org.muster.runtime.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
@@ -17,9 +15,11 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Release;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +37,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** Enough for an amendment that keeps 30,000 records. */
   private static final int MOST_RECORD_BYTES = 1 << 20;
 
-  /**
-   * Whom this peer dialled, if it knows, how long an emulated handshake takes, and who hears of a
-   * refusal.
-   */
-  record Dialled(@Nullable String site, long delayMillis, Consumer<String> refused) {}
+  /** They write today's version of the wire format, but cannot encrypt what a relay carries. */
+  private static final Pattern RETIRED_RELEASES = Pattern.compile("0\\.[12]\\.");
+
+  /** Whom this peer dialled, if it knows, and how long an emulated handshake takes. */
+  record Dialled(@Nullable String site, long delayMillis) {}
 
   private final Handshaker handshaker;
   private final @Nullable Dialled dialled;
@@ -109,7 +109,6 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       handshaker.warn(
           channel.remoteAddress() + " turned this peer away: " + printable(part.getRefusal()));
       handshaker.credentials().directory().introduced(recordsOfRefusal);
-      requireNonNull(dialled).refused().accept(part.getRefusal());
       channel.close();
     }
   }
@@ -135,6 +134,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
           channel,
           "%s speaks %s of the protocol, and the other end %s; upgrade the older peer"
               .formatted(printable(site), theirs, WireVersions.CURRENT));
+    }
+    if (RETIRED_RELEASES.matcher(hello.getRelease()).lookingAt()) {
+      return refuse(
+          channel,
+          "%s runs Muster %s, and %s works only with 0.3.0 or later; upgrade it"
+              .formatted(printable(site), printable(hello.getRelease()), Release.VERSION));
     }
     if (site.equals(credentials.site()) && dialled != null && dialled.site() == null) {
       return refuse(channel, "both ends are " + site);

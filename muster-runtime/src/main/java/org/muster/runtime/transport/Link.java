@@ -134,7 +134,7 @@ final class Link {
 
   /** Whether the link leads to a run of the site that can be told from this one. */
   boolean keepsToOtherThan(long run) {
-    return writer != null && writer.run() != run && writer.run() != Run.UNNUMBERED;
+    return writer != null && writer.run() != run;
   }
 
   /** Returns false if the connection must wait, because another run of its site has the link. */

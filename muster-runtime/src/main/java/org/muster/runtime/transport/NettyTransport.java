@@ -61,7 +61,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
-    run = new Run(loop, credentials, this::position, this::ownAddress);
+    run = new Run(loop, credentials, this::position);
     handshaker = new Handshaker(loop, tls, credentials, run.number(), settings.handshakeMillis());
     ownAddress = new OwnAddress(loop, names, handshaker, settings, run.number());
     uplink = new Uplink(loop, settings.uplinkMegabits(), HeapAccounts.OF_THIS_PROCESS);
@@ -125,10 +125,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .setGeneration(credentials.roster().generationOf(credentials.site()))
         .setPlacement(credentials.roster().placementOf(credentials.site()))
         .setAddressLeadsToTwin(ownAddress.leadsToTwin());
-  }
-
-  private OwnAddress ownAddress() {
-    return ownAddress;
   }
 
   private int linkedNeighbours() {

@@ -28,9 +28,7 @@ final class OwnAddress {
   private final long run;
   private final ListMultimap<String, Runnable> waiting = LinkedListMultimap.create();
   private @Nullable Scope look;
-  private @Nullable Dial dial;
   private boolean leadsToTwin;
-  private boolean leadsHere;
 
   OwnAddress(
       NettyLoop loop, HostNames names, Handshaker handshaker, LinkSettings settings, long run) {
@@ -46,23 +44,11 @@ final class OwnAddress {
     return leadsToTwin;
   }
 
-  boolean leadsHere() {
-    return leadsHere;
-  }
-
-  /**
-   * A peer of 0.2.0 turns its own site away, and so proves nothing. Only such a twin gains by it.
-   */
-  boolean seemsToLeadToLegacyTwin() {
-    return dial != null
-        && dial.refusal().equals("both ends are " + handshaker.credentials().site());
-  }
-
   /** Dials the address, unless that is under way. */
   void look() {
     if (look == null) {
       Credentials own = handshaker.credentials();
-      dial = new Dial(loop, names, handshaker, settings, own.site(), this::found);
+      Dial dial = new Dial(loop, names, handshaker, settings, own.site(), this::found);
       look = new Scope();
       look.add(dial);
       look.add(loop.schedule(LONGEST_LOOK_MILLIS, () -> found(Optional.empty())));
@@ -87,7 +73,6 @@ final class OwnAddress {
     look = null;
     answer.ifPresent(socket -> socket.channel().close());
     leadsToTwin = answer.filter(socket -> socket.run() != run).isPresent();
-    leadsHere = answer.isPresent() && !leadsToTwin;
     List<Runnable> due = List.copyOf(waiting.values());
     waiting.clear();
     due.forEach(Runnable::run);

@@ -28,9 +28,6 @@ final class Run {
   /** How long a challenge can be answered. So a twin that has ended can stop nobody. */
   static final long CHALLENGE_MILLIS = 5_000;
 
-  /** The number of a peer that takes part in no contest. */
-  static final long UNNUMBERED = 0;
-
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final String PURPOSE = "claim to a site";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -47,8 +44,7 @@ final class Run {
   private final Loop loop;
   private final Credentials credentials;
   private final Supplier<Claim.Builder> position;
-  private final Supplier<OwnAddress> address;
-  private final long number = RANDOM.nextLong(UNNUMBERED + 1, Long.MAX_VALUE);
+  private final long number = RANDOM.nextLong(1, Long.MAX_VALUE);
   private final long startedMillis;
   private final Map<String, Challenge> challengesByMember = new HashMap<>();
 
@@ -58,15 +54,10 @@ final class Run {
   /**
    * @param position gives the present neighbours and logs of a claim
    */
-  Run(
-      Loop loop,
-      Credentials credentials,
-      Supplier<Claim.Builder> position,
-      Supplier<OwnAddress> address) {
+  Run(Loop loop, Credentials credentials, Supplier<Claim.Builder> position) {
     this.loop = loop;
     this.credentials = credentials;
     this.position = position;
-    this.address = address;
     startedMillis = loop.wallClock();
   }
 
@@ -83,9 +74,7 @@ final class Run {
 
   /** Answers a twin's challenge. */
   Contest claim(Contest challenge) {
-    Claim own =
-        presentClaim(
-            ownRecord().map(Member::address).equals(Optional.of(challenge.getSiteAddress())));
+    Claim own = presentClaim();
     claimedAt.put(own, loop.now());
     Claim.Builder claim = own.toBuilder().setChallenge(challenge.getTwinsChallenge());
     claim.setSignature(credentials.notary().sign(PURPOSE, content(claim.build())));
@@ -104,12 +93,12 @@ final class Run {
     if (!isOfATwin) {
       return false;
     }
-    Claim own = presentClaim(false);
+    Claim own = presentClaim();
     LOG.warn(
         "{} has reached a second peer with the key of {}. {} neighbours keep to that one, and {} to this.",
         member,
         credentials.site(),
-        isLegacy(claim) ? claim.getLegacyNeighbours() : claim.getNeighbours(),
+        claim.getNeighbours(),
         own.getNeighbours());
     return beats(claim, own) && beatsRecentClaims(claim);
   }
@@ -125,9 +114,6 @@ final class Run {
   }
 
   private static boolean beats(Claim one, Claim other) {
-    if (isLegacy(one) || isLegacy(other)) {
-      return isBetterEstablished(asLegacy(one), asLegacy(other));
-    }
     if (one.getGeneration() == other.getGeneration()
         && one.getPlacement() != other.getPlacement()) {
       return one.getPlacement() > other.getPlacement();
@@ -144,35 +130,8 @@ final class Run {
     return STRENGTH.compare(one, other) > 0;
   }
 
-  /** Whether it is from a run of 0.2.0, which counts no copies and does not dial the address. */
-  private static boolean isLegacy(Claim claim) {
-    return !claim.hasTimesCopied();
-  }
-
-  private static Claim asLegacy(Claim claim) {
-    return claim.toBuilder()
-        .setNeighbours(claim.getLegacyNeighbours())
-        .setLogs(claim.getLegacyLogs())
-        .build();
-  }
-
-  /**
-   * A twin of 0.2.0 compares only logs and neighbours, so the rules before those are put in its
-   * terms. That release counts no copies, so only a run at the site's address claims to be the
-   * original.
-   *
-   * @param holdsLatestMove whether a member has shown that this machine was not left behind
-   */
-  private Claim presentClaim(boolean holdsLatestMove) {
-    Claim.Builder own = position.get().setRun(number).setStartedMillis(startedMillis);
-    own.setLegacyNeighbours(own.getNeighbours()).setLegacyLogs(own.getLogs());
-    if (own.hasTimesCopied() && address.get().seemsToLeadToLegacyTwin()) {
-      own.setLegacyNeighbours(-1).setLegacyLogs(Claim.Logs.LOGS_LACKING);
-    } else if (own.hasTimesCopied() && own.getTimesCopied() == 0 && address.get().leadsHere()) {
-      own.setLegacyNeighbours(holdsLatestMove ? Integer.MAX_VALUE : own.getNeighbours())
-          .setLegacyLogs(Claim.Logs.LOGS_WHOLE);
-    }
-    return own.build();
+  private Claim presentClaim() {
+    return position.get().setRun(number).setStartedMillis(startedMillis).build();
   }
 
   private Optional<Member> ownRecord() {

@@ -9,7 +9,6 @@ import static org.muster.runtime.transport.Loopback.name;
 
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -17,10 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Several peers have the key of site 0. None listens at its address, as behind NAT. */
 class FenceTest {
@@ -114,65 +110,6 @@ class FenceTest {
     assertThat(next(yielded)).isSameAs(copy);
     assertThat(member.receive().number()).isEqualTo(1);
     assertThat(yielded).isEmpty();
-  }
-
-  @Test
-  void aCopyOfTheLastReleaseYieldsToItsUpgradedOriginal() throws Exception {
-    assertLegacyCopyYieldsToOriginalAt(0);
-  }
-
-  @Test
-  @ExpectedFailure("two-peers-with-one-key")
-  void alsoIfThatCannotDialItself() throws Exception {
-    assertLegacyCopyYieldsToOriginalAt(spareAddress++);
-  }
-
-  private void assertLegacyCopyYieldsToOriginalAt(int address) throws Exception {
-    Endpoint member = network.start(1);
-    Endpoint copy = startLegacyRun();
-    link(copy, member);
-
-    startRun(network.pact.key(name(0)), address).send(member.site(), frame(1, 10), 0);
-
-    assertThat(next(yielded)).isSameAs(copy);
-    assertThat(member.receive().number()).isEqualTo(1);
-    assertThat(yielded).isEmpty();
-  }
-
-  @Test
-  void anUpgradedCopyYieldsToARunOfTheLastReleaseAtTheSitesAddress() throws Exception {
-    Endpoint member = network.start(1);
-    Endpoint copy = startRun();
-    link(copy, member);
-
-    try (ServerSocket port = RawPeer.listen(network.address(0))) {
-      startLegacyRun().send(member.site(), frame(1, 10), 0);
-      // Unlike a real run of 0.2.0, its stand-in dials too, and may come first.
-      try (RawPeer look = new RawPeer(port);
-          RawPeer otherLook = new RawPeer(port)) {
-        look.refuse("both ends are " + name(0));
-        otherLook.refuse("both ends are " + name(0));
-        assertThat(next(yielded)).isSameAs(copy);
-      }
-    }
-    assertThat(member.receive().number()).isEqualTo(1);
-    assertThat(yielded).isEmpty();
-  }
-
-  /** Release 0.2.0 counts no copies, so one that it has started takes itself for the original. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void anUpgradeGainsACopyNothingBehindNat(int counted) throws Exception {
-    Endpoint member = network.start(1);
-    Endpoint real = startLegacyRun();
-    link(real, member);
-    Endpoint copy = startRun();
-    timesCopied.put(copy, counted);
-
-    copy.send(member.site(), frame(1, 10), 0);
-
-    assertThat(next(yielded)).isSameAs(copy);
-    link(real, member);
   }
 
   @Test
@@ -337,28 +274,12 @@ class FenceTest {
     }
   }
 
-  /** Like a run of 0.2.0, it does not say how often it was copied. */
-  private Endpoint startLegacyRun() throws IOException {
-    Endpoint run = startRun();
-    run.run(
-        () ->
-            run.transport.yieldToTwin(
-                () -> List.of(name(1)),
-                () -> Claim.newBuilder().setLogs(Claim.Logs.LOGS_WHOLE),
-                _ -> yielded.add(run)));
-    return run;
-  }
-
   private Endpoint startRun() throws IOException {
     return startRun(network.pact.key(name(0)));
   }
 
   private Endpoint startRun(SigningKey key) throws IOException {
-    return startRun(key, spareAddress++);
-  }
-
-  private Endpoint startRun(SigningKey key, int address) throws IOException {
-    LinkSettings settings = LinkSettings.listeningOn(network.address(address));
+    LinkSettings settings = LinkSettings.listeningOn(network.address(spareAddress++));
     Endpoint run = network.start(0, key, Tls.create(), _ -> settings);
     List<String> neighbours = List.of(name(1), name(2), name(3));
     run.run(

@@ -17,6 +17,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteDetails;
@@ -131,6 +133,22 @@ class HostileLinksTest {
   void aPeerFromBeforeTheFirstReleaseIsToldToUpgrade() throws Exception {
     Hello.Builder old = Hello.newBuilder().setVersion(2).setSite(INSIDER);
     assertThat(refusal(_ -> old)).contains(INSIDER + " speaks version 2", "upgrade the older peer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.1.0-dev.604.g1190de05", "0.2.0", "0.2.0-dev"})
+  void aReleaseBeforeTheThirdIsRefusedByName(String release) throws Exception {
+    assertThat(refusal(raw -> raw.hello(INSIDER, network.pact.key(INSIDER)).setRelease(release)))
+        .contains(INSIDER + " runs Muster " + release, "0.3.0 or later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.3.0-dev", "0.10.0", "10.1.0"})
+  void laterReleasesAreAccepted(String release) throws Exception {
+    try (RawPeer peer = new RawPeer(port)) {
+      Hello.Builder hello = peer.hello(INSIDER, network.pact.key(INSIDER));
+      assertThat(peer.say(hello.setRelease(release)).getRefusal()).isEmpty();
+    }
   }
 
   @Test

@@ -72,12 +72,6 @@ public final class RawPeer implements AutoCloseable {
     return generator.generateKeyPair();
   }
 
-  /** Answers the dialler's hello. */
-  void refuse(String reason) throws IOException {
-    readChunk();
-    write(Chunks.HELLO, Hello.newBuilder().setRefusal(reason).build().toByteArray());
-  }
-
   /** What a peer with this name and key would say on this connection. */
   public Hello.Builder hello(String site, SigningKey key) {
     Credentials credentials =

@@ -26,7 +26,7 @@ record ModelEnvelopes(ByteString publicKey) implements Envelopes {
 
   @Override
   public Optional<Channel> with(String self, String other, ByteString otherKey) {
-    if (publicKey.isEmpty()) {
+    if (otherKey.size() != KEY_BYTES) {
       return Optional.empty();
     }
     return Optional.of(

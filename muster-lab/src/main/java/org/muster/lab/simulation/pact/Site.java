@@ -2,7 +2,6 @@ package org.muster.lab.simulation.pact;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -58,7 +57,6 @@ public final class Site {
   private long dismissedByEarlierProcesses;
   private long starts;
   private SitePolicy policy = new OpenPolicy();
-  private boolean encrypts = true;
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -288,8 +286,7 @@ public final class Site {
         new SiteNotary(
             ModelNotary.of(directory.get(), name()),
             () -> pact.keys().key(name()),
-            new ModelEnvelopes(
-                encrypts ? ModelEnvelopes.keyOf(name(), ++starts) : ByteString.EMPTY));
+            new ModelEnvelopes(ModelEnvelopes.keyOf(name(), ++starts)));
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -355,11 +352,6 @@ public final class Site {
   /** Sets the policy, from the next start on. */
   void enforce(SitePolicy changed) {
     policy = changed;
-  }
-
-  /** From the next start on, it has no key for relayed frames, like a peer of release 0.2.0. */
-  void stopEncrypting() {
-    encrypts = false;
   }
 
   SimulatedDisk answersDisk() {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
@@ -42,16 +42,12 @@ class LoggedReadersTest {
   private int cases;
 
   @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "false, true"})
-  void whoeverCanReadTheRowsThatASiteSendsIsInItsLogAndIsNotTheAsker(
-      boolean allEncrypt, boolean inChunks) {
+  @ValueSource(booleans = {false, true})
+  void whoeverCanReadTheRowsThatASiteSendsIsInItsLogAndIsNotTheAsker(boolean inChunks) {
     for (int one = 0; one < 6; one++) {
       for (int other = 0; other < one; other++) {
         Pact pact = new Pact(new World(6 * one + other), new PactSize(6, 0.01, 1));
         pact.sites().forEach(site -> site.enforce(new Log(site)));
-        if (!allEncrypt) {
-          pact.sites().get(one).stopEncrypting();
-        }
         if (inChunks) {
           pact.shrinkLimits();
         }
@@ -60,13 +56,13 @@ class LoggedReadersTest {
         pact.world()
             .network()
             .cutPair(pact.sites().get(one).name(), pact.sites().get(other).name());
-        askInEveryWay(pact, allEncrypt);
+        askInEveryWay(pact);
       }
     }
-    assertThat(relayedRows > 0).isEqualTo(!allEncrypt);
+    assertThat(relayedRows).isZero();
   }
 
-  private void askInEveryWay(Pact pact, boolean owesAnswers) {
+  private void askInEveryWay(Pact pact) {
     SimulatedClients clients = new SimulatedClients(pact.world());
     for (Set<String> scope :
         Sets.powerSet(ImmutableSet.copyOf(Lists.transform(pact.sites(), Site::name)))) {
@@ -79,9 +75,7 @@ class LoggedReadersTest {
         asker = site.name();
         Reply reply =
             pact.world().await(30_000, done -> clients.ask(site, Shape.REGROUPED, terms, done));
-        if (owesAnswers) {
-          assertThat(reply).as("%s asks %s", site, scope).isInstanceOf(Reply.Answered.class);
-        }
+        assertThat(reply).as("%s asks %s", site, scope).isInstanceOf(Reply.Answered.class);
         pact.world().runFor(2_000);
       }
     }

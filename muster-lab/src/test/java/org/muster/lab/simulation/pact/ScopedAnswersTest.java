@@ -34,15 +34,11 @@ class ScopedAnswersTest {
         .isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void coverASiteThatCanOnlyDialOut(boolean encrypts) {
+  @Test
+  void coverASiteThatCanOnlyDialOut() {
     Pact pact = new Pact(new World(1), new PactSize(81, 0.01, 1));
     Site hidden = pact.sites().getLast();
     hidden.host().setBlocksInbound(true);
-    if (!encrypts) {
-      hidden.stopEncrypting();
-    }
     pact.world().runFor(90_000);
     for (Site other : pact.sites().subList(1, 80)) {
       assertThat(ask(pact, pact.sites().getFirst(), named(hidden, other)).covered())
@@ -51,16 +47,12 @@ class ScopedAnswersTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void coverBothEndsOfACutThatHasHealed(boolean encrypts) {
+  @Test
+  void coverBothEndsOfACutThatHasHealed() {
     for (int number = 2; number < 6; number++) {
       Pact pact = new Pact(new World(number), new PactSize(6, 0.01, 1));
       Site one = pact.sites().get(1);
       Site other = pact.sites().get(number);
-      if (!encrypts) {
-        other.stopEncrypting();
-      }
       pact.world().runFor(30_000);
       Cancellable cut = pact.world().network().cutPair(one.name(), other.name());
       pact.world().runFor(62_000);

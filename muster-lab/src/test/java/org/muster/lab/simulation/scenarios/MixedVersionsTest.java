@@ -13,7 +13,6 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -51,12 +50,6 @@ class MixedVersionsTest {
   @Test
   void aPlainQuestionHasNoFieldThatTheSecondReleaseLacks() throws IOException {
     assertThat(highestFieldOfAPlainQuery()).isLessThanOrEqualTo(Query.SERIES_FIELD_NUMBER);
-  }
-
-  @Test
-  @ExpectedFailure("askers-count-no-site-of-the-first-release")
-  void norOneThatTheFirstLacks() throws IOException {
-    assertThat(highestFieldOfAPlainQuery()).isLessThanOrEqualTo(Query.LIST_CONTENTS_FIELD_NUMBER);
   }
 
   /** A site that does not know a field of a query is outdated. */

@@ -414,7 +414,7 @@ final class ContributionTracker implements Cancellable {
     private void giveUpIfSuspected() {
       if (state == State.AWAITED
           && !hasReplied
-          && (job.context().overlay().detector().suspects(name) || job.dht().hasNoWayTo(name))) {
+          && job.context().overlay().detector().suspects(name)) {
         state = State.UNREACHABLE;
         job.reviewSoon();
       }

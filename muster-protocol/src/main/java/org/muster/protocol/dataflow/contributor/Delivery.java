@@ -1,11 +1,7 @@
 package org.muster.protocol.dataflow.contributor;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
@@ -46,7 +42,6 @@ final class Delivery implements Cancellable {
   private final long readyAt;
   private final boolean isGiant;
   private final Scope scope = new Scope();
-  private final Map<String, Boolean> isReleasedByRelay = new HashMap<>();
 
   Delivery(
       Context context,
@@ -80,9 +75,20 @@ final class Delivery implements Cancellable {
     scope.add(context.transfers().countOutgoing(List.of(rows())));
     responder.onEnded(this::cancel);
     if (reply.getContribution().hasRows()) {
-      whenReleasedTo(() -> Optional.of(aggregator()), () -> offerOrQueue(queue));
+      permit.copyTo(aggregator(), isAllowed -> decided(isAllowed, queue));
     } else {
       responder.reply(reply);
+    }
+  }
+
+  private void decided(boolean isAllowed, DeltaQueue queue) {
+    if (isCancelled()) {
+      return;
+    }
+    if (isAllowed) {
+      offerOrQueue(queue);
+    } else {
+      responder.reply(Contributor.absent(MissingSite.Reason.DECLINED));
     }
   }
 
@@ -130,10 +136,9 @@ final class Delivery implements Cancellable {
   }
 
   void replyWithRows() {
-    if (isCancelled()) {
-      return;
+    if (!isCancelled()) {
+      responder.reply(reply);
     }
-    whenReleasedTo(responder::relay, () -> responder.reply(reply));
   }
 
   /** Replies without the rows, which the aggregator has stored under that name. */
@@ -145,21 +150,6 @@ final class Delivery implements Cancellable {
     ContributeReply.Builder without = reply.toBuilder().setBlock(block);
     without.getContributionBuilder().getRowsBuilder().clearBundle();
     return without.build();
-  }
-
-  /** Whether a copy for that relay has been paid for and logged. The first call sees to that. */
-  boolean mayBeReadBy(String relay) {
-    if (isReleasedByRelay.putIfAbsent(relay, false) == null) {
-      permit.copyTo(
-          relay,
-          isAllowed -> {
-            isReleasedByRelay.put(relay, isAllowed);
-            if (!isAllowed) {
-              context.loop().execute(this::decline);
-            }
-          });
-    }
-    return isReleasedByRelay.getOrDefault(relay, false);
   }
 
   void whenCancelled(Cancellable action) {
@@ -186,11 +176,9 @@ final class Delivery implements Cancellable {
         context
             .transfers()
             .push(
-                query,
                 Precedence.of(query) + (isGiant ? GIANTS_DELAY_MILLIS : 0),
                 aggregator(),
                 to,
-                this::mayBeReadBy,
                 block,
                 rows(),
                 1,
@@ -199,35 +187,5 @@ final class Delivery implements Cancellable {
                   replyWithBlock(block);
                 },
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
-  }
-
-  /**
-   * Sends once the site's policy lets that peer, if there is one, read the rows. The way to the
-   * aggregator may change while the site logs the copy.
-   */
-  private void whenReleasedTo(Supplier<Optional<String>> reader, Runnable send) {
-    Optional<String> peer = reader.get();
-    if (peer.isEmpty()) {
-      send.run();
-      return;
-    }
-    Consumer<Boolean> decided =
-        isAllowed -> {
-          if (isCancelled()) {
-            return;
-          }
-          if (!isAllowed) {
-            decline();
-          } else if (reader.get().equals(peer)) {
-            send.run();
-          } else {
-            whenReleasedTo(reader, send);
-          }
-        };
-    permit.copyTo(peer.get(), decided);
-  }
-
-  private void decline() {
-    responder.reply(Contributor.absent(MissingSite.Reason.DECLINED));
   }
 }

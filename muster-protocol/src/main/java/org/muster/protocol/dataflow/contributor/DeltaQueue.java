@@ -81,10 +81,7 @@ final class DeltaQueue {
             .limit(MOST_IN_A_GROUP)
             .toList();
     precedenceOnLink = Precedence.of(group.getFirst().query());
-    // The policy must be asked about a relay, which a delivery does for itself.
-    if (group.size() == 1
-        || group.stream().anyMatch(each -> each.query().getTerms().hasSites())
-        || context.overlay().calls().relayTo(group.getFirst().aggregator()).isPresent()) {
+    if (group.size() == 1) {
       send(group, List.of());
       return;
     }
@@ -133,7 +130,6 @@ final class DeltaQueue {
     Cancellable call =
         context
             .dht()
-            .readableBy(relay -> group.stream().allMatch(each -> each.mayBeReadBy(relay)))
             .call(
                 first.aggregator(),
                 Procedures.DELTAS,

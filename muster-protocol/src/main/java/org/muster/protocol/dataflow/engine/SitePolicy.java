@@ -58,8 +58,7 @@ public interface SitePolicy {
 
     /**
      * Tells {@code done} true once this copy is paid for and logged, which may be at once. The
-     * recipient is an aggregator, which may be this site, or a relay that could read them on the
-     * way to one.
+     * recipient is an aggregator, which may be this site.
      */
     void copyTo(String recipient, Consumer<Boolean> done);
   }

@@ -60,11 +60,9 @@ public final class Output {
             job.context()
                 .transfers()
                 .push(
-                    job.query(),
                     Precedence.of(job.query()),
                     root,
                     reducer,
-                    relay -> job.mayShowRowsTo(List.of(relay)),
                     name,
                     blocks.get(partition),
                     blocks.size(),

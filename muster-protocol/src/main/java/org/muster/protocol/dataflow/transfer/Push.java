@@ -10,10 +10,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.MemoryBudget;
@@ -42,12 +40,7 @@ final class Push implements Cancellable {
    * @param furtherChunks the room for more, which a block does without if it is taken
    */
   record Means(
-      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {
-    Means confinedTo(Query query, Predicate<String> mayRead) {
-      return new Means(
-          loop, dht.confinedTo(query).readableBy(mayRead), spills, firstChunks, furtherChunks);
-    }
-  }
+      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {}
 
   private final Means means;
   private final String site;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.muster.core.attestation.Claim;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -131,16 +130,13 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param order its place in the queue for the link
-   * @param mayRead asked about any relay that could read a chunk, each time that one is to be sent
    * @param fellows how many blocks share the window with this one, itself included
    * @param failed told why, if the rows had been spilled and cannot be read back
    */
   public Cancellable push(
-      Query query,
       long order,
       String creator,
       Destination to,
-      Predicate<String> mayRead,
       long block,
       Bundle rows,
       int fellows,
@@ -154,15 +150,7 @@ public final class Transfers {
             .setBlock(block)
             .setCount(chunks.size())
             .build();
-    Push push =
-        new Push(
-            means.confinedTo(query, mayRead),
-            to.getSite(),
-            header,
-            chunks,
-            order,
-            delivered,
-            failed);
+    Push push = new Push(means, to.getSite(), header, chunks, order, delivered, failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }
