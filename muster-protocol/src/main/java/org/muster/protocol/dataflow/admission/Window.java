@@ -135,7 +135,11 @@ final class Window {
             * (remainingMillis - storingMillis / SAFE_SHARE)
             / USUAL_MILLIS;
     // As many again as are under way are being stored, or have ended since they were reported.
-    return Math.max(credit * time, safe * time + 2 * UNDER_WAY) - ahead;
+    return Math.max(roomOnCredit(time), safe * time + 2 * UNDER_WAY) - ahead;
+  }
+
+  private double roomOnCredit(double time) {
+    return credit * time;
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */
