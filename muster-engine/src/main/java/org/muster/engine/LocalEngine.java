@@ -8,6 +8,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
@@ -29,17 +35,13 @@ import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
 import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.engine.run.Computation;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.store.SiteStore;
 
 /**
  * One peer's engine. It hands each step to the workers as a {@link Task}, and the step runs on the
  * in-memory engine, on DuckDB or on both.
  */
-public final class LocalEngine implements Engine {
+public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   /** As a place in the queue: issued before any real query. */
   private static final Query AHEAD_OF_ALL = Query.getDefaultInstance();
 
@@ -183,6 +185,11 @@ public final class LocalEngine implements Engine {
   @Override
   public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
     return queue(AHEAD_OF_ALL, _ -> DeltaDecoder.decode(batches), done);
+  }
+
+  @Override
+  public Cancellable probe(Runnable done) {
+    return queue(AHEAD_OF_ALL, _ -> true, _ -> done.run());
   }
 
   @Override

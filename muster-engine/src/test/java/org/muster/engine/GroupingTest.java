@@ -15,11 +15,11 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Query;
 import org.muster.engine.physical.PlanCounts;
 import org.muster.engine.rows.Fallback;
-import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.sql.Planner;
 import org.muster.testkit.synthetic.LogDesign;
 

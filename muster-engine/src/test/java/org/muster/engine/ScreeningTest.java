@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.InvalidPlanException;
@@ -31,8 +33,6 @@ import org.muster.core.query.Query;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.Rows;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.store.LogBatch;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.muster.core.execution.EngineParts;
 import org.muster.core.identity.Notary;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.query.PackedAnswer;
@@ -24,7 +25,6 @@ import org.muster.protocol.answers.OwnShare;
 import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.OpenPolicy;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.lists.ListStore;
@@ -79,7 +79,7 @@ public final class ProtocolStack {
       Transport transport,
       Directory directory,
       Notary notary,
-      Engine engine,
+      EngineParts engine,
       Storage storage)
       throws IOException {
     this(loop, transport, directory, notary, engine, new OpenPolicy(), storage);
@@ -91,7 +91,7 @@ public final class ProtocolStack {
       Transport transport,
       Directory directory,
       Notary notary,
-      Engine engine,
+      EngineParts engine,
       SitePolicy policy,
       Storage storage)
       throws IOException {

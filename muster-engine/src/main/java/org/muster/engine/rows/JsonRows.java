@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.muster.core.execution.Engine;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.plan.ArrayText;
 import org.muster.core.plan.Type;
@@ -24,14 +25,13 @@ import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /** Writes an answer's rows as a JSON array of arrays. An answer is never cut short. */
 public final class JsonRows implements RowSink {
   public static final long MOST_BYTES =
       HeapAccounts.OF_THIS_PROCESS.fitted(Engine.MAX_ANSWER_BYTES);
 
-  private static final int MAX_ROWS = 100_000;
+  private static final int MAX_ROWS = Engine.MAX_ANSWER_ROWS;
   private static final int LONGEST_UNMEASURED_TEXT = 1 << 16;
   private static final JsonFactory JSON = new JsonFactory();
 

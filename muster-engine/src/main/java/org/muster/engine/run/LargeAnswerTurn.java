@@ -3,6 +3,7 @@ package org.muster.engine.run;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.muster.core.execution.Engine;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -12,7 +13,6 @@ import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.screening.UnpackedSize;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Holds an answer's rows back, once they have grown large, until it is this answer's turn to be

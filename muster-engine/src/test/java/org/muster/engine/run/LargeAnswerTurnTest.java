@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.muster.core.execution.Engine;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
-import org.muster.protocol.dataflow.engine.Engine;
 
 class LargeAnswerTurnTest {
   private static final int MANY_ROWS = 100_000;

@@ -3,18 +3,16 @@ package org.muster.lab.testpact;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
-import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /** Passes all work on to another engine. A test overrides the part that it wants to change. */
 public abstract class ForwardingEngine implements Engine {
@@ -59,43 +57,7 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
-  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
-    return engine.spill(query, rows, done);
-  }
-
-  @Override
   public PlanVersion planVersion() {
     return engine.planVersion();
-  }
-
-  @Override
-  public Cancellable encodeDeltas(
-      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
-    return engine.encodeDeltas(batches, done);
-  }
-
-  @Override
-  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
-    return engine.decodeDeltas(batches, done);
-  }
-
-  @Override
-  public long backlogMillis() {
-    return engine.backlogMillis();
-  }
-
-  @Override
-  public long processorWaitMillis() {
-    return engine.processorWaitMillis();
-  }
-
-  @Override
-  public int idlePercent() {
-    return engine.idlePercent();
-  }
-
-  @Override
-  public int slowdownPercent() {
-    return engine.slowdownPercent();
   }
 }

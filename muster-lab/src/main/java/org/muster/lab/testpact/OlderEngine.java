@@ -1,7 +1,7 @@
 package org.muster.lab.testpact;
 
+import org.muster.core.execution.Engine;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Makes a peer of a test pact act as the previous release. It has that release's plan version but

@@ -9,6 +9,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.execution.EngineParts;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.identity.Notary;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -29,10 +36,6 @@ import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.recovery.OwnBatches;
@@ -73,7 +76,7 @@ public final class TamperedPact {
           new Tampered(host.transport(), hand),
           new Directory(host.site(), PACT.roster()),
           new Credulous(PACT.key(host.site()).notary()),
-          new HollowEngine(host.site(), host.loop()),
+          EngineParts.of(new HollowEngine(host.site(), host.loop())),
           new ProtocolStack.Storage(
               host.disk().folder("roster"),
               host.disk().folder("answers"),
@@ -163,7 +166,7 @@ public final class TamperedPact {
   }
 
   /** Claims enough rows to be given several reducers, and holds none. */
-  private record HollowEngine(String site, Loop loop) implements Engine {
+  private record HollowEngine(String site, Loop loop) implements Engine, BatchCodec, EngineLoad {
     private static Bundle bundle() {
       Bundle.Builder bundle = Bundle.newBuilder();
       bundle.addBatchesBuilder().setRows(10_000_000);
@@ -227,6 +230,11 @@ public final class TamperedPact {
     @Override
     public PlanVersion planVersion() {
       return PlanVersion.CURRENT;
+    }
+
+    @Override
+    public Cancellable probe(Runnable done) {
+      return loop.schedule(0, done);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
 import org.muster.client.Question;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -28,7 +29,6 @@ import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
 import org.muster.peer.configuration.ConfigurationFile;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Four real processes, and a fifth peer that signs rows which no log could have produced. It plays

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.execution.EngineParts;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
@@ -202,7 +203,7 @@ class PeerQuestionsTest {
         host.transport(),
         new Directory(name, pact.roster()),
         pact.key(name).notary(),
-        new ModelEngine(site, host.loop()),
+        EngineParts.of(new ModelEngine(site, host.loop())),
         new ProtocolStack.Storage(
             host.disk().folder("roster"),
             host.disk().folder("answers"),

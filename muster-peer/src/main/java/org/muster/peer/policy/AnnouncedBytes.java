@@ -1,10 +1,10 @@
 package org.muster.peer.policy;
 
+import org.muster.core.execution.Engine;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * The length in bytes that an asker announces, beside its {@link AnnouncedRows}. A number of rows

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 
 /**

@@ -3,12 +3,12 @@ package org.muster.peer.policy;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.core.execution.Engine;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
-import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.question.AnnouncedSize;
 
 /**

@@ -2,6 +2,7 @@ package org.muster.peer.policy;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.muster.core.execution.Engine;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Sort;
@@ -9,7 +10,6 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * A bound on what one question can tell its asker about this site's logs.

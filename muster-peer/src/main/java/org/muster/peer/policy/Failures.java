@@ -1,7 +1,7 @@
 package org.muster.peer.policy;
 
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Problem;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Error messages, which are a way for values to reach the asker: a failed cast quotes its input.

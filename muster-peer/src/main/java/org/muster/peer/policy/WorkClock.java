@@ -1,7 +1,7 @@
 package org.muster.peer.policy;
 
+import org.muster.core.execution.Engine;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /** Adds up the time of a job's attempts, without the waits between them. Thread-safe. */
 final class WorkClock implements Engine.Attempts {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.EngineParts;
 import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.audit.AuditFiles;
@@ -294,7 +295,7 @@ final class Peer implements Closeable {
         transport,
         identity.directory(),
         identity.notary(),
-        hooks.engine(configuration.site(), engine),
+        new EngineParts(hooks.engine(configuration.site(), engine), engine, engine),
         policy,
         storage);
   }

@@ -2,7 +2,7 @@ package org.muster.peer.process;
 
 import java.io.Closeable;
 import java.io.IOException;
-import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.core.execution.Engine;
 import org.muster.runtime.transport.TrafficShaper;
 import org.muster.store.SiteStore;
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Subject;
+import org.muster.core.execution.Computed;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
@@ -35,7 +36,6 @@ import org.muster.peer.api.Routes;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 

@@ -27,10 +27,10 @@ import javax.crypto.Cipher;
 import javax.crypto.CipherOutputStream;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Names an answer by its content, and packs it so that only those who know the name can read it.

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import org.muster.core.execution.EngineParts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
@@ -17,7 +18,6 @@ import org.muster.protocol.dataflow.contributor.Contributor;
 import org.muster.protocol.dataflow.contributor.Witnesses;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
-import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.engine.WatchedEngine;
 import org.muster.protocol.dataflow.lists.ListStore;
@@ -59,7 +59,7 @@ public final class Dataflow {
 
   public Dataflow(
       Overlay overlay,
-      Engine engine,
+      EngineParts parts,
       SitePolicy policy,
       Witnesses witnesses,
       Limits limits,
@@ -67,8 +67,8 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
-    Admission admission = new Admission(overlay, watched);
+    WatchedEngine watched = new WatchedEngine(parts.engine(), overlay.loop());
+    Admission admission = new Admission(overlay, watched, parts.load());
 
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht =
@@ -84,9 +84,9 @@ public final class Dataflow {
             dht,
             watched,
             policy,
-            new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
+            new Transfers(overlay.self(), overlay.loop(), dht, parts.codec(), limits),
             lists,
-            new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
+            new QuerySignatures(overlay, overlay.notary(), watched.planVersion()),
             new HeldQueries(limits.accounts().open(HeapUse.QUESTIONS)),
             new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),
@@ -101,7 +101,7 @@ public final class Dataflow {
     this.roots = new Roots(context, archive, knowsItsCell);
     this.aggregators = new HeldRoles(context, knowsItsCell);
     this.reducers = new HeldRoles(context, knowsItsCell);
-    this.contributor = new Contributor(context, witnesses);
+    this.contributor = new Contributor(context, witnesses, parts.codec(), parts.load());
     dht.subscribe(Procedures.RUN, roots::run);
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));

@@ -14,6 +14,6 @@
  *   <li>The asking peer checks the answer, stores it, and only then gives out its ID.
  * </ol>
  *
- * <p>Rows are opaque here. The {@link org.muster.protocol.dataflow.engine.Engine} computes on them.
+ * <p>Rows are opaque here. The {@link org.muster.core.execution.Engine} computes on them.
  */
 package org.muster.protocol.dataflow;

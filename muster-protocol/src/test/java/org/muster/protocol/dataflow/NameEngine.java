@@ -7,6 +7,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanVersion;
@@ -19,16 +25,12 @@ import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * An engine whose rows are only the letters that name the sites they came from. Every partition
  * gets all the letters, so an exact answer has each covered site's letter once for each partition.
  */
-final class NameEngine implements Engine {
+final class NameEngine implements Engine, BatchCodec, EngineLoad {
   /** What a site claims to send. At first, six such sites make two partitions. */
   private int rowsOfASite = 10_000;
 
@@ -221,6 +223,11 @@ final class NameEngine implements Engine {
   @Override
   public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
     return give(batches.stream().map(TypedBatch::getBatch).toList(), done);
+  }
+
+  @Override
+  public Cancellable probe(Runnable done) {
+    return run(done);
   }
 
   @Override

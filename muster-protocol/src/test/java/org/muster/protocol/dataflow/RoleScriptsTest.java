@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.execution.EngineParts;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.CoveredSite;
@@ -373,7 +374,7 @@ class RoleScriptsTest {
     Dataflow dataflow =
         new Dataflow(
             overlay,
-            engine,
+            EngineParts.of(engine),
             new OpenPolicy((_, done) -> engine.log(done)),
             new Undoubted(),
             LIMITS,

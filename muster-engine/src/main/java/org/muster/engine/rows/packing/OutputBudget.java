@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Counts what all the writers of one step have written, and spills what the heap should not hold.

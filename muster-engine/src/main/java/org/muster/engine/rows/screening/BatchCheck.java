@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
@@ -27,7 +28,6 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.OrderCheck;
 import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /** Checks one site's batch of one exchange. A breach is thrown as a {@link QueryException}. */
 final class BatchCheck {

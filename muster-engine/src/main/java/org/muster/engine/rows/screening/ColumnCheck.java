@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.ColumnBounds;
 import org.muster.engine.kernels.ValueChecks;
@@ -14,7 +15,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * Checks that one column holds only values of its type, within its bounds. Each value must also be

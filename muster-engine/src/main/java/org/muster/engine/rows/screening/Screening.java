@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.ContributionBounds;
@@ -15,7 +16,6 @@ import org.muster.core.query.Bundle;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * Finds, among the contributions to one merge, those that no log could have produced.

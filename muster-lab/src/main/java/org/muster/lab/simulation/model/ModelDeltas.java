@@ -2,9 +2,9 @@ package org.muster.lab.simulation.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.core.execution.BatchCodec;
 import org.muster.core.query.Batch;
 import org.muster.core.query.TypedBatch;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /** Lightens parcels by as much as delta encoding was measured to for the attack's questions. */
 final class ModelDeltas {
@@ -20,7 +20,7 @@ final class ModelDeltas {
     List<TypedBatch> encoded = new ArrayList<>();
     int contributions = 0;
     long total = 0;
-    for (int place = 0; place < batches.size() && total < Engine.MOST_DELTA_BYTES; place++) {
+    for (int place = 0; place < batches.size() && total < BatchCodec.MOST_DELTA_BYTES; place++) {
       Batch batch = batches.get(place).getBatch();
       contributions += (batch.getExchange() == 0 || place == 0) ? 1 : 0;
       double share =

@@ -10,6 +10,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -21,13 +27,9 @@ import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
 
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
-public final class ModelEngine implements Engine {
+public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
   private static final double MILLIS_PER_JOB = 1;
   private static final double MILLIS_PER_ROW = 75e-6;
 
@@ -160,6 +162,11 @@ public final class ModelEngine implements Engine {
   @Override
   public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
     return computeDeltas(batches, () -> ModelDeltas.decode(batches), done);
+  }
+
+  @Override
+  public Cancellable probe(Runnable done) {
+    return computeDeltas(List.of(), () -> true, _ -> done.run());
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.EngineParts;
 import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
@@ -301,7 +302,8 @@ public final class Site {
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
       var stack =
-          new ProtocolStack(host.loop(), transport, directory, notary, engine, policy, storage);
+          new ProtocolStack(
+              host.loop(), transport, directory, notary, EngineParts.of(engine), policy, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());

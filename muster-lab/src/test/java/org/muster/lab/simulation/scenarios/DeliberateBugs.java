@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;

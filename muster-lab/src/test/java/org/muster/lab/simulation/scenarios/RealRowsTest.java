@@ -14,13 +14,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
+import org.muster.core.execution.EngineParts;
+import org.muster.core.plan.Pass;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
 import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
 import org.muster.lab.reference.Reference;
@@ -29,10 +36,15 @@ import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.question.ClientQuestion;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.passes.Margins;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.synthetic.Feeder;
@@ -59,6 +71,15 @@ class RealRowsTest {
   private static final Terms TERMS =
       Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
 
+  /** Long enough for five passes, each of which may meet a fault. */
+  private static final Terms PATIENT_TERMS = TERMS.toBuilder().setDeadlineMillis(60_000).build();
+
+  private static final int CHURN_GAP_MILLIS = 2_500;
+
+  /** It takes every hint that it can, since these logs are too small for any to pay. */
+  private static final PassPlanner EAGER =
+      new PassPlanner(Margins.STANDARD, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
+
   /**
    * So small that these rows are chunked, spilled and sealed in parts. A cell is split only if its
    * largest sites happen to reply first.
@@ -80,21 +101,32 @@ class RealRowsTest {
   private final Reference reference = new Reference(LOGS);
   private final Multiset<String> pathsTaken = HashMultiset.create();
 
-  @Test
-  void everyAnswerIsExactThoughPeersFailInTheMiddleOfIt(@TempDir Path folder) throws Exception {
+  @TempDir static Path folder;
+  private static LocalPact engines;
+
+  @BeforeAll
+  static void loadTheLogs() throws Exception {
     List<SiteProfile> profiles =
         PACT.roster().members().stream()
             .sorted(Comparator.comparing(Member::site))
             .map(member -> new SiteProfile(member.site(), member.kind(), member.region()))
             .toList();
-    try (LocalPact engines = new LocalPact(folder, profiles)) {
-      for (int site = 0; site < SITES; site++) {
-        Feeder.start(engines.store(site), LOGS, SeededPact.siteName(site)).close();
-      }
-      for (int seed = 1; seed <= SEEDS; seed++) {
-        new Simulation(seed, engines, LIMITS).run();
-        new Simulation(seed, engines, SPLITTING_LIMITS).run();
-      }
+    engines = new LocalPact(folder, profiles);
+    for (int site = 0; site < SITES; site++) {
+      Feeder.start(engines.store(site), LOGS, SeededPact.siteName(site)).close();
+    }
+  }
+
+  @AfterAll
+  static void closeTheEngines() throws Exception {
+    engines.close();
+  }
+
+  @Test
+  void everyAnswerIsExactThoughPeersFailInTheMiddleOfIt() throws Exception {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      new Simulation(seed, LIMITS).run(Simulation::inOnePass);
+      new Simulation(seed, SPLITTING_LIMITS).run(Simulation::inOnePass);
     }
     assertThat(pathsTaken.elementSet())
         .contains(
@@ -105,20 +137,36 @@ class RealRowsTest {
             "spilled_bytes");
   }
 
+  @Test
+  void scoutsAndRetriesGiveExactAnswersThoughPeersFailBetweenThePasses() throws Exception {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      new Simulation(seed, Limits.forHeap(1L << 30)).run(Simulation::inPasses);
+    }
+    System.out.println(pathsTaken);
+    assertThat(pathsTaken.elementSet())
+        .contains(
+            "Hinted after Scout",
+            "Scout after Hinted",
+            "Plain after Hinted",
+            "one row announced",
+            "aggregator_failovers",
+            "root_failovers");
+  }
+
   /** One seed's pact. The first site asks, and any other may fail. */
   private final class Simulation {
     private final int seed;
-    private final LocalPact engines;
+
     private final Limits limits;
     private final World world;
     private final RandomGenerator random;
     private final List<Host> hosts = new ArrayList<>();
     private final SortedMap<Integer, ProtocolStack> peers = new TreeMap<>();
 
-    Simulation(int seed, LocalPact engines, Limits limits) {
+    Simulation(int seed, Limits limits) {
       this.limits = limits;
       this.seed = seed;
-      this.engines = engines;
+
       this.world = new World(seed);
       this.random = world.newRandom();
       for (int site = 0; site < SITES; site++) {
@@ -127,7 +175,7 @@ class RealRowsTest {
       }
     }
 
-    void run() throws IOException {
+    void run(BiFunction<Simulation, String, QueryResult> asking) throws IOException {
       for (SyntheticQuestion question : QUESTIONS) {
         world.runFor(30_000);
         assertThat(peers.values()).allMatch(ProtocolStack::isReady);
@@ -135,16 +183,7 @@ class RealRowsTest {
           int victim = 1 + (random.nextInt(3) + 4 * fault + seed) % (SITES - 1);
           world.schedule(random.nextInt(2_000), () -> strike(victim));
         }
-        PlannedQuestion planned =
-            new PlannedQuestion(
-                question.sql(),
-                new Planner().plan(question.sql(), AS_OF),
-                AS_OF.toEpochMilli(),
-                TERMS,
-                "analyst");
-        QueryResult outcome =
-            world.await(21_000, done -> peers.firstEntry().getValue().ask(planned, 20_000, done));
-        check(question, outcome);
+        check(question, asking.apply(this, question.sql()));
         peers
             .values()
             .forEach(
@@ -152,6 +191,40 @@ class RealRowsTest {
                     peer.counters()
                         .forEach((name, count) -> pathsTaken.add(name, Long.signum(count))));
       }
+    }
+
+    QueryResult inOnePass(String sql) {
+      var planned =
+          new PlannedQuestion(
+              sql, new Planner().plan(sql, AS_OF), AS_OF.toEpochMilli(), TERMS, "analyst");
+      return world.await(21_000, done -> peers.firstEntry().getValue().ask(planned, 20_000, done));
+    }
+
+    /** Faults go on for as long as the passes do. */
+    QueryResult inPasses(String sql) {
+      Loop loop = hosts.getFirst().loop();
+      Pass first =
+          new Planner().firstPass(sql, AS_OF, new CostEstimator(SiteStatistics.NONE, SITES), EAGER);
+      var planner = new SteppedPlanner(loop, first, pathsTaken);
+      var question = new ClientQuestion(sql, AS_OF.toEpochMilli(), PATIENT_TERMS, "analyst", 0);
+      long millis = PATIENT_TERMS.getDeadlineMillis();
+      Scope churn = new Scope();
+      for (long after = CHURN_GAP_MILLIS; after < millis; after += CHURN_GAP_MILLIS) {
+        world.schedule(
+            after,
+            () -> {
+              if (!churn.isCancelled()) {
+                strike(1 + random.nextInt(SITES - 1));
+              }
+            });
+      }
+      ProtocolStack asker = peers.firstEntry().getValue();
+      QueryResult result =
+          world.await(
+              millis + 1_000,
+              done -> asker.inquiry(question, planner, loop.now() + millis, done).start());
+      churn.cancel();
+      return result;
     }
 
     private void check(SyntheticQuestion question, QueryResult outcome) throws IOException {
@@ -212,7 +285,7 @@ class RealRowsTest {
                 host.transport(),
                 new Directory(host.site(), PACT.roster()),
                 ModelNotary.of(PACT.roster(), host.site()),
-                new SteppedEngine(engines.engine(site), host.loop()),
+                EngineParts.of(new SteppedEngine(engines.engine(site), host.loop())),
                 storage);
         peers.put(site, peer);
         peer.start(List.of());

@@ -5,6 +5,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -14,16 +20,13 @@ import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.protocol.dataflow.engine.Merged;
-import org.muster.protocol.dataflow.engine.Submission;
+import org.muster.engine.LocalEngine;
 
 /**
  * Puts a real engine on a simulated loop. Each step is computed at once while simulated time stands
  * still, and its result is handed over after a delay that is drawn from the seed.
  */
-record SteppedEngine(Engine real, Loop loop) implements Engine {
+record SteppedEngine(LocalEngine real, Loop loop) implements Engine, BatchCodec, EngineLoad {
   private static final int LONGEST_STEP_MILLIS = 200;
 
   @Override
@@ -78,6 +81,11 @@ record SteppedEngine(Engine real, Loop loop) implements Engine {
   @Override
   public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
     return step(result -> real.decodeDeltas(batches, result), done);
+  }
+
+  @Override
+  public Cancellable probe(Runnable done) {
+    return step(result -> real.probe(() -> result.accept(true)), _ -> done.run());
   }
 
   @Override

@@ -2,8 +2,8 @@ package org.muster.peer.postgres.statement;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Query;
-import org.muster.protocol.dataflow.engine.Computed;
 
 /** Computes plans that read only lists, on this peer alone. */
 public interface LocalPlans {

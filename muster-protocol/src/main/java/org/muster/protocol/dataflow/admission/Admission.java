@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
+import org.muster.core.execution.EngineLoad;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -72,6 +73,7 @@ public final class Admission {
   private final Loop loop;
   private final List<LongSupplier> queues = new ArrayList<>();
   private final WatchedEngine engine;
+  private final EngineLoad engineLoad;
   private final SteppingDown steppingDown;
   private final OwnLoad own;
   private final PactLoad pact;
@@ -88,10 +90,11 @@ public final class Admission {
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
 
-  public Admission(Overlay overlay, WatchedEngine engine) {
+  public Admission(Overlay overlay, WatchedEngine engine, EngineLoad engineLoad) {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.engine = engine;
+    this.engineLoad = engineLoad;
     this.steppingDown = new SteppingDown(loop);
     this.own = new OwnLoad(loop);
     this.pact = new PactLoad(loop, this::report);
@@ -99,7 +102,7 @@ public final class Admission {
     this.horizon = new Horizon(loop, pact);
     this.lookUps = new Throttle(loop);
     this.others = new Throttle(loop);
-    queues.add(engine::backlogMillis);
+    queues.add(engineLoad::backlogMillis);
     queues.add(overlay.links()::backlogMillis);
     overlay.links().shareLoad(this::report, this::heard);
   }
@@ -252,7 +255,7 @@ public final class Admission {
                   queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
               .setStandstillMillis(engine.standstillMillis())
               .setContributionMillis(engine.contributionMillis())
-              .setSlowdownPercent(engine.slowdownPercent())
+              .setSlowdownPercent(engineLoad.slowdownPercent())
               .setOutside(outside)
               .setTurnedAway(others.recentlyTurnedAway())
               .setLookUpsTurnedAway(lookUps.recentlyTurnedAway())
@@ -317,7 +320,7 @@ public final class Admission {
               "event=stepped_down site={} contribution_ms={} slowdown_percent={}",
               overlay.self(),
               engine.contributionMillis(),
-              engine.slowdownPercent());
+              engineLoad.slowdownPercent());
     }
     reportedAt = NEVER;
     steppingDown.heard(overlay.self(), report());

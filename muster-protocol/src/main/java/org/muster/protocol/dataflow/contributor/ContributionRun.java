@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.role.Context;
 

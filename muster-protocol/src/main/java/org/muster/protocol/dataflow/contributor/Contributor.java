@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.EngineLoad;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -75,6 +77,7 @@ public final class Contributor {
   }
 
   private final Context context;
+  private final EngineLoad engineLoad;
   private final Witnesses witnesses;
 
   /** By signature, which has been checked, and so stands for the whole query. */
@@ -90,16 +93,18 @@ public final class Contributor {
   private final MemoryAccount kept;
   private IntConsumer counter = _ -> {};
 
-  public Contributor(Context context, Witnesses witnesses) {
+  public Contributor(
+      Context context, Witnesses witnesses, BatchCodec codec, EngineLoad engineLoad) {
     this.witnesses = witnesses;
     this.context = context;
+    this.engineLoad = engineLoad;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     this.pushed = new SoftTable<>(context.loop(), _ -> {});
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
-    this.queue = new DeltaQueue(context);
+    this.queue = new DeltaQueue(context, codec);
     this.trains =
-        new Trains(context.loop(), this::addedWaitMillis, context.engine()::processorWaitMillis);
+        new Trains(context.loop(), this::addedWaitMillis, engineLoad::processorWaitMillis);
     this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
     context.admission().watch(queue::backlogMillis);
     context.admission().watch(pacing::backlogMillis);
@@ -117,9 +122,7 @@ public final class Contributor {
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
     if (request.getTrial()) {
       Cancellable emptyJob =
-          context
-              .engine()
-              .decodeDeltas(List.of(), _ -> responder.reply(ContributeReply.getDefaultInstance()));
+          engineLoad.probe(() -> responder.reply(ContributeReply.getDefaultInstance()));
       responder.onAbandoned(emptyJob::cancel);
       return;
     }
@@ -167,11 +170,11 @@ public final class Contributor {
   /** Contributions that wait for a link together take less of it, so those are best made early. */
   private int earlyInAGap() {
     boolean mayWorkAhead =
-        context.engine().processorWaitMillis() < CONTENDED_MILLIS
+        engineLoad.processorWaitMillis() < CONTENDED_MILLIS
             || queue.backlogMillis() > Pacing.GAP_MILLIS;
     return mayWorkAhead && !context.admission().isOnlyForLookUps()
         ? Pacing.EARLY_IN_A_GAP
-        : Pacing.earlyIfContended(context.engine().idlePercent());
+        : Pacing.earlyIfContended(engineLoad.idlePercent());
   }
 
   private void open(

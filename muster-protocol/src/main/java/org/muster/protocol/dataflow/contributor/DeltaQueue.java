@@ -3,11 +3,12 @@ package org.muster.protocol.dataflow.contributor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.DeltaGroup;
@@ -29,6 +30,7 @@ final class DeltaQueue {
   private static final long LEAD_MILLIS = 150;
 
   private final Context context;
+  private final BatchCodec codec;
 
   /** Oldest first. */
   private final List<Delivery> waiting = new ArrayList<>();
@@ -41,8 +43,9 @@ final class DeltaQueue {
 
   private long lastEncodingMillis;
 
-  DeltaQueue(Context context) {
+  DeltaQueue(Context context, BatchCodec codec) {
     this.context = context;
+    this.codec = codec;
   }
 
   /** Has the delivery reply, now or later, unless it is cancelled first. */
@@ -87,14 +90,12 @@ final class DeltaQueue {
     }
     long startedAt = context.loop().now();
     var _ =
-        context
-            .engine()
-            .encodeDeltas(
-                group.stream().flatMap(each -> each.typedBatches().stream()).toList(),
-                result -> {
-                  lastEncodingMillis = context.loop().now() - startedAt;
-                  send(group, result instanceof Computed.Value(var encoded) ? encoded : List.of());
-                });
+        codec.encodeDeltas(
+            group.stream().flatMap(each -> each.typedBatches().stream()).toList(),
+            result -> {
+              lastEncodingMillis = context.loop().now() - startedAt;
+              send(group, result instanceof Computed.Value(var encoded) ? encoded : List.of());
+            });
   }
 
   /** Sends as many of the group as have been encoded, or else the first by itself. */

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 

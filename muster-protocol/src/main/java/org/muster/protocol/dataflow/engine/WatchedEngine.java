@@ -5,13 +5,15 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
-import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
@@ -103,32 +105,6 @@ public final class WatchedEngine implements Engine {
     return step(done, watched -> engine.finish(query, blocks, watched));
   }
 
-  @Override
-  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
-    return engine.spill(query, rows, done);
-  }
-
-  @Override
-  public Cancellable encodeDeltas(
-      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
-    return engine.encodeDeltas(batches, done);
-  }
-
-  @Override
-  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
-    return engine.decodeDeltas(batches, done);
-  }
-
-  @Override
-  public long backlogMillis() {
-    return engine.backlogMillis();
-  }
-
-  @Override
-  public long processorWaitMillis() {
-    return engine.processorWaitMillis();
-  }
-
   /**
    * One contribution can at most double a settled mean. Otherwise the sites that finish a sweep
    * first would seem far slower than those that are still at it.
@@ -137,16 +113,6 @@ public final class WatchedEngine implements Engine {
     double most = contributions == AVERAGED_CONTRIBUTIONS ? contributionMillis + 1 : millis;
     contributions = Math.min(contributions + 1, AVERAGED_CONTRIBUTIONS);
     contributionMillis += Math.min(most, (millis - contributionMillis) / contributions);
-  }
-
-  @Override
-  public int idlePercent() {
-    return engine.idlePercent();
-  }
-
-  @Override
-  public int slowdownPercent() {
-    return engine.slowdownPercent();
   }
 
   private <T> Cancellable step(Consumer<T> done, Function<Consumer<T>, Cancellable> work) {

@@ -1,2 +1,5 @@
-/** What the dataflow needs from outside: computing on rows, and storing an answer. */
+/**
+ * What the dataflow needs from the rest of a peer: the site's policy, and checking and storing
+ * answers. It also times the engine.
+ */
 package org.muster.protocol.dataflow.engine;

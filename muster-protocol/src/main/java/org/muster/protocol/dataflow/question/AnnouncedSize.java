@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.question;
 
 import java.util.Optional;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Terms;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * The size of answer that an asker expects, and is charged for. Zero announces nothing. If the

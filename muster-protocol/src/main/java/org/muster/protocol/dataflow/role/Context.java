@@ -1,12 +1,12 @@
 package org.muster.protocol.dataflow.role;
 
 import java.util.List;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.admission.Admission;
-import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.transfer.Transfers;

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.wire.Chunk;
 import org.muster.protocol.overlay.Responder;
 

@@ -1,10 +1,10 @@
 package org.muster.protocol.dataflow.transfer;
 
+import org.muster.core.execution.Engine;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.query.PackedAnswer;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * The sizes at which the dataflow divides its work. The simulator makes them tiny, so that its few

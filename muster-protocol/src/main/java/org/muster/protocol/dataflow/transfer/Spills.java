@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -17,8 +19,6 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.core.runtime.SpilledBytes;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /** Moves rows to this peer's disk, and brings them back to be sent. */
 final class Spills {
@@ -26,14 +26,14 @@ final class Spills {
   private static final long LEAST_QUEUE_BYTES = 32 << 20;
 
   private final Loop loop;
-  private final Engine engine;
+  private final BatchCodec codec;
   private final long mostWaitingBytes;
   private long waitingBytes;
   private long totalBytes;
 
-  Spills(Loop loop, Engine engine, Limits limits) {
+  Spills(Loop loop, BatchCodec codec, Limits limits) {
     this.loop = loop;
-    this.engine = engine;
+    this.codec = codec;
     this.mostWaitingBytes =
         Math.max(limits.accounts().fitted(LEAST_QUEUE_BYTES), limits.heapBytes());
   }
@@ -88,7 +88,7 @@ final class Spills {
           waiting.cancel();
           done.accept(result.map(spilled -> replaced(blocks, batches, spilled)));
         };
-    waiting.add(engine.spill(query, Bundle.newBuilder().addAllBatches(batches).build(), written));
+    waiting.add(codec.spill(query, Bundle.newBuilder().addAllBatches(batches).build(), written));
     return waiting;
   }
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.muster.core.attestation.Claim;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.Computed;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.query.Batch;
@@ -23,8 +25,6 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.engine.Computed;
-import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.wire.Chunk;
 import org.muster.protocol.dataflow.wire.DeltaGroup;
 import org.muster.protocol.dataflow.wire.DeltaGroupReply;
@@ -55,7 +55,7 @@ public final class Transfers {
   private record Name(String creator, long number) {}
 
   private final String self;
-  private final Engine engine;
+  private final BatchCodec codec;
   private final Limits limits;
   private final Map<Name, BlockStore> stores = new HashMap<>();
   private final Multiset<String> unitsBySender = HashMultiset.create();
@@ -68,15 +68,15 @@ public final class Transfers {
   private final MemoryAccount incoming;
   private final MemoryAccount outgoing;
 
-  public Transfers(String self, Loop loop, Dht dht, Engine engine, Limits limits) {
+  public Transfers(String self, Loop loop, Dht dht, BatchCodec codec, Limits limits) {
     this.self = self;
-    this.engine = engine;
+    this.codec = codec;
     this.limits = limits;
     this.results = new MemoryBudget(loop, limits.open(HeapUse.ANSWERS));
     this.incoming = limits.open(HeapUse.ROWS_IN_TRANSIT);
     this.outgoing = limits.open(HeapUse.ROWS_IN_TRANSIT);
     this.loop = loop;
-    this.spills = new Spills(loop, engine, limits);
+    this.spills = new Spills(loop, codec, limits);
     long windowBytes = Math.max(limits.heapBytes(), 2L * WINDOW * limits.chunkBytes());
     this.means =
         new Push.Means(
@@ -286,7 +286,7 @@ public final class Transfers {
           }
           responder.reply(reply.build());
         };
-    responder.onAbandoned(engine.decodeDeltas(group.getBatchesList(), decoded)::cancel);
+    responder.onAbandoned(codec.decodeDeltas(group.getBatchesList(), decoded)::cancel);
   }
 
   /** Whether the block can now be read. One that must first be spilled cannot. */

@@ -1,23 +1,20 @@
-package org.muster.protocol.dataflow.engine;
+package org.muster.core.execution;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
-import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 
 /**
  * Computes on rows, which the dataflow only carries.
  *
- * <p>Methods are called on the peer's loop and return at once; callbacks run on it later. Waiting
- * work is taken in the order of (precedence, key), the same at every peer, so that under load all
- * peers work on the same queries.
+ * <p>Waiting work is taken in the order of (precedence, key), the same at every peer, so that under
+ * load all peers work on the same queries.
  */
 public interface Engine {
   /** No answer is larger: a query whose rows would be fails. */
@@ -30,11 +27,8 @@ public interface Engine {
   String TOO_LARGE_FOR_PEER =
       "the answer is too large for a peer with less than 1g of memory; add a LIMIT, or ask at another peer";
 
-  /** The engine leaves no more than this of one step's result on the heap. See {@link #spill}. */
+  /** The engine leaves no more than this of one step's result on the heap, and spills the rest. */
   int MOST_UNSPILLED_BYTES = 8 << 20;
-
-  /** A thin link sends this much in about half a second, during which the first query waits. */
-  int MOST_DELTA_BYTES = 1 << 20;
 
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
@@ -83,37 +77,4 @@ public interface Engine {
 
   /** Runs the last stage, and gives the answer's rows as a JSON array of arrays. */
   Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done);
-
-  /**
-   * Gives the same rows, held in a temporary file instead of on the heap. The file goes away once
-   * nothing refers to them. The engine does this by itself with the large results of its own steps.
-   */
-  Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done);
-
-  /**
-   * Encodes each batch as a delta from an earlier one, where that is shorter. It stops once the
-   * result has {@link #MOST_DELTA_BYTES}, so it may give only the first of the batches.
-   */
-  Cancellable encodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done);
-
-  /** Gives back the very bytes that were encoded. The input may come from a hostile member. */
-  Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done);
-
-  /** About how long a contribution asked for now would wait for its turn. */
-  long backlogMillis();
-
-  /** How long each job has lately waited for a processor, after its turn had come. */
-  default long processorWaitMillis() {
-    return 0;
-  }
-
-  /** How much of the time the machine's processors have just had nothing to do. */
-  default int idlePercent() {
-    return 0;
-  }
-
-  /** By how much waits for a processor have lengthened the work, over a longer time. */
-  default int slowdownPercent() {
-    return 0;
-  }
 }

@@ -1,4 +1,4 @@
-package org.muster.protocol.dataflow.engine;
+package org.muster.core.execution;
 
 import com.google.common.collect.ImmutableMap;
 import org.muster.core.query.Bundle;
