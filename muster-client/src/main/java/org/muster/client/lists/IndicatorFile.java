@@ -24,6 +24,7 @@ import org.muster.client.lists.FileRecords.Line;
 import org.muster.core.files.TextInput;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.HostsFile;
 
 /**
  * A file of indicators, read as a table. docs/lists.md gives the rules.
@@ -53,6 +54,9 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     if (StixIndicators.isBundle(text)) {
       return StixIndicators.parse(text);
     }
+    HostsFile hosts = new HostsFile();
+    text.lines().filter(IndicatorText::beginsWithAnAddress).forEach(hosts::add);
+    checkArgument(!hosts.isLikely(), "The file %s.", HostsFile.FLAW);
     FileRecords file = new FileRecords(text.replace(TextInput.UNREADABLE, UNREADABLE));
     List<Line> all = file.records();
     checkArgument(!all.isEmpty(), "The file has no rows.");

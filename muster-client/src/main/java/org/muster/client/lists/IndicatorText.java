@@ -24,7 +24,14 @@ final class IndicatorText {
 
   private static final Pattern WORD = Pattern.compile("[^\\s,;|]++");
 
+  private static final Pattern OPENING =
+      Pattern.compile("[\\s\\uFEFF\"]*+\\p{XDigit}*+[.:][\\p{XDigit}.:]");
+
   private IndicatorText() {}
+
+  static boolean beginsWithAnAddress(String line) {
+    return OPENING.matcher(refanged(line)).lookingAt();
+  }
 
   /** Whether something like an address is anywhere in the text, however it is wrapped. */
   static boolean mentionsAddress(String text) {

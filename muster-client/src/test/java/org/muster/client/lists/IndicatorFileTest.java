@@ -43,6 +43,16 @@ class IndicatorFileTest {
 
   /** With a line separator in its path, the match once failed, and was tried again at each @. */
   @Test
+  void aHostsFileIsNoListOfAddresses() {
+    for (String hosts :
+        List.of("# ads\n0.0.0.0 a.example\n", "127.0.0.1\ta.example\r\n127.0.0.1\tb.example")) {
+      assertThatThrownBy(() -> IndicatorFile.parse(hosts)).hasMessageContaining("is a hosts file");
+    }
+    assertThat(IndicatorFile.parse("192.0.2.1 a.example\n192.0.2.2 b.example").table().rows())
+        .hasSize(2);
+  }
+
+  @Test
   void aUrlIsReadInOnePass() {
     assertThat(IndicatorText.addressIn("http://" + "a@".repeat(10_000) + "192.0.2.1/\u2028y"))
         .contains("192.0.2.1");

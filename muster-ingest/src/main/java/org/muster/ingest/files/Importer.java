@@ -191,6 +191,7 @@ public final class Importer implements RecordSink {
 
   public void read(Path path, LineOptions options) throws IOException {
     long rowsBefore = rowsRead;
+    int listedBefore = blocklist.rows();
     long unreadableBefore = tally.unreadable();
     wording = new ListWording();
     bytesOfEarlierFiles = bytesRead();
@@ -234,8 +235,11 @@ public final class Importer implements RecordSink {
     lateRecords.finish(false);
     doubtfulCopies += log.doubtfulCopies() + supplements.doubtfulCopies();
     totals.flush();
-    // A file that gives no row has not been imported, as its operator is told.
-    if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {
+    // A file that gives no row has not been imported, as its operator is told. A list's bad
+    // rows are a gap of that list alone, which goes with it.
+    if (format != LogFormat.BLOCKLIST
+        && !wording.hasEntries()
+        && (rowsRead > rowsBefore || hasGaps)) {
       log.sendGaps(Files.getLastModifiedTime(path).toMillis());
     }
     differing.finishFile();

@@ -72,10 +72,7 @@ public final class ListEndings {
     String text = HexFormat.of().toHexDigits(FileRecord.hash(wording.outline()));
     boolean isHarmless = wording.hasEntries() && (!siteHasAList || lastMarks.contains(text));
     wording.doubt().ifPresent(_ -> marks.add(text));
-    Optional<String> flaw =
-        wording.isAllMalformed()
-            ? Optional.of("is no blocklist")
-            : wording.doubt().filter(_ -> !isHarmless);
+    Optional<String> flaw = wording.flaw().or(() -> wording.doubt().filter(_ -> !isHarmless));
     if (flaw.isPresent()) {
       throw new IOException(
           "%s %s, so the site's own has been left as it was.".formatted(file, flaw.get()));

@@ -2,6 +2,7 @@ package org.muster.ingest.progress;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.muster.core.schema.HostsFile;
 import org.muster.ingest.MalformedException;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
@@ -21,6 +22,7 @@ public final class ListWording {
   /** An error may name its client, its server, and proxies between them. */
   private static final int MOST_ADDRESSES_OF_AN_ERROR = 4;
 
+  private final HostsFile hostsFile = new HostsFile();
   private long entries;
   private String firstEntry = "";
   private boolean hasWords;
@@ -38,8 +40,9 @@ public final class ListWording {
 
   /** Says that the present line gives a row. */
   public void entry() {
-    if (!lineIsAnEntry && ++entries == 1) {
-      firstEntry = line;
+    if (!lineIsAnEntry) {
+      firstEntry = ++entries == 1 ? line : firstEntry;
+      hostsFile.add(line);
     }
     lineIsAnEntry = true;
   }
@@ -92,8 +95,12 @@ public final class ListWording {
     return entries > 0;
   }
 
-  public boolean isAllMalformed() {
-    return entries == 0 && otherLines > 0;
+  /** Says why this text is never taken for a list, whatever came before it. */
+  public Optional<String> flaw() {
+    if (hostsFile.isLikely()) {
+      return Optional.of(HostsFile.FLAW);
+    }
+    return entries == 0 && otherLines > 0 ? Optional.of("is no blocklist") : Optional.empty();
   }
 
   public boolean isMostlyMalformed() {

@@ -229,8 +229,8 @@ final class BlocklistLoader {
           : new RefusedListException(file + " is too large for MUSTER_MEMORY");
     }
     ListWording wording = found.wording();
-    if (wording.isAllMalformed()) {
-      throw new RefusedListException(file + " is no blocklist");
+    if (wording.flaw().isPresent()) {
+      throw new RefusedListException(file + " " + wording.flaw().get());
     }
     Optional<String> doubt = wording.doubt();
     boolean isAsBefore = endings.noteWording(file, wording) && wording.mayBeAShortList();

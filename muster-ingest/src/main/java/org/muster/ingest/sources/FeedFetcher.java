@@ -83,8 +83,11 @@ final class FeedFetcher {
   }
 
   private static void checkIsAList(ListWording reply, Path copy) throws RefusedListException {
-    if (reply.isAllMalformed() || (!reply.hasEntries() && lastList(copy).isPresent())) {
+    if (!reply.hasEntries() && (reply.flaw().isPresent() || lastList(copy).isPresent())) {
       throw new RefusedListException("the reply has no entries");
+    }
+    if (reply.flaw().isPresent()) {
+      throw new RefusedListException("the reply " + reply.flaw().get());
     }
     if (reply.isOneAddressAmidWords()) {
       throw new RefusedListException("the reply has only one address, amid words");

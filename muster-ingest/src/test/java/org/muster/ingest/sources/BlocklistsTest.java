@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,11 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.LocalSite;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.BlocklistParser;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.BatchEntry;
 import org.muster.store.LogBatch;
@@ -173,6 +178,35 @@ class BlocklistsTest {
     assertThatThrownBy(() -> fetch(OK + "\r\n::1 has no subscription\n"))
         .hasMessageContaining("amid words");
     assertThat(feed.copy()).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# names\n0.0.0.0 a.example\n0.0.0.0 b.example\n",
+        "127.0.0.1\ta.example # malware\r\n",
+        ":: a.example b.example\n:: c.example",
+        "127.0.0.1 localhost\n::1 ip6-localhost\nff02::1 ip6-allnodes\n10.0.0.5 myhost\n",
+        "10.9.9.9 a.example\n10.9.9.9 b.example\n10.9.9.9 xn--c-8sb.example.\n"
+      })
+  void aHostsFileReplacesNoListHoweverItComes(String hosts) throws Exception {
+    aReplyThatIsNoListDoesNotReplaceTheCopy(hosts);
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    save(TWO, loader);
+    assertThatThrownBy(() -> save(hosts, loader)).hasMessageContaining("is a hosts file");
+    Importer importer = new Importer(LogFormat.BLOCKLIST, new LocalSite(store), _ -> {});
+    assertThatThrownBy(() -> importer.read(own, new LineOptions(Clock.systemUTC(), null)))
+        .hasMessageContaining("is a hosts file");
+    assertThat(entries()).isEqualTo(2);
+  }
+
+  @Test
+  void aListMayNameItsHostsAndHaveOneThatResolvesToNowhere() throws Exception {
+    BlocklistLoader loader = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    save(
+        "192.0.2.1 a.example\n192.0.2.1 b.example\n192.0.2.2 c.example\n127.0.0.1 d.example\n",
+        loader);
+    assertThat(entries()).isEqualTo(4);
   }
 
   private void save(String list, BlocklistLoader loader) throws IOException {

@@ -123,6 +123,17 @@ class IncompleteListsTest {
     assertThat(imported(LogFormat.CSV, table)).isEmpty();
   }
 
+  @Test
+  void aBadRowOfAnImportedTableOfNetworksLeavesNoGapInTheLogs() throws Exception {
+    assertThat(imported(LogFormat.CSV, "network\n" + TWO + "nonsense\n"))
+        .containsExactly("malformed");
+    assertThat(imported(LogFormat.CSV, "network\n" + TWO)).isEmpty();
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(snapshot.covered(() -> Map.of(Table.FLOWS, Period.ALWAYS)).getGapsList())
+          .isEmpty();
+    }
+  }
+
   private void assertGapOnlyWith(String last) throws Exception {
     assertThat(loaded(TWO + last)).containsExactly("malformed");
     assertThat(loaded(TWO + "1.1.1.0/24")).isEmpty();

@@ -1,0 +1,53 @@
+package org.muster.core.schema;
+
+import com.google.common.net.InetAddresses;
+import java.net.InetAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a hosts file from a list of addresses. Feeds publish both, and a line such as {@code
+ * 0.0.0.0 bad.example} reads like an address with a remark. But in a hosts file the names are what
+ * is listed, and the address is only where they are sent: nowhere, or all to one sinkhole.
+ */
+public final class HostsFile {
+  /** Follows a file's name, in a refusal. */
+  public static final String FLAW =
+      "is a hosts file, which lists names and no addresses (if it is a list, put its names after a #)";
+
+  private static final Pattern ADDRESS_AND_NAME =
+      Pattern.compile(
+          "[\\s\\uFEFF\"]*+(?<address>[\\p{XDigit}.:]++)(?:%\\w++)?+[\\h,\"]++"
+              + "(?:localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.)++\\p{L}[\\p{L}\\d-]++\\.?+)"
+              + "(?:[\\s,\"#]|$)");
+
+  private @Nullable InetAddress sinkhole;
+  private long lines;
+  private long sentNowhere;
+  private long sentToSinkhole;
+
+  /** Takes a line that begins with an address. */
+  public void add(String line) {
+    lines++;
+    Matcher entry = ADDRESS_AND_NAME.matcher(line);
+    if (!entry.lookingAt() || !InetAddresses.isInetAddress(entry.group("address"))) {
+      return;
+    }
+    InetAddress address = InetAddresses.forString(entry.group("address"));
+    if (address.isAnyLocalAddress()
+        || address.isLoopbackAddress()
+        || address.isMulticastAddress()
+        || InetAddresses.isMaximum(address)) {
+      sentNowhere++;
+    } else if (sinkhole == null || sinkhole.equals(address)) {
+      sinkhole = address;
+      sentToSinkhole++;
+    }
+  }
+
+  /** Whether most lines are a hosts file's. A few such lines turn up in real lists too. */
+  public boolean isLikely() {
+    return 2 * (sentNowhere + (sentToSinkhole > 2 ? sentToSinkhole : 0)) > lines;
+  }
+}
