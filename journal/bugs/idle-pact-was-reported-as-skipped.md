@@ -8,6 +8,6 @@
 
 **Fix.** Every site's last batch is kept. An old root counts as having dropped something only if a batch has changed, or if the sites were asked about more than the last interval.
 
-**Test.** `StandingQuestionTest.anOldRootHasTicksAskedAgainOnlyOnceSomethingIsStored`.
+**Test.** It went with the fix in 0.4.0, which does not talk to 0.2.0.
 
 **Cost.** A question's file holds a name and a number for each site.

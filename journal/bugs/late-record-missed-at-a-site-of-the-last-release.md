@@ -10,7 +10,7 @@
 If it differs, every remembered tick joins a queue to be asked again. One that is forgotten while it waits is reported as `skipped`.
 The queue yields to ticks that are known to lack records. Setting the one mark back to the oldest tick would be simpler, but a live feed would then keep it there, and hold up all other late news for an hour.
 
-**Test.** `StandingQuestionTest.ticksAreAskedAgainOnceASiteThatTellsNothingHasStoredAnything` and `aBusySiteThatTellsNothingHoldsUpNoOtherNewsAndItsOwnIsReported`, and `AnswerJsonTest`.
+**Test.** The queue and its tests went in 0.4.0, which does not talk to 0.2.0. `StandingQuestionTest.ticksThatTheLastReleaseWasUnsureOfAreAskedAgain` opens a saved queue.
 On real processes, two upgraded sites and one of 0.2.0 reported each of four records once: late at the old site, late at a new one, timely, and late just before the old site's upgrade.
 
 **Cost.** While a site of 0.2.0 has a live feed, a question always has past ticks to ask: a cheap one is asked three times as often, and one that its budgets had slowed gets half as fast.

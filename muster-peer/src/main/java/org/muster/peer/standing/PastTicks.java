@@ -1,12 +1,12 @@
 package org.muster.peer.standing;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +27,14 @@ import org.muster.peer.standing.ReportedRows.Values;
  * What a standing question's latest ticks have found, and which of them lacked records that are
  * there now: those that a site has stored since, and those of a site that has come back. They are
  * asked again, oldest first. If one is no longer remembered, it is reported as skipped.
- *
- * <p>A site of 0.2.0 does not tell the times of what it stores. Once it has stored anything, any
- * tick may lack it. All are then asked again in turn, after those that are known to lack records.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class PastTicks {
   /** About a megabyte on the disk: 1,000 empty answers, or 125 with 50 rows. */
   private static final int MOST_WEIGHT = 100_000;
 
-  /** A root of 0.2.0 drops what the sites tell. That is made up for as a site's absence is. */
-  private static final String WORD_OF_SITES = "";
+  /** What a refused tick lacks. No answered tick does, so no row counts as having gone in it. */
+  private static final Set<String> ALL_SITES = Set.of("");
 
   private record Found(Set<String> missing, Map<Long, Values> rows) {
     int weight() {
@@ -57,12 +54,6 @@ final class PastTicks {
 
   /** The ticks from this time on are to be asked again. */
   private long doubtedFrom = Long.MAX_VALUE;
-
-  /** Each site's last batch. Under another root, any site may come to tell nothing. */
-  private final Map<String, Long> lastBatches = new HashMap<>();
-
-  /** The ticks that may lack such a site's records, in the order in which they are to be asked. */
-  private final LinkedHashSet<Long> unsure = new LinkedHashSet<>();
 
   /** The ticks that got no answer when asked again, and that the others no longer wait for. */
   private final LinkedHashSet<Long> setAside = new LinkedHashSet<>();
@@ -88,7 +79,7 @@ final class PastTicks {
 
   Optional<Long> next() {
     Optional<Long> inTurn =
-        Stream.concat(byAsOf.tailMap(doubtedFrom).keySet().stream(), unsure.stream())
+        byAsOf.tailMap(doubtedFrom).keySet().stream()
             .filter(asOf -> !setAside.contains(asOf))
             .findFirst();
     Optional<Long> retry = hasFailedSinceLatest ? Optional.empty() : setAside.stream().findFirst();
@@ -99,7 +90,6 @@ final class PastTicks {
   void add(long asOf, Answer answer, Map<Long, Group> groups, LongConsumer reportSkippedSince) {
     // There are later ticks only if the clock has been set back.
     byAsOf.tailMap(asOf).clear();
-    unsure.retainAll(byAsOf.keySet());
     setAside.retainAll(byAsOf.keySet());
     hasFailedSinceLatest = false;
     lastForgotten = lastForgotten < asOf ? lastForgotten : 0;
@@ -115,17 +105,9 @@ final class PastTicks {
     if (byAsOf.ceilingKey(doubtedFrom) == null) {
       doubtedFrom = Long.MAX_VALUE;
     }
-    boolean mayHaveBeenTold =
-        noteBatches(answer.manifest().covered()) || byAsOf.higherKey(earlier) != null;
     note(asOf, Math.min(earlier, asOf - 1), answer, groups);
     forgetOldest();
-    Set<String> missing = new HashSet<>(ReportedRows.missingFrom(answer));
-    if (answer.manifest().covered().stream().allMatch(site -> site.lateRecords() == null)) {
-      missing.add(WORD_OF_SITES);
-      if (mayHaveBeenTold) {
-        awaySince.merge(WORD_OF_SITES, earlier, Math::min);
-      }
-    }
+    Set<String> missing = ReportedRows.missingFrom(answer);
     Map<String, Long> returned = Maps.filterKeys(awaySince, site -> !missing.contains(site));
     long leftAt = returned.values().stream().reduce(asOf, Math::min);
     returned.clear();
@@ -144,8 +126,7 @@ final class PastTicks {
 
   /** Notes a tick that was refused. It is asked again once another has been answered. */
   void addRefused(long asOf) {
-    // It lacks what no answered tick does, so no row counts as having gone in it.
-    byAsOf.putIfAbsent(asOf, new Found(Set.of(WORD_OF_SITES), Map.of()));
+    byAsOf.putIfAbsent(asOf, new Found(ALL_SITES, Map.of()));
     doubtedFrom = Math.min(doubtedFrom, asOf);
     forgetOldest();
   }
@@ -154,19 +135,10 @@ final class PastTicks {
     return toldUntil != 0;
   }
 
-  /** Returns whether a site that tells nothing may have stored anything. */
-  private boolean noteBatches(List<Answer.Covered> sites) {
-    boolean hasAnyStored = false;
-    for (Answer.Covered site : sites) {
-      if (!byAsOf.isEmpty()) {
-        Long before = lastBatches.put(site.site(), site.sequence());
-        hasAnyStored |= site.lateRecords() == null && (before == null || before != site.sequence());
-      }
-    }
-    if (hasAnyStored) {
-      unsure.addAll(byAsOf.keySet());
-    }
-    return hasAnyStored;
+  /** State that 0.3.0 saved may list further ticks that are to be asked again. */
+  @JsonSetter("unsure")
+  void doubt(List<Long> ticks) {
+    doubtedFrom = ticks.stream().reduce(doubtedFrom, Math::min);
   }
 
   /**
@@ -190,8 +162,7 @@ final class PastTicks {
             || byAsOf.higherKey(byAsOf.firstKey()) < byAsOf.lastKey() - Backlog.OLDEST_MILLIS)) {
       lastForgotten = byAsOf.firstKey();
       weight -= byAsOf.pollFirstEntry().getValue().weight();
-      boolean wasSetAside = setAside.remove(lastForgotten);
-      if (unsure.remove(lastForgotten) || wasSetAside) {
+      if (setAside.remove(lastForgotten)) {
         lostFrom = Math.min(lostFrom, lastForgotten);
       }
     }
@@ -199,7 +170,8 @@ final class PastTicks {
 
   /**
    * What is news in a tick that has been asked again. Whatever a later tick had is not, and nor is
-   * what an earlier one had that {@linkplain #countsFrom still counts}.
+   * what an earlier one had that {@linkplain #countsFrom still counts}, or a key that has been
+   * reported and has not gone since.
    */
   News compare(
       long asOf, Answer answer, Map<Long, Group> groups, ReportedRows reported, boolean onlyNew) {
@@ -211,6 +183,9 @@ final class PastTicks {
           long from = countsFrom(key, asOf, fresh.missing());
           List<Values> known = valuesOf(key, from, Long.MAX_VALUE);
           Values values = group.values();
+          if (known.isEmpty() && reported.remembers(key)) {
+            return;
+          }
           if (known.isEmpty()) {
             fresh.rows().put(key, values);
             appeared.addAll(group.rows());
@@ -286,7 +261,6 @@ final class PastTicks {
       doubtedFrom = Math.max(doubtedFrom, asOf + 1);
     }
     hasJustFailed = false;
-    unsure.remove(asOf);
   }
 
   private void note(long asOf, long before, Answer answer, Map<Long, Group> groups) {

@@ -77,7 +77,7 @@ record ReportedRows(
    *
    * @param digest a hash of the rows, whatever their order
    * @param totals the number of rows, and then the sum of each column's numbers
-   * @param seenAtMillis when an answer last had this key
+   * @param seenAtMillis when an answer last had this key; for a made-up tick, its own time
    * @param fullest the answer with the most sites among those that had these values
    * @param latest the answer that last had this key. Earlier builds saved neither of the two
    */
@@ -144,6 +144,19 @@ record ReportedRows(
    * @param grouped the positions of the columns by which the question groups
    */
   News compare(Answer answer, Set<Integer> grouped, Settings settings, long now) {
+    return compare(answer, grouped, settings, now, false);
+  }
+
+  /**
+   * Does the same for a tick that is made up, and so read no record after {@code asOf}. A slow tick
+   * before it may have read further. The keys which that one found have then not gone, nor changed.
+   */
+  News compareMadeUp(Answer answer, Set<Integer> grouped, Settings settings, long asOf) {
+    return compare(answer, grouped, settings, asOf, true);
+  }
+
+  private News compare(
+      Answer answer, Set<Integer> grouped, Settings settings, long now, boolean isMadeUp) {
     Map<Long, Group> unknown = groupsOf(answer, grouped, settings, now);
     Set<String> missing = missingFrom(answer);
     Basis latest = new Basis(now, missing, new HashMap<>());
@@ -160,6 +173,10 @@ record ReportedRows(
       for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
         Values reported = known.getValue();
         Group group = unknown.remove(known.getKey());
+        if (isMadeUp && reported.seenAtMillis() > now) {
+          held.rows().put(known.getKey(), reported);
+          continue;
+        }
         if (group == null) {
           if (hasLostSites && now - reported.seenAtMillis() < HOLD_MILLIS && roomForAbsent-- > 0) {
             held.rows().put(known.getKey(), reported);
@@ -196,6 +213,10 @@ record ReportedRows(
     return sql.equals(answer.sql())
         && columns.equals(answer.columns())
         && keyColumns.equals(settings.keyColumns());
+  }
+
+  boolean remembers(long key) {
+    return bases.stream().anyMatch(basis -> basis.rows().containsKey(key));
   }
 
   /** The same, and rows that have been reported for a past tick. */

@@ -256,7 +256,12 @@ final class StandingQuestion {
           tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
     } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
-      fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
+      String message = "The peer failed; its log says why.";
+      if (tick.kind == Kind.REVISIT) {
+        endTick(tick, new Pact.Result(new Verdict.Unavailable(message), 0, 0));
+      } else {
+        fail(tick, events().unanswered("internal", message));
+      }
     }
   }
 
@@ -346,9 +351,11 @@ final class StandingQuestion {
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
         groups = ReportedRows.groupsOf(answer, grouped, terms, now());
         ReportedRows.News found =
-            kind == Kind.REVISIT
-                ? state.past.compare(asOf, answer, groups, reported, terms.onlyNew())
-                : reported.compare(answer, grouped, terms, now());
+            switch (kind) {
+              case PRESENT -> reported.compare(answer, grouped, terms, now());
+              case MADE_UP -> reported.compareMadeUp(answer, grouped, terms, asOf);
+              case REVISIT -> state.past.compare(asOf, answer, groups, reported, terms.onlyNew());
+            };
         draft = answer;
         news = found;
         if (!found.isEmpty() && kind != Kind.REVISIT) {

@@ -1,5 +1,6 @@
 package org.muster.peer.standing;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,12 +79,6 @@ class StandingQuestionTest {
     final List<Questions.Tick> ticks = new ArrayList<>();
     final List<Long> lateRecords = new ArrayList<>();
     String[] missing = {};
-    boolean hasOldRoot;
-    long batch;
-
-    /** The last batch of a site that tells of no late records; 0 if there is no such site. */
-    long oldSitesBatch;
-
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
@@ -123,12 +118,7 @@ class StandingQuestionTest {
 
     private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
-      ArrayNode spans =
-          covered
-              .addObject()
-              .put("site", "here")
-              .put("sequence", batch)
-              .putArray(hasOldRoot ? "dropped" : "late_records");
+      ArrayNode spans = covered.addObject().put("site", "here").putArray("late_records");
       if (ticks.getLast().earlierMillis() != 0) {
         lateRecords.forEach(
             time ->
@@ -137,9 +127,6 @@ class StandingQuestionTest {
                     .put("from", Timestamps.format(time))
                     .put("to", Timestamps.format(time + MINUTE)));
         lateRecords.clear();
-      }
-      if (oldSitesBatch != 0) {
-        covered.addObject().put("site", "old").put("sequence", oldSitesBatch);
       }
       return covered;
     }
@@ -718,74 +705,56 @@ class StandingQuestionTest {
   }
 
   @Test
-  void whatAnOldRootHasDroppedIsAskedForAgain() throws Exception {
-    pass(1);
-    long told = now;
-    pact.hasOldRoot = true;
-    pass(3);
-    pact.hasOldRoot = false;
-    pass(2);
+  void aPastTickThatKeepsThrowingHoldsUpNoOther() throws Exception {
+    pass(4);
+    long broken = now - 2 * MINUTE;
+    pact.whileAsked = () -> checkState(pact.asOfs.getLast() != broken);
+    pact.rowsAsOf.put(now, SCAN);
+    pact.lateRecords.add(broken);
+    passAndCatchUp(4);
 
-    assertThat(pact.ticks.getLast().earlierMillis()).isEqualTo(told);
+    assertThat(values("type")).containsExactly("rows");
   }
 
   @Test
-  void anOldRootHasTicksAskedAgainOnlyOnceSomethingIsStored() throws Exception {
-    pass(2);
-    pact.hasOldRoot = true;
-    passAndCatchUp(70);
-    pact.hasOldRoot = false;
-    passAndCatchUp(2);
-    assertThat(values("type")).isEmpty();
-    assertThat(pact.asOfs).hasSize(74);
-
-    restart();
-    pact.hasOldRoot = true;
-    pact.batch++;
-    pact.rowsAsOf.put(now - 50 * MINUTE, SCAN);
+  void ticksThatTheLastReleaseWasUnsureOfAreAskedAgain() throws Exception {
+    pass(3);
+    long unsure = now - MINUTE;
+    pact.rowsAsOf.put(unsure, SCAN);
+    List<ObjectNode> saved = new ArrayList<>();
+    services.records().forEach(stored -> saved.add(JSON.valueToTree(stored)));
+    saved.getFirst().withObject("/state/past").putArray("unsure").add(unsure);
+    saved.getFirst().withObject("/state/past").putObject("last_batches").put("old", 7);
+    question =
+        StandingQuestion.resume(
+            services, JSON.treeToValue(saved.getFirst(), StandingQuestion.Stored.class));
     passAndCatchUp(1);
-    assertThat(values("type")).containsOnlyOnce("rows");
-  }
 
-  @Test
-  void ticksAreAskedAgainOnceASiteThatTellsNothingHasStoredAnything() throws Exception {
-    pact.oldSitesBatch = 1;
-    pass(2);
-    catchUp();
-    pass(3);
-    restart();
-    pact.oldSitesBatch++;
-    pact.rowsAsOf.put(now - 2 * MINUTE, SCAN);
-    pass(1);
-    restart();
-    pass(1);
-    catchUp();
-    assertThat(values("type")).containsExactly("rows");
-
-    pact.asOfs.clear();
-    pass(70);
-    catchUp();
-    assertThat(pact.asOfs).hasSize(70).isSorted();
     assertThat(values("type")).containsExactly("rows");
   }
 
   @Test
-  void aBusySiteThatTellsNothingHoldsUpNoOtherNewsAndItsOwnIsReported() throws Exception {
-    for (int minute = 0; minute < 90; minute++) {
-      pact.oldSitesBatch++;
-      if (minute == 20) {
-        pact.rowsAsOf.put(now - 5 * MINUTE, SCAN);
-      } else if (minute == 50) {
-        pact.rowsAsOf.put(now, "['192.0.2.2', 5, 1]");
-        pact.lateRecords.add(now);
-      } else if (minute == 51) {
-        assertThat(values("type")).containsExactly("rows", "rows");
-      }
-      pass(1);
-      catchUp();
-    }
+  void aMadeUpTickForgetsNoRowThatAStalledOneFoundAfterItsTime() throws Exception {
+    pass(1);
+    pact.rows = SCAN;
+    pact.rowsAsOf.put(now + 2 * MINUTE, "");
+    pact.whileAsked = () -> now += 3 * MINUTE;
+    pass(1);
+    pact.whileAsked = () -> {};
+    catchUp();
 
-    assertThat(values("code")).filteredOn("skipped"::equals).hasSize(1);
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aRowThatGoesAndComesBackAmongMadeUpTicksIsNewsAgain() throws Exception {
+    pact.rows = SCAN;
+    pass(1);
+    pact.rowsAsOf.put(now + 2 * MINUTE, "");
+    now += 5 * MINUTE;
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows", "rows");
   }
 
   @Test
