@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.muster.client.lists.ListTable;
 
-/** SQL, the lists that it may read as tables, and the terms on which an answer is wanted. */
+/**
+ * SQL, the lists that it may read as tables, and the terms on which an answer is wanted.
+ *
+ * @param untilAsOf whether it reads no record that is dated after {@code asOf}
+ */
 public record Question(
     String sql,
     double minCoverage,
@@ -19,7 +23,8 @@ public record Question(
     List<String> requiredSites,
     Optional<Duration> maxLag,
     Map<String, ListTable> tables,
-    Addressees addressees) {
+    Addressees addressees,
+    boolean untilAsOf) {
   /** Makes a question without lists. */
   public Question(
       String sql,
@@ -28,7 +33,16 @@ public record Question(
       Optional<Instant> asOf,
       List<String> requiredSites,
       Optional<Duration> maxLag) {
-    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of(), new Addressees.All());
+    this(
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        Map.of(),
+        new Addressees.All(),
+        false);
   }
 
   /** Makes a question with the default terms. */
@@ -39,15 +53,17 @@ public record Question(
 
   public Question withSql(String newSql) {
     return new Question(
-        newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees);
+        newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
   }
 
   public Question withMinCoverage(double share) {
-    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables, addressees);
+    return new Question(
+        sql, share, deadline, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
   }
 
   public Question withDeadline(Duration limit) {
-    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables, addressees);
+    return new Question(
+        sql, minCoverage, limit, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
   }
 
   public Question withAsOf(Instant instant) {
@@ -59,7 +75,13 @@ public record Question(
         requiredSites,
         maxLag,
         tables,
-        addressees);
+        addressees,
+        untilAsOf);
+  }
+
+  public Question withUntilAsOf(boolean until) {
+    return new Question(
+        sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees, until);
   }
 
   public Question withTables(Map<String, ListTable> lists) {
@@ -71,14 +93,16 @@ public record Question(
         requiredSites,
         maxLag,
         ImmutableMap.copyOf(lists),
-        addressees);
+        addressees,
+        untilAsOf);
   }
 
   public Question addressedTo(Addressees others) {
-    return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others);
+    return new Question(
+        sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others, untilAsOf);
   }
 
-  /** That answer's question, as of the same instant, for the sites that it lacks. */
+  /** That answer's question, over the logs until the same instant, for the sites that it lacks. */
   public Question forThoseMissingFrom(Answer earlier) throws IOException {
     List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
     if (missing.isEmpty()) {
@@ -86,6 +110,7 @@ public record Question(
     }
     return withSql(earlier.sql())
         .withAsOf(Instant.parse(earlier.asOf()))
+        .withUntilAsOf(true)
         .addressedTo(Addressees.Sites.named(missing));
   }
 
@@ -98,6 +123,9 @@ public record Question(
             .put("deadline_ms", deadline.toMillis());
     requiredSites.forEach(body.putArray("require_sites")::add);
     asOf.ifPresent(instant -> body.put("as_of", instant.toString()));
+    if (untilAsOf) {
+      body.put("until_as_of", true);
+    }
     maxLag.ifPresent(lag -> body.put("max_lag_ms", lag.toMillis()));
     if (!tables.isEmpty()) {
       body.putPOJO("tables", tables);

@@ -1,12 +1,15 @@
 package org.muster.cli.asking;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.Answer;
+import org.muster.client.MusterClient;
 import org.muster.client.display.CoverageText;
 import org.muster.client.export.Export;
+import org.muster.core.schema.IpNetwork;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,9 +43,17 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Answer answer = peer.client().fetch(id);
+    MusterClient client = peer.client();
+    Answer answer = client.fetch(id);
+    List<IpNetwork> ownNetworks =
+        client
+            .get("/v1/networks")
+            .path("networks")
+            .valueStream()
+            .map(network -> IpNetwork.parse(network.asText()))
+            .toList();
     try {
-      format.write(answer, column, spec.commandLine().getOut());
+      format.write(answer, column, ownNetworks, spec.commandLine().getOut());
     } catch (IllegalArgumentException unfit) {
       throw new ParameterException(spec.commandLine(), unfit.getMessage(), unfit);
     }

@@ -66,7 +66,7 @@ public final class QueryCommand implements Callable<Integer> {
       names = "--missing-from",
       paramLabel = "<ID>",
       description =
-          "In place of SQL: ask that answer's question of the sites that it lacks, as of the same instant.")
+          "In place of SQL: ask that answer's question of the sites that it lacks, over their logs until the same instant.")
   private @Nullable String earlier;
 
   @Parameters(

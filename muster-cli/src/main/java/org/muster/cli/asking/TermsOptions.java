@@ -35,6 +35,13 @@ final class TermsOptions {
       description = "What now() means, such as 2027-01-04T13:00:00Z.")
   private @Nullable Instant asOf;
 
+  // Gives a past instant's rows again, however the logs have grown. It is off because --as-of alone
+  // only sets now(), and a question may look beyond that. Turn it on to follow up an earlier
+  // answer.
+  // See journal/repeating-an-instant.md.
+  @Option(names = "--until-as-of", description = "Read no record that is dated after --as-of.")
+  private boolean untilAsOf;
+
   @Option(
       names = "--require-sites",
       paramLabel = "<site>",
@@ -89,6 +96,7 @@ final class TermsOptions {
             Optional.ofNullable(asOf),
             requiredSites,
             Optional.ofNullable(maxLag))
+        .withUntilAsOf(untilAsOf)
         .addressedTo(addressees());
   }
 

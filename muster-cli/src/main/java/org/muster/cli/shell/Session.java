@@ -254,7 +254,7 @@ final class Session {
         text.write(Format.JSON.render(page.get()));
       }
     } else {
-      Export.CSV.write(answer, null, text);
+      Export.CSV.write(answer, null, List.of(), text);
     }
     DurableFiles.overwrite(file, text.toString());
     out.print("Saved " + file + ", which " + CoverageText.summary(last()));

@@ -2,8 +2,10 @@ package org.muster.client.export;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.schema.IpNetwork;
 
 /** The kinds of file that an answer can be exported as. */
 public enum Export {
@@ -35,16 +37,18 @@ public enum Export {
    *
    * @param column the column whose addresses go into a blocklist or a bundle. It may be null if the
    *     answer has just one column of addresses or networks
+   * @param ownNetworks the exporting site's, which a blocklist or a bundle never touches
    * @throws IllegalArgumentException before anything is written, if that column will not do
    */
-  public void write(Answer answer, @Nullable String column, Writer out) throws IOException {
+  public void write(Answer answer, @Nullable String column, List<IpNetwork> ownNetworks, Writer out)
+      throws IOException {
     if (answer.totalRows() > answer.rows().size()) {
       throw new IllegalArgumentException(
           "This is one page of several. `muster query --local --format csv` writes them all.");
     }
     switch (this) {
-      case BLOCKLIST -> writeBlocklist(Indicators.of(answer, column), out);
-      case STIX -> new StixBundle(Indicators.of(answer, column)).write(out);
+      case BLOCKLIST -> writeBlocklist(Indicators.of(answer, column, ownNetworks), out);
+      case STIX -> new StixBundle(Indicators.of(answer, column, ownNetworks)).write(out);
       case CSV -> SpreadsheetCsv.write(answer, out);
     }
     out.flush();

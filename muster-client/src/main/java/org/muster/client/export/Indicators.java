@@ -13,6 +13,7 @@ import org.muster.client.Answer;
 import org.muster.client.display.CoverageText;
 import org.muster.client.display.TextTable;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 
 /**
@@ -20,11 +21,14 @@ import org.muster.core.schema.IpNetwork;
  *
  * @param pseudonyms how many values were left out because they are pseudonyms of masked hosts. No
  *     real host has such an address, so it would mean nothing to a firewall
+ * @param own how many were left out because blocking them would block the exporting site's own
+ *     hosts
  */
-record Indicators(Answer answer, String column, SequencedSet<IpNetwork> networks, int pseudonyms) {
+record Indicators(
+    Answer answer, String column, SequencedSet<IpNetwork> networks, int pseudonyms, int own) {
   private static final Set<String> TYPES = Set.of("inet", "cidr");
 
-  static Indicators of(Answer answer, @Nullable String wanted) {
+  static Indicators of(Answer answer, @Nullable String wanted, List<IpNetwork> ownNetworks) {
     int column = choose(answer.columns(), wanted);
     SequencedSet<IpNetwork> networks = new LinkedHashSet<>();
     for (var row : answer.rows()) {
@@ -34,8 +38,19 @@ record Indicators(Answer answer, String column, SequencedSet<IpNetwork> networks
     }
     int all = networks.size();
     networks.removeIf(network -> Pseudonyms.RANGE.contains(network.address()));
+    int real = networks.size();
+    networks.removeIf(network -> ownNetworks.stream().anyMatch(own -> overlap(own, network)));
     return new Indicators(
-        answer, answer.columns().get(column).name(), networks, all - networks.size());
+        answer, answer.columns().get(column).name(), networks, all - real, real - networks.size());
+  }
+
+  /** Some firewalls take ::ffff:192.0.2.1 for 192.0.2.1. */
+  private static boolean overlap(IpNetwork own, IpNetwork listed) {
+    return holds(own, listed.address()) || holds(listed, own.address());
+  }
+
+  private static boolean holds(IpNetwork network, IpAddress address) {
+    return network.contains(address) || address.otherForm().filter(network::contains).isPresent();
   }
 
   /** Never guesses between two columns, since one of them may hold the victims. */
@@ -79,6 +94,9 @@ record Indicators(Answer answer, String column, SequencedSet<IpNetwork> networks
     sentences.add("As of %s. Covers %s.".formatted(answer.asOf(), coverage()));
     if (pseudonyms > 0) {
       sentences.add("Pseudonyms of masked hosts left out: %d.".formatted(pseudonyms));
+    }
+    if (own > 0) {
+      sentences.add("Entries that overlap this site's own networks left out: %d.".formatted(own));
     }
     answer.warnings().forEach(warning -> sentences.add("Warning: " + warning.message()));
     return sentences.stream().map(TextTable::harmless).toList();

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.zip.ZipEntry;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.muster.client.Answer;
 import org.muster.client.display.Format;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.testing.OutsideSamples;
 
 class ExportTest {
@@ -49,6 +51,21 @@ class ExportTest {
             """);
     assertThat(export(Export.BLOCKLIST, addresses(SOURCES), "net"))
         .endsWith("\n10.0.0.0/8\n2001:db8::/48\n192.0.2.9\n");
+  }
+
+  @Test
+  void nothingThatWouldBlockTheSitesOwnHostsIsListed() throws IOException {
+    Answer answer =
+        addresses(
+            """
+            [null, "198.51.100.9/32"], [null, "198.51.100.128/25"], [null, "198.51.0.0/16"],
+            [null, "0.0.0.0/0"], [null, "::ffff:198.51.100.9/128"], [null, "198.51.101.0/24"]""");
+    assertThat(export(Export.BLOCKLIST, answer, "net"))
+        .contains("own networks left out: 5.")
+        .endsWith("0.0.0.0/0\n198.51.101.0/24\n");
+    assertThat(export(Export.STIX, answer, "net"))
+        .contains("198.51.101.0/24")
+        .doesNotContain("198.51.100.", "198.51.0.0");
   }
 
   @Test
@@ -135,7 +152,7 @@ class ExportTest {
   private static String export(Export format, Answer answer, @Nullable String column)
       throws IOException {
     StringWriter file = new StringWriter();
-    format.write(answer, column, file);
+    format.write(answer, column, List.of(IpNetwork.parse("198.51.100.0/24")), file);
     return file.toString();
   }
 

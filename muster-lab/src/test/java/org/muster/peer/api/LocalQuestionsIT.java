@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +119,60 @@ class LocalQuestionsIT {
       assertThat(inOrder).isEqualTo(FLOWS);
       assertThat(statement.getWarnings().getMessage()).startsWith("local: the logs of site-0000");
     }
+  }
+
+  @Test
+  void untilAsOfLeavesOutLaterRecordsOnEveryPortAndAsOfAloneDoesNot() throws Exception {
+    String sql = "SELECT count(*) FROM flows WHERE bytes = 7";
+    Instant before = Instant.now().minus(Duration.ofDays(1));
+    PactSite site = pact.site(0);
+    for (Addressees whom : List.of(new Addressees.All(), new Addressees.Local())) {
+      Question question = Question.of(sql).withAsOf(before).addressedTo(whom);
+      assertThat(site.client().ask(question).rows()).hasToString("[[1]]");
+      Answer bounded = site.client().ask(question.withUntilAsOf(true));
+      assertThat(bounded.rows()).hasToString("[[0]]");
+      assertThat(bounded.warnings()).extracting(Answer.Warning::code).contains("until_as_of");
+    }
+    assertThat(muster("query", "--format=csv", "--as-of=" + before, "--until-as-of", sql).out())
+        .endsWith("\n0\n");
+    try (Connection connection = connect(site.token());
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET muster.as_of = '" + before + "'");
+      for (int expected : List.of(1, 0)) {
+        ResultSet rows = statement.executeQuery(sql);
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getInt(1)).isEqualTo(expected);
+        statement.execute("SET muster.until_as_of = on");
+      }
+    }
+  }
+
+  @Test
+  void noWayOfExportingListsTheSitesOwnHosts() throws Exception {
+    MusterClient client = pact.site(0).client();
+    String sql = "SELECT '10.0.9.1'::inet AS ip UNION ALL SELECT '203.0.113.9'::inet";
+    String id = client.ask(Question.of(sql)).id();
+    String local = askLocally(client, sql).json();
+
+    assertThat(
+            List.of(
+                muster("export", id).out(),
+                muster("export", "--format=stix", id).out(),
+                client.get("/v1/exports/" + id + "?format=stix").toString(),
+                client
+                    .call("POST", "/v1/exports?format=stix", BodyPublishers.ofString(local))
+                    .toString()))
+        .allSatisfy(
+            file ->
+                assertThat(file)
+                    .contains("203.0.113.9", "own networks left out: 1")
+                    .doesNotContain("'10.0.9.1'\"", "\n10.0.9.1\n", "= '10.0.9.1'"));
+  }
+
+  private static Launcher.Result muster(String... words) throws Exception {
+    List<Object> all = new ArrayList<>(List.of(words));
+    all.addAll(1, List.of("--url", pact.site(0).url(), "--token", pact.site(0).token()));
+    return Launcher.muster(all.toArray());
   }
 
   @Test

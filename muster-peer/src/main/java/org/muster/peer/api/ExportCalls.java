@@ -3,12 +3,14 @@ package org.muster.peer.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.export.Export;
+import org.muster.core.schema.IpNetwork;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
@@ -54,9 +57,23 @@ public final class ExportCalls {
 
   private record File(String name, ByteString content) {}
 
-  private ExportCalls() {}
+  private final List<IpNetwork> ownNetworks;
 
-  public static void addTo(Routes routes, Questions questions, Executor threads) {
+  public ExportCalls(List<IpNetwork> ownNetworks) {
+    this.ownNetworks = ownNetworks;
+  }
+
+  public void addTo(Routes routes, Questions questions, Executor threads) {
+    // `muster export` writes its files itself, and must leave these out too.
+    routes.add(
+        "GET /v1/networks",
+        Right.ASK,
+        call ->
+            call.exchange()
+                .reply(
+                    Replies.JSON
+                        .createObjectNode()
+                        .putPOJO("networks", Lists.transform(ownNetworks, IpNetwork::toString))));
     routes.add(
         "GET /v1/exports/{id}",
         Right.ASK,
@@ -82,7 +99,7 @@ public final class ExportCalls {
     }
   }
 
-  private static void export(Call call, Source source) throws HttpException {
+  private void export(Call call, Source source) throws HttpException {
     Exchange exchange = call.exchange();
     Export format =
         Enums.getIfPresent(
@@ -96,7 +113,7 @@ public final class ExportCalls {
         file -> exchange.replyWithFile(file.name, format.mediaType(), file.content));
   }
 
-  private static File fileOf(ByteString json, Export format, @Nullable String column) {
+  private File fileOf(ByteString json, Export format, @Nullable String column) {
     try {
       return write(json, format, column);
     } catch (HttpException error) {
@@ -104,8 +121,7 @@ public final class ExportCalls {
     }
   }
 
-  private static File write(ByteString json, Export format, @Nullable String column)
-      throws HttpException {
+  private File write(ByteString json, Export format, @Nullable String column) throws HttpException {
     try {
       checkSize(json.size());
       long bytes = ReadingRoom.bytesOfTree(json);
@@ -117,7 +133,11 @@ public final class ExportCalls {
           () -> {
             Answer answer = Answer.parse(json.toStringUtf8());
             BoundedFile file = new BoundedFile();
-            format.write(answer, column, new BufferedWriter(new OutputStreamWriter(file, UTF_8)));
+            format.write(
+                answer,
+                column,
+                ownNetworks,
+                new BufferedWriter(new OutputStreamWriter(file, UTF_8)));
             return new File(format.fileName(answer), file.bytes.toByteString());
           });
     } catch (TooLarge _) {

@@ -35,6 +35,7 @@ public final class QuestionReader {
           "min_coverage",
           "deadline_ms",
           "as_of",
+          "until_as_of",
           "require_sites",
           "max_lag_ms",
           "tables",
@@ -167,13 +168,17 @@ public final class QuestionReader {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
     String sql = body.path("sql").asText();
-    return new Question(
-        analyst,
-        body.hasNonNull("parameters") ? QuestionParameters.bind(sql, body.path("parameters")) : sql,
-        asOfMillis(),
-        audience().address(terms.build()),
-        lists,
-        isLocal());
+    Question question =
+        new Question(
+            analyst,
+            body.hasNonNull("parameters")
+                ? QuestionParameters.bind(sql, body.path("parameters"))
+                : sql,
+            asOfMillis(),
+            audience().address(terms.build()),
+            lists,
+            isOn("local"));
+    return isOn("until_as_of") ? question.untilAsOf() : question;
   }
 
   private Audience audience() throws HttpException {
@@ -189,7 +194,7 @@ public final class QuestionReader {
       throw invalid("sites must be an object with any of names, kinds and regions.");
     }
     Audience audience = Audience.of(addressed("names"), addressed("kinds"), addressed("regions"));
-    if (isLocal() && !audience.isAll()) {
+    if (isOn("local") && !audience.isAll()) {
       throw invalid("A local question is for this site alone, so it cannot have sites.");
     }
     return audience;
@@ -208,11 +213,11 @@ public final class QuestionReader {
     return value.isArray() && value.valueStream().allMatch(JsonNode::isTextual);
   }
 
-  private boolean isLocal() throws HttpException {
-    if (body.hasNonNull("local") && !body.path("local").isBoolean()) {
-      throw invalid("local must be true or false.");
+  private boolean isOn(String field) throws HttpException {
+    if (body.hasNonNull(field) && !body.path(field).isBoolean()) {
+      throw invalid(field + " must be true or false.");
     }
-    return body.path("local").asBoolean();
+    return body.path(field).asBoolean();
   }
 
   private double minCoverage() throws HttpException {

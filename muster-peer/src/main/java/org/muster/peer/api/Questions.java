@@ -18,6 +18,8 @@ import org.muster.core.query.Warnings;
 import org.muster.core.transport.Messages;
 import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.syntax.Lexeme;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
@@ -27,10 +29,10 @@ public interface Questions {
   long MAX_DEADLINE_MILLIS = 600_000;
 
   /**
-   * What sets a standing question's tick apart from other questions.
+   * How a question relates to earlier times.
    *
-   * @param earlierMillis see {@code Query.earlier_tick_millis}
-   * @param isPast whether it is asked after its time, and so must not read later records
+   * @param earlierMillis for a standing question's tick; see {@code Query.earlier_tick_millis}
+   * @param isPast whether it repeats an earlier instant, and so reads no record that is dated later
    */
   record Tick(long earlierMillis, boolean isPast) {
     static final Tick NONE = new Tick(0, false);
@@ -38,6 +40,10 @@ public interface Questions {
         Warnings.of(
             "past_tick",
             "This is a standing question's tick that was asked after its time. It read no record that is dated after its as_of.");
+    private static final Warning UNTIL_AS_OF =
+        Warnings.of(
+            "until_as_of",
+            "This question repeats an earlier instant. It read no record that is dated after its as_of.");
   }
 
   /**
@@ -107,9 +113,24 @@ public interface Questions {
       return new Question(analyst, sql, asOfMillis, others, lists, isLocal, warnings, tick);
     }
 
+    /** The same question as a standing question's tick. */
     public Question as(Tick other) {
-      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other)
+      return with(new Tick(other.earlierMillis(), other.isPast() || tick.isPast()))
           .warning(other.isPast() ? List.of(Tick.PAST) : List.of());
+    }
+
+    /** The same question, but one that reads no record that is dated after its {@code as_of}. */
+    public Question untilAsOf() {
+      return with(new Tick(tick.earlierMillis(), true)).warning(List.of(Tick.UNTIL_AS_OF));
+    }
+
+    private Question with(Tick other) {
+      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other);
+    }
+
+    /** All that planning needs besides the SQL, for the pact and for this site's logs alike. */
+    public Attachments attachments(NetworkDirectory networks) {
+      return new Attachments(lists, networks, tick.isPast());
     }
 
     public Question reading(AnswerTable table) {

@@ -108,7 +108,7 @@ final class ClientServices {
         resources.pauseDetector::presumedWaitMillis);
     ListCalls.addTo(routes, large);
     ContextCalls.addTo(routes, parts.networks(), large);
-    ExportCalls.addTo(routes, logged, resources.exportThreads);
+    new ExportCalls(configuration.ownNetworks()).addTo(routes, logged, resources.exportThreads);
     standing =
         keepQuestions(
             new StandingPact(

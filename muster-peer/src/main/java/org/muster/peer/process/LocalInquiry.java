@@ -103,7 +103,7 @@ final class LocalInquiry implements Lanes.Work {
   @Override
   public void run() {
     try {
-      Attachments attachments = new Attachments(question.lists(), site.networks());
+      Attachments attachments = question.attachments(site.networks());
       Plan plan =
           site.resources()
               .planner

@@ -183,6 +183,9 @@ final class PactQuestions {
             settings.terms(),
             lists,
             settings.isLocal());
+    if (settings.isUntilAsOf()) {
+      question = question.untilAsOf();
+    }
     return switch (await(questions.ask(question.readAfter(spent.elapsed())))) {
       case Verdict.Answered(ByteString json) -> {
         PackedRows rows = parse(json);

@@ -52,6 +52,7 @@ public final class Settings {
   private static final String REQUIRE_SITES = "muster.require_sites";
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
+  private static final String UNTIL_AS_OF = "muster.until_as_of";
   private static final String LOCAL = "muster.local";
   private static final String SITES = "muster.sites";
   private static final String KINDS = "muster.kinds";
@@ -65,6 +66,7 @@ public final class Settings {
           .put(REQUIRE_SITES, "")
           .put(MAX_LAG, "")
           .put(AS_OF, "")
+          .put(UNTIL_AS_OF, "off")
           .put(LOCAL, "off")
           .put(SITES, "")
           .put(KINDS, "")
@@ -229,6 +231,10 @@ public final class Settings {
     return isOn(show(LOCAL));
   }
 
+  boolean isUntilAsOf() throws SqlError {
+    return isOn(show(UNTIL_AS_OF));
+  }
+
   long asOfMillis() throws SqlError {
     return show(AS_OF).isEmpty() ? System.currentTimeMillis() : Timestamps.parse(show(AS_OF));
   }
@@ -252,7 +258,7 @@ public final class Settings {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
-      } else if (key.equals(LOCAL)) {
+      } else if (key.equals(LOCAL) || key.equals(UNTIL_AS_OF)) {
         isOn(value);
       } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
         millis(value);
