@@ -96,7 +96,8 @@ public final class StandingCommand {
     listing.print(
         spec,
         peer.client().get(PATH).path("standing_questions"),
-        List.of("name", "analyst", "state", "every", "last asked", "expires", "problem"),
+        List.of(
+            "name", "analyst", "state", "every", "last asked", "expires", "problem", "warnings"),
         status ->
             List.of(
                 status.path("name").asText(),
@@ -105,13 +106,12 @@ public final class StandingCommand {
                 interval(status),
                 status.at("/last_tick/as_of").asText(),
                 status.path("expires_at").asText(),
-                problems(status)));
+                joined(Stream.of(status.path("problem"), status.path("webhook_problem"))),
+                joined(status.at("/last_tick/warnings").findValues("message").stream())));
   }
 
-  private static String problems(JsonNode status) {
-    return Stream.concat(
-            Stream.of(status.path("problem"), status.path("webhook_problem")),
-            status.at("/last_tick/warnings").findValues("message").stream())
+  private static String joined(Stream<JsonNode> sentences) {
+    return sentences
         .filter(JsonNode::isTextual)
         .map(JsonNode::asText)
         .collect(Collectors.joining(" "));

@@ -224,6 +224,25 @@ class MishapsIT {
   }
 
   @Test
+  void signingOutClearsATabThatWasAtAnotherPage() {
+    browser.click("#whom option[value=local]");
+    browser.ask(NUMBERS);
+    browser.see("#verdict", "30 rows");
+    browser.open("about:blank");
+    browser.inAnotherTab(
+        () -> {
+          browser.signIn(pact.site(0));
+          browser.click("#sign-out");
+          browser.see("#sign-in", "Use a token");
+        });
+
+    browser.back();
+
+    browser.see("#sign-in", "Use a token");
+    assertThat(browser.run("return sessionStorage.length")).isEqualTo(0L);
+  }
+
+  @Test
   void anotherTokenFindsNoneOfTheFormersWork() throws Exception {
     browser.click("#whom option[value=local]");
     browser.ask(NUMBERS);

@@ -100,6 +100,68 @@ class SavedWorkIT {
         .contains("Saved again", "192.0.2.9", "require_sites");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'sites': {'names': ['site-0000']}", "'local': true"})
+  void otherSqlUnderTheSameNameKeepsTheAddresseesWithTheList(String addressees) throws IOException {
+    JsonNode before = saveWithAList(addressees);
+    browser.clearEditor();
+    browser.type("SELECT count(*) FROM indicators");
+    browser.click("#save");
+    browser.fill("#saved-name", "kept");
+    browser.see("#dialog", "It keeps that one's");
+    confirm();
+
+    JsonNode after = call("GET", "saved", "").get("question");
+    assertThat(after.get("sql").asText()).contains("count");
+    for (String field : List.of("sites", "local", "tables")) {
+      assertThat(after.get(field)).isEqualTo(before.get(field));
+    }
+  }
+
+  @Test
+  void anUnseenListGoesToNoSiteThatItWasNotSavedFor() throws IOException {
+    JsonNode before = saveWithAList("'sites': {'names': ['site-0000']}");
+    browser.clearEditor();
+    browser.type("SELECT count(*) FROM indicators");
+    browser.click("#whom option[value=some]");
+    browser.fill("#site-names", "site-0000, site-0001");
+    browser.click("#save");
+    browser.fill("#saved-name", "kept");
+    confirm();
+
+    assertThat(call("GET", "saved", "").at("/question/sites")).isEqualTo(before.get("sites"));
+  }
+
+  private JsonNode saveWithAList(String addressees) throws IOException {
+    call(
+        "PUT",
+        "saved",
+        """
+        {'question': {'sql': 'SELECT ip FROM indicators', %s,
+          'tables': {'indicators': {'columns': [{'name': 'ip', 'type': 'inet'}], 'rows': [['192.0.2.9']]}}}}"""
+            .formatted(addressees));
+    return call("GET", "saved", "").get("question");
+  }
+
+  @Test
+  void aWatchShowsItsWarnings() {
+    browser.clearEditor();
+    browser.type("SELECT count(*) FROM firewall WHERE action = 'blocked'");
+    browser.click("#watch");
+    browser.fill("#saved-name", "kept");
+    confirm();
+
+    Browser.eventually(
+        () -> {
+          browser.click("#tab-standing");
+          assertThat(browser.text("#library-items .state.warned")).contains("warning");
+        });
+    browser.click("#library-items", "kept");
+    browser.see("#dialog .warning", "Warning:");
+    assertThat(browser.text("#dialog article")).contains("'blocked'");
+    assertThat(browser.text("#dialog")).containsSubsequence("'blocked'", "Reports, newest first");
+  }
+
   @Test
   void aSavedCoverageAndDeadlineOutlastAReload() throws IOException {
     JsonNode before =

@@ -11,6 +11,7 @@ import { answerId, get, token } from "./api.js";
 import { byId, element, emit } from "./dom.js";
 import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
+import { announceSignOut, beginSession, followSignOuts } from "./kept.js";
 import { firstRecipe, loadCookbook } from "./library/cookbook.js";
 import { startSaving } from "./library/saved.js";
 import { startLibrary } from "./library/sidebar.js";
@@ -23,6 +24,7 @@ import { learnSchema } from "./question/sql.js";
 import { startTimePicker } from "./question/time-picker.js";
 
 async function enter() {
+  if (token.get()) beginSession();
   try {
     const [{ members }, schema] = await Promise.all([get("/v1/members"), get("/v1/tables"), loadCookbook()]);
     learnMembers(members);
@@ -86,20 +88,21 @@ byId("sign-in").onsubmit = (event) => {
   enter();
 };
 
-function signOut() {
-  token.forget();
+/** Loading the page afresh erases the work, even what a call that was under way has kept meanwhile. */
+function leave() {
   document.body.hidden = true;
   history.replaceState(null, "", "/");
   location.reload();
 }
 
-const otherTabs = new BroadcastChannel("sign-out");
-otherTabs.onmessage = signOut;
+followSignOuts(leave);
 byId("sign-out").onclick = () => {
-  otherTabs.postMessage(null);
-  signOut();
+  token.forget();
+  announceSignOut();
+  leave();
 };
 // The browser may bring a page back just as it was left, after its analyst has signed out.
+addEventListener("pagehide", () => (document.body.hidden = true));
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 byId("open").onsubmit = (event) => {
   event.preventDefault();

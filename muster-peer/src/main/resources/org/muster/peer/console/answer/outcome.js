@@ -133,7 +133,7 @@ function showCoverage(answer, timing) {
 const someOf = (words) => words.slice(0, 8).join(", ") + (words.length > 8 ? " and more" : "");
 
 /** @param {{message: string}} warning */
-const warningLine = ({ message }) => paragraph("warning", element("b", {}, "Warning: "), message);
+export const warningLine = ({ message }) => paragraph("warning", element("b", {}, "Warning: "), message);
 
 /**
  * @param {{sql: string, as_of: string, rows: unknown[], total_rows: number, next_page?: string,

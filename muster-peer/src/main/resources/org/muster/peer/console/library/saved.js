@@ -4,8 +4,9 @@ import { get, getIfAny, savedQuestionPath, send } from "../api.js";
 import { button, byId, element, emit, paragraph } from "../dom.js";
 import { time } from "../format.js";
 import { savedLink } from "../navigation.js";
+import { confinedTo } from "../question/addressees.js";
 import { bodyOf, markSaved, readForm } from "../question/form.js";
-import { keepLists } from "../question/lists.js";
+import { keepLists, listsNamedIn } from "../question/lists.js";
 import { dialogForm, field, showDialog } from "../widgets.js";
 import { contains, item } from "./item.js";
 
@@ -59,7 +60,10 @@ export function savingFields(question) {
       const path = savedQuestionPath(name.value.trim());
       const earlier = await getIfAny(path);
       const lists = { ...keepLists(earlier?.question.tables ?? {}), ...question.lists };
-      const body = bodyOf({ ...question, ...termsToKeep(question, earlier), lists });
+      const whole = { ...question, ...termsToKeep(question, earlier), lists };
+      // A list that the analyst has not attached goes to no site that it was not saved for.
+      const takesOverAList = Object.keys(listsNamedIn(question.sql, lists)).some((list) => !question.lists?.[list]);
+      const body = bodyOf(takesOverAList ? confinedTo(whole, earlier.question) : whole);
       const saved = await send("PUT", path, { description: description.value, question: body });
       markSaved({ name: saved.name, sql: question.sql });
       return saved.name;
@@ -70,8 +74,9 @@ export function savingFields(question) {
 /** Returns the terms of a saved question that the analyst has neither been shown nor chosen anew. */
 function termsToKeep(question, earlier) {
   if (!earlier || earlier.name === question.origin?.name) return {};
+  const guards = question.local || question.sites ? GUARDS : { ...GUARDS, sites: undefined, local: undefined };
   const isUnseen = ([term, value]) =>
-    term in GUARDS && value !== null && value !== GUARDS[term] && question[term] === GUARDS[term];
+    term in guards && value !== null && value !== false && value !== guards[term] && question[term] === guards[term];
   return Object.fromEntries(Object.entries(earlier.question).filter(isUnseen));
 }
 

@@ -1,5 +1,6 @@
 // Standing questions: saved questions that the peer asks at an interval, reporting what changes.
 
+import { warningLine } from "../answer/outcome.js";
 import { table } from "../answer/table.js";
 import { get, getIfAny, send } from "../api.js";
 import { button, byId, element, emit, paragraph, select } from "../dom.js";
@@ -124,7 +125,10 @@ export async function standingItems(search) {
   return standing_questions
     .filter(({ name, analyst }) => contains(search, name, analyst))
     .map((status) => {
-      const state = element("span", { className: `state ${status.state}` }, status.state);
+      const warnings = warningsOf(status);
+      const label = status.state + (warnings.length ? `, with ${plural(warnings.length, "warning")}` : "");
+      const isWarned = warnings.length > 0 && status.state === "answering";
+      const state = element("span", { className: `state ${isWarned ? "warned" : status.state}` }, label);
       const problem = status.problem ?? status.webhook_problem;
       return item(
         { onclick: () => openDetails(status.name) },
@@ -132,9 +136,13 @@ export async function standingItems(search) {
         element("span", {}, state, ` · every ${pace(status)}`),
         lastResult(status),
         problem && element("span", { className: "problem" }, problem),
+        ...warnings.map(({ message }) => element("span", { className: "excerpt", title: message }, message)),
       );
     });
 }
+
+/** @param {{last_tick?: {warnings?: {message: string}[]}}} status */
+const warningsOf = ({ last_tick }) => last_tick?.warnings ?? [];
 
 /** Returns the interval at which the question is really asked, to the second or, if it is long, to the minute. */
 function pace({ paced_every_ms }) {
@@ -168,6 +176,7 @@ async function details(name) {
       `It expires at ${time(status.expires_at)}.`,
     ),
     result,
+    ...warningsOf(status).map(warningLine),
     status.webhook ? paragraph("", `Reports go to ${status.webhook}. Not yet delivered: ${status.undelivered}.`) : "",
     ...[status.problem, status.webhook_problem].filter(Boolean).map((problem) => paragraph("problem", problem)),
     element(
@@ -188,7 +197,7 @@ function confirmStopping(name) {
   showDialog(`Stop watching “${name}”?`, dialogForm("Stop watching", stop, consequence));
 }
 
-function report(name, { at, text, answer, columns, appeared = [], changed = [] }) {
+function report(name, { at, text, answer, columns, appeared = [], changed = [], warnings = [] }) {
   const rows = [...appeared, ...changed].slice(0, ROWS_IN_EVENT);
   return element(
     "article",
@@ -200,6 +209,7 @@ function report(name, { at, text, answer, columns, appeared = [], changed = [] }
       answer ? element("a", { href: answerLink(answer, name), onclick: closeDialog }, "Open the answer") : "",
     ),
     paragraph("", text),
+    ...warnings.map(warningLine),
     rows.length ? table(columns, rows) : "",
   );
 }

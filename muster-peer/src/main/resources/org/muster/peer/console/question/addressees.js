@@ -27,6 +27,27 @@ export function setAddressees({ local, sites }) {
   showFields();
 }
 
+/**
+ * Returns the question, addressed only to those whom the others name too. Our own logs are narrower than any sites.
+ * It throws, with a sentence for the analyst, if that leaves nobody.
+ *
+ * @template {Addressees & {require_sites?: unknown}} Q
+ * @param {Q} question
+ * @param {Addressees} others
+ * @returns {Q}
+ */
+export function confinedTo(question, others) {
+  if (question.local) return question;
+  if (others.local) return { ...question, local: true, sites: undefined, require_sites: undefined };
+  const lists = LISTS.flatMap(([list]) => {
+    const [own, theirs] = [question.sites?.[list], others.sites?.[list]];
+    const common = own && theirs ? own.filter((word) => theirs.includes(word)) : (own ?? theirs);
+    if (common?.length === 0) throw new Error("That question and the form's choice of sites have no site in common.");
+    return common ? [[list, common]] : [];
+  });
+  return { ...question, sites: lists.length ? Object.fromEntries(lists) : undefined };
+}
+
 export function showFields() {
   input("some-sites").hidden = input("whom").value !== "some";
 }

@@ -8,10 +8,10 @@ import { share } from "../format.js";
 import { keep, kept } from "../kept.js";
 import { addEntry, amendEntry, enterAnswer, entry, fragment } from "../navigation.js";
 import { showDialog } from "../widgets.js";
-import { currentAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
+import { confinedTo, currentAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { bodyOf, fillForm, readForm } from "./form.js";
-import { keepLists, listsNamedIn, listsReadBy } from "./lists.js";
+import { attachedLists, keepLists, listsNamedIn, listsReadBy } from "./lists.js";
 import { withParameters } from "./parameters.js";
 
 /** @typedef {import("./form.js").Question} Question */
@@ -23,6 +23,9 @@ const PATIENCE_MILLIS = 15_000;
 const FIRST_REPLY_MILLIS = 2000;
 
 const FIRST_ROWS_PIXELS = 160;
+
+/** Takes a fixed instant off a question. */
+const PRESENT = { as_of: undefined, until_as_of: undefined };
 
 /** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
 let newest = new AbortController();
@@ -64,11 +67,11 @@ export function startAsking() {
   on("follow-up", (changes) => followUp({ ...shown.question, origin: undefined, ...changes }, sameInstant()));
   on("ask-missing", askMissing);
   on("ask-over", (sql) => {
-    const question = { ...readForm(), sql, as_of: undefined };
+    const question = { ...readForm(), sql, ...PRESENT };
     if (shown?.question.sql === editor.text()) followUp(question);
     else if (byId("question").reportValidity()) withParameters(question, askDraft);
   });
-  on("search-pact", (sql) => askPact({ ...readForm(), sql, local: undefined, as_of: undefined, origin: undefined }));
+  on("search-pact", (sql) => askPact({ ...readForm(), sql, local: undefined, ...PRESENT, origin: undefined }));
   on("new-question", (sql) => {
     supersede();
     hideOutcome();
@@ -81,14 +84,14 @@ export function startAsking() {
 
 const keepDraft = () => void (isOpening || amendEntry({ draft: readForm() }));
 
-/** With this, "the last hour" is the answer's hour, so a record at its very start is found again. */
-const sameInstant = () => ({ as_of: shown.answer.as_of });
+/** With this, "the last hour" is the answer's hour: it has a record at its very start, and none from after its end. */
+const sameInstant = () => ({ as_of: shown.answer.as_of, until_as_of: true });
 
 function askMissing() {
   const { answer, question } = shown;
   const names = answer.manifest.missing.map(({ site }) => site);
   const require_sites = question.require_sites?.filter((site) => names.includes(site));
-  followUp({ ...question, as_of: answer.as_of, sites: { names }, require_sites, origin: undefined });
+  followUp({ ...question, sites: { names }, require_sites, origin: undefined }, sameInstant());
 }
 
 /**
@@ -106,11 +109,27 @@ async function followUp(question, once = {}) {
     const lacking = Object.keys(lists).filter((name) => !lists[name]);
     if (lacking.length)
       throw new Error(`This browser lacks the list ${lacking.join(", ")} that the answer read. Attach the same file.`);
-    if (from === shown) askPact({ ...question, lists, ...typed }, once);
+    if (from === shown) askPact(asTheFormAllows({ ...question, lists }), once);
   } catch (error) {
-    showDialog("Nothing was asked", paragraph("problem", error.message));
+    showNothingAsked(error);
   }
 }
+
+/**
+ * A question that is made from an earlier one goes to no site, and takes no list, that the form has since left out.
+ *
+ * @param {Question} question
+ * @returns {Question}
+ */
+function asTheFormAllows(question) {
+  const attached = Object.values(attachedLists());
+  const removed = Object.entries(question.lists ?? {}).find(([, key]) => !attached.includes(key));
+  if (removed) throw new Error(`The list ${removed[0]} has been removed or replaced. Attach it again, or press Ask.`);
+  return confinedTo({ ...question, ...typed }, currentAddressees());
+}
+
+/** @param {Error} error */
+const showNothingAsked = (error) => showDialog("Nothing was asked", paragraph("problem", error.message));
 
 /** Shows what the page's address names: an answer, a saved question or a draft. It never asks the pact. */
 export async function followLocation() {
@@ -257,9 +276,13 @@ function reveal() {
 function showFailure(error, question, once) {
   if (error.details?.code === "refused") {
     fillMapWithAllBut(error.details.missing);
-    showRefusal(error.details, (percent) =>
-      askPact({ ...question, ...typed }, { ...once, min_coverage: percent / 100 }, editor.text() === question.sql),
-    );
+    showRefusal(error.details, (percent) => {
+      try {
+        askPact(asTheFormAllows(question), { ...once, min_coverage: percent / 100 }, editor.text() === question.sql);
+      } catch (obstacle) {
+        showNothingAsked(obstacle);
+      }
+    });
   } else if (error.details?.code === "too_expensive") {
     const estimates = button("Show the estimates", explain, { id: "show-estimates" });
     showVerdict("failed", "Too expensive: the pact was not asked", paragraph("", error.message), estimates);

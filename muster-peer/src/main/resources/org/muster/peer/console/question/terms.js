@@ -38,7 +38,7 @@ export function setTerms({ min_coverage, deadline_ms, local, sites, ...rest }) {
 function setOthers(terms) {
   others = terms;
   const chips = Object.entries(terms).map(([name, value]) =>
-    chip(`With ${name}`, JSON.stringify(value), () => {
+    chip(name === "as_of" ? `With as_of ${value}` : `With ${name}`, JSON.stringify(value), () => {
       setOthers(Object.fromEntries(Object.entries(terms).filter(([other]) => other !== name)));
       emit("edited");
     }),

@@ -1,0 +1,160 @@
+package org.muster.peer.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.client.Addressees;
+import org.muster.client.Answer;
+import org.muster.client.Question;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.RunningPact;
+
+/** A follow-up reads the time that its answer states, and goes no further than the form allows. */
+class FollowUpsIT {
+  private static final String LATELY = "ts >= now() - INTERVAL '15 minutes'";
+
+  @RegisterExtension static final RunningPact pact = new RunningPact(PactDesign.of(6));
+  @RegisterExtension static final SignedIn console = new SignedIn(pact);
+
+  private final Browser browser = console.browser();
+
+  @Test
+  void theMissingSitesAreAskedAboutTheAnswersTimeAndTheNextQuestionAboutNow() throws IOException {
+    storeFlow(2, "198.51.100.1", Instant.now());
+    String sql = "SELECT count(*) FROM flows WHERE dst_ip = '198.51.100.1' AND " + LATELY;
+    pact.site(2).process().pause();
+    browser.fill("#deadline", "4");
+    browser.fill("#coverage", "50");
+    browser.ask(sql);
+    browser.see("#verdict", "Covers 5 of 6");
+    resume(2);
+    storeFlow(2, "198.51.100.1", Instant.now());
+
+    browser.click("#ask-missing");
+    browser.see("#verdict", "Covers 1 of 1");
+    assertThat(shown().rows()).hasToString("[[1]]");
+
+    browser.click("#whom option[value=all]");
+    browser.click("#ask");
+    browser.see("#verdict", "Covers 6 of 6");
+    assertThat(shown().rows()).hasToString("[[2]]");
+  }
+
+  @Test
+  void aPivotCountsNoRecordThatIsLaterThanItsAnswer() throws IOException {
+    storeFlow(1, "198.51.100.2", Instant.now());
+    browser.ask("SELECT dst_ip FROM flows WHERE dst_ip = '198.51.100.2' AND " + LATELY);
+    browser.see("#verdict", "1 row");
+    storeFlow(1, "198.51.100.2", Instant.now());
+
+    pivot("198.51.100.2");
+
+    browser.see("#view thead", "first_seen");
+    assertThat(shown().rows().getFirst().getLast().asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aPivotOfALocalAnswerCountsNoLaterRecordEither() throws IOException {
+    storeFlow(0, "198.51.100.3", Instant.now());
+    browser.click("#whom option[value=local]");
+    browser.ask("SELECT dst_ip FROM flows WHERE dst_ip = '198.51.100.3' AND " + LATELY);
+    browser.see("#verdict", "1 row");
+    storeFlow(0, "198.51.100.3", Instant.now());
+
+    pivot("198.51.100.3");
+
+    browser.see("#view thead", "first_seen");
+    assertThat(browser.text("#view tbody td:last-child")).isEqualTo("1");
+  }
+
+  @Test
+  void aDragStaysAtHomeOnceOurOwnLogsAreChosen() throws IOException {
+    for (int minutes = 1; minutes < 15; minutes++) {
+      storeFlow(0, "198.51.100.4", Instant.now().minus(Duration.ofMinutes(minutes)));
+    }
+    browser.ask(
+        "SELECT time_bucket(INTERVAL '1 minute', ts) AS bucket, count(*) AS flows FROM flows WHERE %s GROUP BY 1 ORDER BY 1"
+            .formatted(LATELY));
+    browser.see("#verdict", "Covers 6 of 6");
+    browser.click("#whom option[value=local]");
+
+    browser.drag("#view canvas", 0.4, 0.8);
+
+    browser.see("#verdict", "Our own logs");
+  }
+
+  @Test
+  void aPivotGoesOnlyToTheSitesThatBothItsAnswerAndTheFormName() throws IOException {
+    storeFlow(1, "198.51.100.5", Instant.now());
+    browser.click("#whom option[value=some]");
+    browser.fill("#site-names", "site-0001, site-0003");
+    browser.ask("SELECT dst_ip FROM flows WHERE dst_ip = '198.51.100.5'");
+    browser.see("#verdict", "Covers 2 of 2");
+
+    browser.fill("#site-names", "site-0004");
+    pivot("198.51.100.5");
+    browser.see("#dialog", "no site in common");
+    browser.click("#dialog", "Close");
+
+    browser.fill("#site-names", "site-0001, site-0004");
+    pivot("198.51.100.5");
+    browser.see("#view thead", "first_seen");
+    assertThat(shown().manifest().covered())
+        .extracting(Answer.Covered::site)
+        .containsExactly("site-0001");
+  }
+
+  @Test
+  void askingAgainKeepsToTheFormsSitesAndLists() throws IOException {
+    pact.site(2).process().pause();
+    browser.fill("#deadline", "3");
+    browser.attach("192.0.2.77");
+    browser.see("#verdict", "Refused");
+    browser.click("#lists .chip button");
+    browser.click("#ask-again");
+    browser.see("#dialog", "list indicators has been removed");
+    browser.click("#dialog", "Close");
+    assertThat(browser.count("#lists .chip")).isZero();
+
+    browser.ask("SELECT count(*) FROM firewall");
+    browser.see("#verdict", "Asking");
+    browser.see("#verdict", "Refused");
+    resume(2);
+    browser.click("#whom option[value=local]");
+    browser.click("#ask-again");
+    browser.see("#verdict", "Our own logs");
+  }
+
+  private void pivot(String address) {
+    browser.click("#view tbody", address);
+    browser.click("#menu .menu-item");
+  }
+
+  private Answer shown() throws IOException {
+    return pact.site(0).client().fetch(browser.text("#answer-link"));
+  }
+
+  private static void resume(int site) throws IOException {
+    pact.site(site).process().resume();
+    Question probe =
+        Question.of("SELECT count(*) FROM flows")
+            .addressedTo(Addressees.Sites.named(List.of(pact.site(site).site())));
+    Browser.eventually(() -> pact.site(0).client().ask(probe));
+  }
+
+  private static void storeFlow(int site, String destination, Instant time) throws IOException {
+    String csv =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n%s,192.0.2.1,%s,6,1,60\n"
+            .formatted(time, destination);
+    pact.site(site)
+        .client()
+        .ingest("flows", BodyPublishers.ofString(csv), UUID.randomUUID().toString());
+  }
+}
