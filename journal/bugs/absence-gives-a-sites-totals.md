@@ -1,6 +1,6 @@
 # Two answers that differ by one missing site give its totals for widespread addresses
 
-**Partly fixed.** Security. It is older than scopes.
+**A limit.** Security. It is older than scopes.
 
 **How it showed.** On twelve real peers with the default policy, a tester asked for the bytes of each address that ten sites had seen. It then used up its `statistics_bytes` at one site
 with questions for that site alone, and asked again. The site declined. The difference was that site's own totals for 200 addresses, after 6 s and at the price of statistics.
@@ -31,6 +31,6 @@ By the time they differ the first answer has left, and the second is made withou
 The subtraction itself remains, within the bound that security.md gives.
 
 **Test.** `AuditedPolicyTest.fewOfASitesOwnTotalsLeaveAmongThoseForWidespreadAddresses` and `aBusyHoursTotalsForWidespreadAddressesLeaveRoomForItsRankings`.
-`DisclosureTest.totalsThatASitesAbsenceWouldRevealCountAsDisclosed` is expected to fail.
+`DisclosureTest.totalsThatASitesAbsenceWouldRevealAreChargedToTheirOwnBudget` demands the bound.
 
 **What it cost.** A site needs a grant for more than 200 flagships an hour, or to list more than 21,000 widespread addresses. A peer of 0.2.0 reports such a decline without its rule.

@@ -154,8 +154,8 @@ final class SiteInitCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .println(
-              "No networks were given, so this site's own hosts will not be masked, and rows will"
-                  + " have a direction only where a log states it. Set `networks` in muster.toml.");
+              "No networks were given. The peer will not start until muster.toml has `networks`, or"
+                  + " `mask = false` under [policy], which shows this site's hosts as they are.");
     }
     if (pact.isPresent()) {
       PublicFiles.write(folder.resolve("charter"), pact.get());

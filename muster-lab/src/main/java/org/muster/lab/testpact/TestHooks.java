@@ -72,6 +72,11 @@ public final class TestHooks implements PeerHooks {
 
   /** So a test pact of one restarts by its command alone. */
   @Override
+  public boolean hasRealHosts() {
+    return false;
+  }
+
+  @Override
   public boolean opensPact() {
     return isWholePact;
   }

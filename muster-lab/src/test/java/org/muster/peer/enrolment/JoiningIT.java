@@ -33,6 +33,7 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 import org.muster.core.roster.Stewards;
+import org.muster.core.schema.IpNetwork;
 import org.muster.lab.testpact.Launcher;
 
 /**
@@ -383,7 +384,7 @@ class JoiningIT {
             HostAndPort.fromParts(host, 8400 + number),
             HostAndPort.fromParts(host, 5400 + number),
             contacts,
-            List.of())
+            List.of(IpNetwork.parse("10.0.0.0/8")))
         .writeInto(folder(number));
   }
 

@@ -245,7 +245,7 @@ class MaskingIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"own_networks = [\"10.0.0.0/8\"]", "mask = true"})
+  @ValueSource(strings = {"own_networks = [\"10.0.0.0/8\"]", "mask = true", ""})
   void aPeerThatWasMeantToHideItsHostsDoesNotStartWithoutNetworks(String rule) throws Exception {
     Path place = Files.createTempDirectory(folder, "mistaken");
     PactSite site = TestPact.found(place, PactDesign.of(1).withDefaultPolicy(true)).site(0);

@@ -18,7 +18,7 @@ public record SiteConfiguration(
     @Comment("All that the peer stores. Keep this file and the key outside it.") Path stateDir,
     @Comment("Where the process writes its ID.") @Nullable Path pidFile,
     @Comment(
-            "This site's networks, as in [\"192.0.2.0/24\"]. They are masked, and give rows a direction.")
+            "This site's networks, as in [\"192.0.2.0/24\"]. They are masked, and give rows a direction. Required unless policy.mask is false.")
         @Nullable List<IpNetwork> networks,
     @Comment("Who this site is.") Identity identity,
     @Comment("Traffic with the other sites.") Links links,

@@ -24,6 +24,11 @@ public interface PeerHooks {
     return false;
   }
 
+  /** Whether the sites have real hosts, and so must name their networks or turn masking off. */
+  default boolean hasRealHosts() {
+    return true;
+  }
+
   default TrafficShaper trafficShaper(String site) {
     return TrafficShaper.NONE;
   }

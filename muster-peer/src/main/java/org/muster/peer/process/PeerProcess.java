@@ -46,6 +46,12 @@ public final class PeerProcess implements Closeable {
    */
   public static PeerProcess start(List<SiteConfiguration> sites, PeerHooks hooks)
       throws IOException {
+    if (hooks.hasRealHosts()) {
+      // This comes before any migration, so that the last release can still run the site.
+      for (SiteConfiguration site : sites) {
+        SiteRules.requireNetworks(site);
+      }
+    }
     PeerProcess process = new PeerProcess();
     try {
       process.open(sites, hooks);

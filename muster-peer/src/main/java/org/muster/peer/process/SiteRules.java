@@ -117,6 +117,17 @@ final class SiteRules {
     }
   }
 
+  /** Masking hides only the hosts in {@code networks}, so without them it would hide none. */
+  static void requireNetworks(SiteConfiguration site) throws IOException {
+    if (masks(rules(site)) && site.ownNetworks().isEmpty()) {
+      throw new IOException(
+          ("%s cannot mask its own hosts without the setting networks. List them all at the top of"
+                  + " its configuration, as in networks = [\"192.0.2.0/24\", \"10.0.0.0/8\"]. To show"
+                  + " them to the whole pact as they are, set mask = false under [policy].")
+              .formatted(site.site()));
+    }
+  }
+
   private static boolean masks(Rules rules) {
     return requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()));
   }

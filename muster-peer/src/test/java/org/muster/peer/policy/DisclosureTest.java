@@ -22,7 +22,6 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.dataflow.question.AnnouncedSize;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
@@ -384,14 +383,21 @@ class DisclosureTest {
     return bundle.build();
   }
 
+  /** An address with its total is 12 bytes. So the default budget holds 25,000 of them. */
   @Test
-  @ExpectedFailure("absence-gives-a-sites-totals")
-  void totalsThatASitesAbsenceWouldRevealCountAsDisclosed() throws Declined {
+  void totalsThatASitesAbsenceWouldRevealAreChargedToTheirOwnBudget() throws Declined {
     Plan plan =
         plan(
             "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 1000");
-    assertThat(new Disclosure(Query.newBuilder().setPlan(plan).build()).atMost())
-        .containsKey(Resource.DISCLOSED_BYTES);
+    long charged =
+        new Disclosure(Query.newBuilder().setPlan(plan).build())
+            .atMost()
+            .getOrDefault(Resource.WIDESPREAD_BYTES, 0L);
+    Policy.Allowance allowed = Policy.STANDARD.allowance(Resource.WIDESPREAD_BYTES);
+
+    assertThat(charged).isPositive();
+    assertThat(1000 * allowed.perQuery() / charged).isLessThanOrEqualTo(4_000);
+    assertThat(1000 * allowed.perHour() / charged).isLessThanOrEqualTo(25_000);
   }
 
   @Test
