@@ -19,7 +19,7 @@ public final class HostsFile {
   private static final Pattern ADDRESS_AND_NAME =
       Pattern.compile(
           "[\\s\\uFEFF\"]*+(?<address>[\\p{XDigit}.:]++)(?:%\\w++)?+[\\h,\"]++"
-              + "(?:localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.)++\\p{L}[\\p{L}\\d-]++\\.?+)"
+              + "(?:localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.(?=[\\p{L}\\d_*-]))++\\p{L}[\\p{L}\\d-]++\\.?+)"
               + "(?:[\\s,\"#]|$)");
 
   private @Nullable InetAddress sinkhole;
