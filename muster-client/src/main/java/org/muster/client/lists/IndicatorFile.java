@@ -68,7 +68,9 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     boolean hasHeader = isHeader(all.getFirst().fields());
     checkArgument(
         key != NONE || hasHeader,
-        "The file has no address or network. To attach other values, name its columns in the first line.");
+        IndicatorText.mentionsAddress(text)
+            ? "The file mentions addresses, but none stands by itself in a line or a column. Save it as a plain list, CSV or STIX."
+            : "The file has no address or network. To attach other values, name its columns in the first line.");
     List<String> notes = new ArrayList<>();
     Set<List<@Nullable String>> rows = new LinkedHashSet<>();
     List<Line> records = all.subList(hasHeader ? 1 : 0, all.size());

@@ -7,7 +7,7 @@ import org.muster.core.schema.IpNetwork;
 
 /**
  * Finds the address or network in an indicator as reports and feeds write it. It may be defanged,
- * as {@code 203.0.113[.]7} is, have a port, or be the host of a URL.
+ * as {@code 203.0.113[.]7} is, have a port, follow its name, or be the host of a URL.
  */
 final class IndicatorText {
   private static final Pattern DEFANGED_DOT =
@@ -16,6 +16,9 @@ final class IndicatorText {
   private static final Pattern URL = Pattern.compile("(?is)[a-z]++://(?:[^/?#]*@)?([^/?#]++).*");
   private static final Pattern WITH_PORT =
       Pattern.compile("([0-9.]++)[:|][0-9]++|\\[([^\\]]++)](?::[0-9]++)?");
+  /** MISP joins a host's name and its address, as in {@code c2.example|203.0.113.7}. */
+  private static final Pattern NAME_AND_BAR = Pattern.compile("^(?:[\\w-]++\\.)++\\p{Alpha}[\\w-]++\\|");
+
   private static final Pattern PLAIN =
       Pattern.compile("[0-9a-fA-F]*+[.:][0-9a-fA-F.:]++(?:/[0-9]++)?");
 
@@ -88,6 +91,6 @@ final class IndicatorText {
 
   private static String hostOf(String text) {
     Matcher url = URL.matcher(text);
-    return url.matches() ? url.group(1) : text;
+    return url.matches() ? url.group(1) : NAME_AND_BAR.matcher(text).replaceFirst("");
   }
 }

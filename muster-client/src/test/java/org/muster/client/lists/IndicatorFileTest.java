@@ -30,6 +30,7 @@ class IndicatorFileTest {
       [2001:db8::1]:443 => 2001:db8::1
       http://203.0.113.7?mail=a@198.51.100.1 => 203.0.113.7
       http://a@198.51.100.1@203.0.113.7#b@192.0.2.1 => 203.0.113.7
+      c2.example|203.0.113.7 => 203.0.113.7
       203.0.113.7/32 => 203.0.113.7
       203.0.113.7/24 => 203.0.113.0/24
       203.0.113.0/24 ; SBL123 => 203.0.113.0/24
@@ -42,6 +43,12 @@ class IndicatorFileTest {
   }
 
   /** With a line separator in its path, the match once failed, and was tried again at each @. */
+  @Test
+  void aFileOfAnotherFormatIsNotSaidToLackAddresses() {
+    assertThatThrownBy(() -> IndicatorFile.parse("{\n  \"Event\": {\n    \"value\": \"203.0.113.50\"\n  }\n}"))
+        .hasMessageContaining("mentions addresses");
+  }
+
   @Test
   void aHostsFileIsNoListOfAddresses() {
     for (String hosts :

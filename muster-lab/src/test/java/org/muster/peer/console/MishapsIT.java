@@ -18,6 +18,7 @@ import org.muster.core.plan.ListEncoding;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
+import org.openqa.selenium.Keys;
 
 /** The console says what has gone wrong, keeps what was typed, and shows the answer. */
 class MishapsIT {
@@ -240,6 +241,25 @@ class MishapsIT {
 
     browser.see("#sign-in", "Use a token");
     assertThat(browser.run("return sessionStorage.length")).isEqualTo(0L);
+  }
+
+  @Test
+  void aStandingEventsLinkOpensItsAnswer() throws IOException {
+    String id = pact.site(0).client().ask(Question.of("SELECT 'heron'").withMinCoverage(0)).id();
+    browser.fill("#open-id", "https://other.example/#answer=" + id + "&saved=scans", Keys.ENTER);
+    browser.see("#view", "heron");
+  }
+
+  @Test
+  void theOrderOfRowsOutlastsAChangeOfTheme() {
+    browser.click("#whom option[value=local]");
+    browser.ask("SELECT * FROM (VALUES ('b'), ('c'), ('a')) letters(letter)");
+    browser.click("#view thead", "letter");
+    browser.click("#view thead", "letter");
+    browser.click("#theme");
+    assertThat(browser.text("#view tbody")).isEqualTo("c\nb\na");
+    browser.click("#export");
+    browser.see("#menu", "the answer's own order");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Addressees;
@@ -27,7 +28,7 @@ class SiteViewsIT {
     browser.see("#dialog", "is ready");
     pact.site(2).process().pause();
 
-    browser.see("#dialog", "hears nothing from 1 member");
+    browser.see("#dialog", "hears nothing from 1 member: site-0002");
   }
 
   @Test
@@ -59,6 +60,29 @@ class SiteViewsIT {
 
     browser.click("#audit-site option[value=site-0001]");
     browser.see("#dialog tbody", "early");
+  }
+
+  @Test
+  void aDoubleClickRevokesOneGrantWhichCanBeMadeAgain() {
+    browser.click("#health-button");
+    browser.click("#tab-grants");
+    for (String kind : List.of("isp", "university")) {
+      browser.fill("#grant-kinds", kind);
+      browser.click("#grant");
+      browser.see("#grants", kind);
+    }
+    browser.click("#grants button");
+    Browser.eventually(() -> assertThat(browser.count("#grants li")).isOne());
+    browser.run("document.querySelector('#grants button').dispatchEvent(new MouseEvent('click', {detail: 2}))");
+
+    Browser.eventually(() -> assertThat(browser.find("#grant").isEnabled()).isTrue());
+    browser.click("#grant");
+    for (int left = 2; left > 0; left--) {
+      int expected = left;
+      Browser.eventually(() -> assertThat(browser.count("#grants li")).isEqualTo(expected));
+      browser.run("document.querySelector('#grants button').click()");
+    }
+    Browser.eventually(() -> assertThat(browser.count("#grants li")).isZero());
   }
 
   @Test

@@ -74,9 +74,9 @@ public final class StandingCalls {
                 .ownerWhoMay(call.name(), webhook)
                 .filter(call.caller()::mayActFor)
                 .orElse(call.caller().name()),
-            checked("every_ms", request.everyMs()),
+            checked("The interval", request.everyMs()),
             checked(
-                "expires_in_ms", requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
+                "The time until it expires", requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
             webhook,
             keyColumns.stream().map(String::valueOf).toList(),
             request.onlyNew());
@@ -111,9 +111,9 @@ public final class StandingCalls {
     }
   }
 
-  private static long checked(String field, long millis) throws HttpException {
+  private static long checked(String what, long millis) throws HttpException {
     if (millis < SHORTEST_MILLIS || millis > LONGEST_MILLIS) {
-      throw HttpException.badRequest(field + " must be from a second to 30 days, in milliseconds.");
+      throw HttpException.badRequest(what + " must be from a second to 30 days.");
     }
     return millis;
   }

@@ -2,6 +2,9 @@
 
 import { forgetAll } from "./kept.js";
 
+/** A frozen peer accepts calls and never replies. This leaves time for a saved question's lists on a slow link. */
+const PATIENCE_MILLIS = 45_000;
+
 /** An error that the peer has replied with. `details` is the error object of its reply. */
 class PeerError extends Error {
   constructor(details) {
@@ -44,22 +47,27 @@ export const token = {
 /** Makes a call with the token, and returns its response. Any status but a success throws a PeerError. */
 export async function call(path, options = {}) {
   const headers = { Authorization: `Bearer ${token.get()}`, ...options.headers };
-  const response = await fetch(path, { ...options, headers });
+  const response = await fetch(path, { ...options, headers }).catch((error) => {
+    if (error.name === "AbortError") throw error;
+    throw new Error(`The peer ${error.name === "TimeoutError" ? "has not replied in time" : "cannot be reached"}.`);
+  });
   if (!response.ok) throw new PeerError((await response.json()).error);
   return response;
 }
 
-export const get = async (path, signal) => parse(await (await call(path, { signal })).text());
+export const get = async (path, signal = AbortSignal.timeout(PATIENCE_MILLIS)) =>
+  parse(await (await call(path, { signal })).text());
 
 /** Returns null if there is no such thing. */
 export const getIfAny = (path, signal) =>
   get(path, signal).catch((error) => (error.details?.code === "not_found" ? null : Promise.reject(error)));
 
-export const send = async (method, path, body) => (await call(path, { method, body: JSON.stringify(body) })).json();
+export const send = async (method, path, body) =>
+  (await call(path, { method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MILLIS) })).json();
 
 export const savedQuestionPath = (name) => `/v1/saved-questions/${encodeURIComponent(name)}`;
 
-export const answerId = (idOrLink) => idOrLink.trim().split("=").at(-1);
+export const answerId = (idOrLink) => /\banswer=([^&\s]*)/.exec(idOrLink)?.[1] ?? idOrLink.trim();
 
 export async function fetchAnswer(id, signal) {
   return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`, { signal })).text());

@@ -59,3 +59,6 @@ export function timeSpan(from, to) {
   const day = start.slice(0, 11);
   return `${start} to ${end.replace(day, "")}`;
 }
+
+/** @param {string[]} words */
+export const someOf = (words) => words.slice(0, 8).join(", ") + (words.length > 8 ? " and more" : "");

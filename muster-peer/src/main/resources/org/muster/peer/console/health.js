@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { table } from "./answer/table.js";
 import { byId, element, on, paragraph } from "./dom.js";
-import { count, plural, roughly } from "./format.js";
+import { count, plural, roughly, someOf } from "./format.js";
 import { audit, budgets, grants, sources } from "./site.js";
 import { live, showDialog, tabs } from "./widgets.js";
 
@@ -43,8 +43,8 @@ async function refresh() {
 async function findings() {
   const roster = get("/v1/roster", AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
   const { summary, problems } = await examine();
-  const silent = (await roster)?.members.filter(({ link }) => link === "silent").length;
-  if (silent) problems.push(`This peer hears nothing from ${plural(silent, "member")}.`);
+  const silent = (await roster)?.members.filter(({ link }) => link === "silent").map(({ site }) => site);
+  if (silent?.length) problems.push(`This peer hears nothing from ${plural(silent.length, "member")}: ${someOf(silent)}.`);
   if (silent === undefined) problems.push("This peer has not said which members it hears from.");
   const calm = "The peer sees nothing wrong yet. Sources shows what each source has sent lately.";
   const items = (problems.length ? problems : [calm]).map((finding) => element("li", {}, finding));

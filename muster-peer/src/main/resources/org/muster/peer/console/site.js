@@ -120,8 +120,13 @@ export async function grants() {
       `${times} times the limits for `,
       [names, kinds, regions].flatMap((words) => words.join(" or ") || []).join(", if also "),
       `, until ${time(until)} ${zone.get()} `,
-      button("Revoke", () => change(send("DELETE", `/v1/grants/${id}`, undefined))),
+      // By the second click of a double one, another grant's button may have moved under the pointer.
+      button("Revoke", (/** @type {MouseEvent} */ { detail }) => detail < 2 && revoke(id)),
     );
+  const form = grantForm((grant) => change(send("POST", "/v1/grants", grant)));
+  // What has been revoked may be granted again.
+  const revoke = (/** @type {string} */ id) =>
+    change(send("DELETE", `/v1/grants/${id}`, undefined)).then(() => form.dispatchEvent(new Event("input")));
   const inForce = async () => [element("ul", {}, ...(await get("/v1/grants")).grants.map(item))];
   const refresh = async () => list.replaceChildren(await live(inForce));
   const change = (/** @type {Promise<unknown>} */ call) => {
@@ -130,7 +135,7 @@ export async function grants() {
     return call.then(Boolean, () => false);
   };
   await refresh();
-  return [list, grantForm((grant) => change(send("POST", "/v1/grants", grant))), problem];
+  return [list, form, problem];
 }
 
 /** @param {(grant: object) => Promise<boolean>} submit says whether the grant was made */

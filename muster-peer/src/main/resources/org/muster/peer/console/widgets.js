@@ -48,8 +48,7 @@ export function dialogForm(submitLabel, submit, ...fields) {
       await submit();
       if (confirm.isConnected) closeDialog();
     } catch (error) {
-      const isOutOfReach = error instanceof TypeError;
-      problem.textContent = isOutOfReach ? `The peer cannot be reached (${error.message}).` : error.message;
+      problem.textContent = error.message;
     } finally {
       confirm.disabled = false;
     }

@@ -2,7 +2,7 @@
 
 import { fetchPage } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
-import { count, percent, plural, share, time, zone } from "../format.js";
+import { count, percent, plural, share, someOf, time, zone } from "../format.js";
 import { answerLink } from "../navigation.js";
 import { reportingFailure, showMenu, tabs } from "../widgets.js";
 import { chart } from "./chart.js";
@@ -69,7 +69,7 @@ export function showAnswer(answer, timing = "") {
   copy.hidden = !navigator.clipboard || Boolean(answer.local);
   byId("export").onclick = () =>
     isWhole(answer)
-      ? showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer))
+      ? showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer), orderNotice())
       : showMenu(byId("export"), paragraph("notice", TOO_MANY_TO_EXPORT));
   byId("answer").hidden = false;
   // The browser's history keeps titles after signing out.
@@ -80,18 +80,25 @@ export function showAnswer(answer, timing = "") {
 
 const isWhole = ({ rows, total_rows = rows.length }) => rows.length === total_rows;
 
+const headings = () => [...byId("view").querySelectorAll("th")];
+
 const rowFilter = () => byId("view").querySelector("input[type=search]");
 
 /**
- * Draws the answer again, and goes back to the same tab and filter.
+ * Draws the answer again, and goes back to the same tab, order and filter.
  *
  * @param {() => void} draw
  */
 function keepingPlace(draw) {
   const tab = byId("tabs").querySelector("[aria-selected=true]").id;
   const words = rowFilter()?.value;
+  const order = headings().map(({ ariaSort }) => ariaSort);
   draw();
   if (tab !== "tab-rows") byId(tab).click();
+  headings().forEach((heading, index) => {
+    if (order[index]) heading.querySelector("button").click();
+    if (order[index] === "descending") heading.querySelector("button").click();
+  });
   if (!words || !rowFilter()) return;
   rowFilter().value = words;
   rowFilter().dispatchEvent(new Event("input"));
@@ -107,6 +114,11 @@ function limitNotice({ sql, rows, total_rows = rows.length }) {
 const filterNotice = ({ rows }) =>
   rowFilter()?.value.trim()
     ? paragraph("notice", `An export has all ${plural(rows.length, "row")}, whatever the filter shows.`)
+    : "";
+
+const orderNotice = () =>
+  headings().some(({ ariaSort }) => ariaSort)
+    ? paragraph("notice", "An export has the answer's own order. Use ORDER BY for another.")
     : "";
 
 function showCoverage(answer, timing) {
@@ -128,9 +140,6 @@ function showCoverage(answer, timing) {
     missing.length ? button("Ask the missing sites", () => emit("ask-missing"), { id: "ask-missing" }) : "",
   );
 }
-
-/** @param {string[]} words */
-const someOf = (words) => words.slice(0, 8).join(", ") + (words.length > 8 ? " and more" : "");
 
 /** @param {{message: string}} warning */
 export const warningLine = ({ message }) => paragraph("warning", element("b", {}, "Warning: "), message);
