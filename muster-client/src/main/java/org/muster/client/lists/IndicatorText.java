@@ -16,8 +16,10 @@ final class IndicatorText {
   private static final Pattern URL = Pattern.compile("(?is)[a-z]++://(?:[^/?#]*@)?([^/?#]++).*");
   private static final Pattern WITH_PORT =
       Pattern.compile("([0-9.]++)[:|][0-9]++|\\[([^\\]]++)](?::[0-9]++)?");
+
   /** MISP joins a host's name and its address, as in {@code c2.example|203.0.113.7}. */
-  private static final Pattern NAME_AND_BAR = Pattern.compile("^(?:[\\w-]++\\.)++\\p{Alpha}[\\w-]++\\|");
+  private static final Pattern NAME_AND_BAR =
+      Pattern.compile("^(?:[\\w-]++\\.)++\\p{Alpha}[\\w-]++\\|");
 
   private static final Pattern PLAIN =
       Pattern.compile("[0-9a-fA-F]*+[.:][0-9a-fA-F.:]++(?:/[0-9]++)?");

@@ -45,7 +45,8 @@ class IndicatorFileTest {
   /** With a line separator in its path, the match once failed, and was tried again at each @. */
   @Test
   void aFileOfAnotherFormatIsNotSaidToLackAddresses() {
-    assertThatThrownBy(() -> IndicatorFile.parse("{\n  \"Event\": {\n    \"value\": \"203.0.113.50\"\n  }\n}"))
+    assertThatThrownBy(
+            () -> IndicatorFile.parse("{\n  \"Event\": {\n    \"value\": \"203.0.113.50\"\n  }\n}"))
         .hasMessageContaining("mentions addresses");
   }
 

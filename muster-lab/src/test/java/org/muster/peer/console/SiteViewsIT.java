@@ -73,7 +73,8 @@ class SiteViewsIT {
     }
     browser.click("#grants button");
     Browser.eventually(() -> assertThat(browser.count("#grants li")).isOne());
-    browser.run("document.querySelector('#grants button').dispatchEvent(new MouseEvent('click', {detail: 2}))");
+    browser.run(
+        "document.querySelector('#grants button').dispatchEvent(new MouseEvent('click', {detail: 2}))");
 
     Browser.eventually(() -> assertThat(browser.find("#grant").isEnabled()).isTrue());
     browser.click("#grant");

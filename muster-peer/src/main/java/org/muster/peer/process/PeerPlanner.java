@@ -71,8 +71,7 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
     this.asker = asker;
     this.loop = asker.loop();
     this.question = question;
-    this.attachments =
-        new Attachments(question.lists(), asker.networks(), question.tick().isPast());
+    this.attachments = question.attachments(asker.networks());
     this.asOf = Instant.ofEpochMilli(question.asOfMillis());
     this.deadline = deadline;
     this.verdict = verdict;

@@ -76,7 +76,8 @@ public final class StandingCalls {
                 .orElse(call.caller().name()),
             checked("The interval", request.everyMs()),
             checked(
-                "The time until it expires", requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
+                "The time until it expires",
+                requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
             webhook,
             keyColumns.stream().map(String::valueOf).toList(),
             request.onlyNew());

@@ -946,6 +946,20 @@ paths:
         "200": {$ref: "#/components/responses/Deleted"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/networks:
+    get:
+      summary: This site's own networks, which its exports leave out.
+      responses:
+        "200":
+          description: The networks, as they are configured.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [networks]
+                properties:
+                  networks: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pseudonyms/{address}:
     get:
       summary: Resolve one of this site's own hosts, given its address or its pseudonym.
@@ -1109,6 +1123,7 @@ components:
         min_coverage: {type: number, minimum: 0, maximum: 1, default: 0.9}
         deadline_ms: {type: integer, minimum: 1, maximum: 600000, default: 20000}
         as_of: {type: string, format: date-time, description: What now() means.}
+        until_as_of: {type: boolean, default: false, description: Read no record that is dated after as_of.}
         local: {type: boolean, default: false, description: "Ask this site's own logs alone, unmasked and under no budget. It needs the right `local`."}
         sites: {$ref: "#/components/schemas/Sites"}
         parameters: {type: array, items: {type: [string, integer, boolean, "null"]}, description: "The values of $1, $2 and so on."}
