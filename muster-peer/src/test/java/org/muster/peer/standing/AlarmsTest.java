@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -46,8 +47,9 @@ class AlarmsTest implements Pact {
   private final Set<String> away = new TreeSet<>();
   private final List<String> reported = new ArrayList<>();
   private long now = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli();
-  private Random random;
+  private final Random random = new Random(0);
   private boolean isTroubled = true;
+  private StandingQuestion.Services services;
   private StandingQuestion question;
 
   static IntStream seeds() {
@@ -57,8 +59,7 @@ class AlarmsTest implements Pact {
   @ParameterizedTest
   @MethodSource("seeds")
   void eachAlarmIsReportedOnce(int seed) throws Exception {
-    random = new Random(seed);
-    StandingQuestion.Services services = start();
+    random.setSeed(seed);
     for (int step = 0; step < 60; step++) {
       pass(1_000);
       if (random.nextInt(20) == 0) {
@@ -78,14 +79,15 @@ class AlarmsTest implements Pact {
         .containsExactlyInAnyOrderElementsOf(alarms.stream().map(Alarm::address).toList());
   }
 
-  private StandingQuestion.Services start() throws IOException {
+  @BeforeEach
+  void start() throws IOException {
     SimulatedDisk saved = new SimulatedDisk(random);
     new JsonFiles<>(saved, SavedQuestion.class)
         .write(
             "scans",
             new SavedQuestion(
                 "scans", "", "alice", "", JSON.createObjectNode().put("sql", "SELECT now()")));
-    StandingQuestion.Services services =
+    services =
         new StandingQuestion.Services(
             this,
             new SavedQuestions(saved),
@@ -97,7 +99,6 @@ class AlarmsTest implements Pact {
     Settings settings = new Settings("scans", "alice", EVERY, 1L << 30, null, List.of(), true);
     question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     question.renew(settings);
-    return services;
   }
 
   private void work() throws InterruptedException {
