@@ -238,7 +238,7 @@ public final class Importer implements RecordSink {
     // A file that gives no row has not been imported, as its operator is told. A list's bad
     // rows are a gap of that list alone, which goes with it.
     if (format != LogFormat.BLOCKLIST
-        && !wording.hasEntries()
+        && blocklist.rows() == listedBefore
         && (rowsRead > rowsBefore || hasGaps)) {
       log.sendGaps(Files.getLastModifiedTime(path).toMillis());
     }
