@@ -1,6 +1,6 @@
 # A reply of its request's size was taken for a repeat, and a smaller one was dropped
 
-**Partly fixed.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
+**Fixed.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
 
 **How it showed.** A ping through nProbe or a Meraki never gave a row for its reply. In IPFIX, neither did any reply that was smaller than its
 request, until the template had shown a larger one, and each restart of the peer forgot that. Nothing was reported.
@@ -53,7 +53,7 @@ In IPFIX, further packets are now proof only if fragments of 512 bytes cannot ex
 
 **Cost.** One more table. A FortiGate's first 20,000 records of each template lie in it until retention passes them.
 
-**What remains.** Equal replies beyond that bound are lost, with a gap, so `ElementsTest.anEqualReplyIsStoredHoweverManyComeBeforeTheProof` is expected to fail. Any differing counts in version 9 still pass for proof.
+**What remained at first.** Equal replies beyond that bound are lost, with a gap, so `ElementsTest.anEqualReplyIsStoredHoweverManyComeBeforeTheProof` was expected to fail. Any differing counts in version 9 still pass for proof.
 A setting could replace the inference, and has not been built. Until it was set, nProbe and Meraki would lose every reply, and a FortiGate would put a gap in every answer.
 
 **Attempt to break it**, by an independent model tester of the fixes. Under load, a batch could end between a request and its reply, so a withdrawal missed replies, or took those of kept requests.
@@ -61,3 +61,8 @@ A setting could replace the inference, and has not been built. Until it was set,
 
 **Removing the bound was tried, and is worse.** The expected failure then passed. But 300,000 flows with repeated counts, as a FortiGate sends them, grew the store by 19.2 MB, where as many without them took 3.0 MB.
 Every such site would fill its disk several times as fast, for replies that can never be proved.
+
+## The last fix
+
+Now [the operator states what an exporter does not](../exporter-settings.md), with `out_counters`. Without it, equal replies are held in the open, are a gap at once beyond the bound, and stop an import.
+In `ElementsTest`: `anEqualReplyIsStoredHoweverManyComeBeforeTheProof`, `equalRepliesThatFindNoRoomAreAGapAtOnce` and `theSettingForOutCountersDecidesAndSettlesWhatIsHeld`.

@@ -1,6 +1,6 @@
 # A running total that follows a flow of no duration is taken for a new flow
 
-**Partly fixed.** Wrong answer. It was left by [counting running totals under one key](../running-totals.md). An independent model reviewer of the known limits showed that it has a fix: 6,000 bytes were stored for 4,500, after twenty flows had shown that the starts move.
+**Fixed.** Wrong answer. It was left by [counting running totals under one key](../running-totals.md). An independent model reviewer of the known limits showed that it has a fix: 6,000 bytes were stored for 4,500, after twenty flows had shown that the starts move.
 
 **How it shows.** An exporter of running totals reports a flow of no duration, which is usually one packet, with no flow ID and no reason. If it reports
 that flow again, and its start has moved or is not given, the first report is counted twice. Nothing is held or reported. 3acf31bf stored the same rows, and called them ambiguous.
@@ -35,10 +35,15 @@ Otherwise it counts as two flows.
 
 **Test.** In `RunningTotalsTest`, `aShortFlowWhoseStartMayHaveMovedIsHeld` and `equalFlowsThatHaveOnlyADurationAreHeldWhereIdleFlowsAreRepeated` show the fix.
 So do `aShortFlowCountsOnceBeforeItsExporterHasShownThatStartsMove`, `aFlowThatBeginsBeforeAShortOneInItsPlaceIsNoRetry` and `aBatchThatShowsThatStartsMoveDoubtsItsEarlierPairsToo`.
-`aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove` is expected to fail.
+`aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove` was expected to fail.
 `anIdleFlowThatMayHaveResumedOnAnotherRouteIsHeld` and `aConnectionThatEndsOnTwoInterfacesAtOnceCountsForEach` show the third case and its ordinary twin.
 
 **The attempt to break it.** An independent model tester of the fixes found that [one connection that was metered twice got true retries held](retries-held-after-one-doubtful-pair.md).
 
 **Doubting before any proof was tried, and is worse.** A trial build held the first total wherever a lasting flow followed it at the same interface, which spares polls and unanswered retries. The expected failure then passed.
 But each retry that succeeded had its first packet held, at ordinary exporters and for good: two cases of `aRetryCountsInFullWhereStartsDoNotMove` stored 1,000 bytes for 1,060.
+
+## The last fix
+
+Now [the operator states what an exporter does not](../exporter-settings.md). Such a pair is always held, unless `exact_starts` is set, and `VagueExporters` is gone.
+`aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove` passes.

@@ -1,6 +1,6 @@
 # An exporter that has sent only options lends its sampling rate to a neighbour
 
-**Partly fixed.** Wrong answer, in the column `sampling`. It is fixed wherever the datagrams differ from one device's.
+**Fixed.** Wrong answer, in the column `sampling`. It is fixed wherever the datagrams differ from one device's.
 
 **How it showed.** Behind one address, a sampled exporter had announced its rate and had no flow yet. An unsampled one sent flows and no
 options. They were stored with the first one's rate.
@@ -29,7 +29,12 @@ history's for ever. Muster reads the first history, until port 1 sends a templat
 (`aPortThatSendsOnlyOptionsSpeaksForTheOthers`). With different domains, only a rate for a sampler or interface of the same number is borrowed.
 
 **What was tried.** IPFIX ports were kept from lending at all. The first history's flows then had no rate, which is wrong for the far commoner case, so that was undone.
-A setting that says whether an address is one device would settle it, and has not been built. `ExporterOptionsTest.anExporterLendsNoRateBeforeItsOwnFirstFlow` is expected to fail.
+A setting that says whether an address is one device would settle it, and has not been built. `ExporterOptionsTest.anExporterLendsNoRateBeforeItsOwnFirstFlow` was expected to fail.
 
 Holding the flows until port 1 has repeated its options was considered, and not built. It would pass that test, but an exporter that stays idle for one round would still lend its rate,
 and every device with two ports would be a round late, which can be half an hour.
+
+## The last fix
+
+Now [the operator states what an exporter does not](../exporter-settings.md), with `one_device`. Without it, a rate or boot time from another IPFIX port is a doubt.
+In `ExporterOptionsTest`: `anExporterLendsNoRateBeforeItsOwnFirstFlow` and `withoutASettingAnotherPortsRateIsAssumed`.

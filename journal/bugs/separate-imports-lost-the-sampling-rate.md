@@ -1,6 +1,6 @@
 # Captures that were imported by separate commands lost their sampling rate
 
-**Open.** Wrong answer. A model developer reproduced it from a lead.
+**Fixed.** Wrong answer. A model developer reproduced it from a lead.
 
 **How it showed.** An exporter repeats its options less often than its captures are rotated. The flows of each file without options had no `sampling`, so estimates of their bytes were too low by the rate, with no gap.
 In IPFIX they also lacked the boot time, and one was dated twelve minutes late.
@@ -21,4 +21,9 @@ Holding alone would keep most of such an exporter's flows out of answers. Restor
 
 **What to do.** Import an exporter's captures by one command, oldest first. With `--replace`, that also corrects those that were imported separately.
 
-**Test.** `SeparateImportsTest` has four tests that are expected to fail. Two others show the attempt's first two faults, and pass without it.
+**Test.** `SeparateImportsTest` has four tests that were expected to fail. Two others show the attempt's first two faults, and pass without it.
+
+## The last fix
+
+Now [the operator states what an exporter does not](../exporter-settings.md). The site remembers that an exporter has had a rate, and never its value. A file that lacks the rate or the boot time is refused, until `--sampling` or `--times` is given.
+The tests that demanded the carrying over now demand that refusal.

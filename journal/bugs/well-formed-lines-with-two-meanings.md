@@ -1,6 +1,6 @@
 # A few damaged lines are, byte for byte, sound ones
 
-**Partly fixed.** Wrong answer. It is what remains once [lines in doubt are held](../lines-in-doubt.md).
+**Fixed.** Wrong answer. It is what remains once [lines in doubt are held](../lines-in-doubt.md).
 
 | one history | the other | Muster takes |
 | --- | --- | --- |
@@ -20,4 +20,8 @@ A setting for the first row was not built, since a site with a relay would still
 
 **Test.** `LineParsersTest.aHeaderThatARelayHasKeptIsNoCut` and `aWholeSessionOfAFortiGateMayEndInItsLastCounter`, a line of `parses`, and
 `RepeatedHourTest.aCopiedLogsLineIsPlacedOrHeld` pin the first histories.
-`LineParsersTest.aShortSessionThatIsCutInsideItsLastCounterIsNotStored` demands the second of one, and is expected to fail. No rule can pass both, since their bytes are the same.
+`LineParsersTest.aShortSessionThatIsCutInsideItsLastCounterIsNotStored` demands the second of one, and was expected to fail. No rule can pass both, since their bytes are the same.
+
+## The last fix
+
+[Such text is now held](../text-with-two-meanings.md) if it is a FortiGate's line that ends in a counter, and both of those tests pass. Damage that gives another sound line is a limit of any reader, which [the security model](../../docs/security.md) states.

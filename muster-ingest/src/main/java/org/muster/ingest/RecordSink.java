@@ -51,6 +51,17 @@ public interface RecordSink {
     throw new UnsupportedOperationException("this takes no running totals");
   }
 
+  /** Says that a record is held or in doubt for want of a setting. An import may throw. */
+  default void lacks(String sender, Setting setting) {}
+
+  /** Tells an import that the exporter with this fingerprint has announced a sampling rate. */
+  default void sampled(long exporter) {}
+
+  /** Returns whether an earlier import has been told that. */
+  default boolean wasSampled(long exporter) {
+    return false;
+  }
+
   /** Follows the messages of a file that does not name their sender. */
   default void span(FileSpan span) {}
 

@@ -1,5 +1,6 @@
 package org.muster.ingest;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -8,7 +9,10 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.muster.core.schema.Flow;
@@ -18,6 +22,8 @@ import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.totals.RunningTotal;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
 import org.muster.store.Settlement;
@@ -32,10 +38,31 @@ public final class Findings implements RecordSink {
   public final List<Remark> remarks = new ArrayList<>();
   public final List<String> problems = new ArrayList<>();
   public final List<RunningTotal> totals = new ArrayList<>();
+  public final Set<Setting> lacked = EnumSet.noneOf(Setting.class);
   public int skipped;
 
   /** The records that are still held. The rows of released ones are among the others. */
   public final List<HeldRecord> held = new ArrayList<>();
+
+  /**
+   * The settings of all exporters, as an operator writes them: {@code sampling=10 times=export}.
+   */
+  public static SenderSettings stating(String settings) {
+    Map<String, String> values =
+        Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(settings);
+    String oneDevice = values.get("one_device");
+    return new SenderSettings(
+        SenderSettings.LateLines.STORED,
+        values.get("header"),
+        Map.of(
+            "",
+            ExporterSettings.parse(
+                values.get("out_counters"),
+                values.get("sampling"),
+                oneDevice == null ? null : Boolean.valueOf(oneDevice),
+                values.get("times"),
+                values.containsKey("exact_starts"))));
+  }
 
   /** Reads files in order; relative paths are among the samples. */
   public static Findings of(LogFormat format, String... files) throws IOException {
@@ -82,6 +109,16 @@ public final class Findings implements RecordSink {
   public void runningTotal(RunningTotal total) {
     totals.add(total);
     rows.addAll(total.rows());
+  }
+
+  @Override
+  public void lacks(String sender, Setting setting) {
+    lacked.add(setting);
+  }
+
+  /** The cause of each gap and doubt. */
+  public List<GapCause> gaps() {
+    return remarks.stream().filter(Gap.class::isInstance).map(gap -> ((Gap) gap).cause()).toList();
   }
 
   @Override

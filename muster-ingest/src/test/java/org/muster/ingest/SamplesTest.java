@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,10 +17,20 @@ import org.muster.core.schema.RowText;
 import org.muster.core.testing.OutsideSamples;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.GapCause;
 
-/** Real devices' logs give the totals that their sources state, and none of them is held. */
+/**
+ * Real devices' logs give the totals that their sources state, and none of them is held or doubted.
+ */
 @OutsideSamples
 class SamplesTest {
+  /** The captures that lack their exporters' options, with the setting that an import names. */
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "netflow-v9/netflow9_test_ unknown_tpl266_292_data", "sampling=none",
+          "netflow-v9/netflow9_test_cisco_asr9k_ tpl260 data260", "sampling=none",
+          "ipfix/ipfix_test_barracuda_ tpl data256", "times=export");
+
   @Test
   void zeek() throws IOException {
     Findings tsv = read(LogFormat.ZEEK, "zeek-tsv/conn.log");
@@ -154,6 +165,7 @@ class SamplesTest {
     Findings found =
         read(
             LogFormat.NETFLOW,
+            Findings.OPTIONS.withSenders(Findings.stating(SETTINGS.getOrDefault(files, ""))),
             Stream.of(words).skip(1).map(end -> words[0] + end + ".dat").toArray(String[]::new));
     assertThat(found.rows).hasSize(rows);
     assertThat(found.skipped).isEqualTo(options);
@@ -310,6 +322,13 @@ class SamplesTest {
                 .map(name -> OutsideSamples.FOLDER.resolve(name).toString())
                 .toArray(String[]::new));
     assertThat(found.held).as("held records").isEmpty();
+    assertThat(found.lacked).as("settings").isEmpty();
+    // No setting can share an ASA's one count out between the two directions.
+    assertThat(found.gaps())
+        .as("doubts")
+        .doesNotContain(GapCause.ASSUMED_RATE, GapCause.ASSUMED_TIME);
+    assertThat(found.gaps().contains(GapCause.ASSUMED_DIRECTION))
+        .isEqualTo(format == LogFormat.ASA);
     return found;
   }
 }

@@ -34,7 +34,8 @@ import org.muster.store.Snapshot;
 public final class SiteHistory implements Closeable {
   /** Only these gaps excuse a stored row that never happened. Any gap excuses a missing one. */
   private static final Set<String> DOUBTS =
-      Set.of("possibly_repeated", "possibly_cut", "assumed_time", "assumed_rate");
+      Set.of(
+          "possibly_repeated", "possibly_cut", "assumed_direction", "assumed_time", "assumed_rate");
 
   private final Path top;
   private final long seed;

@@ -142,8 +142,9 @@ class ShippersIT {
   void aFloodThatIsSentLineByLineIsNoRetry() throws Exception {
     try (HttpClient client = LoneSite.newClient()) {
       peer.post(client, "logs/netfilter", packet(22));
-      assertThat(peer.post(client, "logs/netfilter", packet(22)).body())
-          .contains("\"held_records\":1");
+      long held = heldRecords();
+      peer.post(client, "logs/netfilter", packet(22));
+      assertThat(heldRecords()).isEqualTo(held + 1);
     }
     assertThat(count(22)).isOne();
   }
@@ -204,8 +205,10 @@ class ShippersIT {
   void anEqualBatchIsHeldIfOtherPacketsCanHaveGivenIt() throws Exception {
     Instant second = now.truncatedTo(SECONDS);
     for (String body : List.of(second + " fw " + undated(10), undated(10))) {
-      post("logs/netfilter", body);
-      assertThat(post("logs/netfilter", body).body()).contains("\"held_records\":1");
+      String first = post("logs/netfilter", body).body();
+      long held = heldRecords();
+      assertThat(post("logs/netfilter", body).body()).isEqualTo(first);
+      assertThat(heldRecords()).isEqualTo(held + 1);
     }
     String twoSeconds =
         "%s fw %3$s\n%s fw %3$s"
@@ -411,6 +414,12 @@ class ShippersIT {
         .collect(MoreCollectors.onlyElement())
         .path("trouble")
         .asText("");
+  }
+
+  private static long heldRecords() throws Exception {
+    return Streams.stream(peer.site().client().get("/v1/held").path("held"))
+        .mapToLong(group -> group.path("records").asLong())
+        .sum();
   }
 
   private static int count(int port) throws IOException {

@@ -4,7 +4,7 @@ package org.muster.store;
  * Why records are missing, or may be wrong. The names are stored, and manifests show them in lower
  * case.
  *
- * <p>The last four are <em>doubts</em>: two ordinary histories give the same bytes, and the site
+ * <p>The last five are <em>doubts</em>: two ordinary histories give the same bytes, and the site
  * has stored the likelier reading.
  */
 public enum GapCause {
@@ -58,6 +58,9 @@ public enum GapCause {
 
   /** A record was stored whose last value may have lost its end. */
   POSSIBLY_CUT,
+
+  /** The bytes of both directions of a connection were stored as one direction's. */
+  ASSUMED_DIRECTION,
 
   /** Records were stored under the likelier of two times. */
   ASSUMED_TIME,

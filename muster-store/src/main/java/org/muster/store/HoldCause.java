@@ -13,8 +13,7 @@ public enum HoldCause {
       "Their local time occurred twice, as the clocks went back. Stored, they get the first."),
 
   UNKNOWN_TIME(
-      "Each line's time is in an unknown form, or it has none and its shipper's was not found: set time_field. Stored, it gets the time that it seems to state, or else that of its arrival."),
-
+      "Each line's zone or the form of its time is unknown. Set the source's time_zone or header, as muster status says, or a shipper's time_field. Stored, it gets the time that it seems to state, or else that of its arrival."),
   TWO_HEADERS("Each line has two syslog headers, so it was either relayed or joined to a cut one."),
 
   INTERFACE_OR_ADDRESS(
@@ -27,15 +26,16 @@ public enum HoldCause {
   UNMATCHED_MAPPING(
       "The map names a field that no record has had. If it is misspelt, correct it, drop these, and import their file. If it is only rare, add |: and store these."),
 
-  RUNNING_TOTAL("These totals may continue flows that have been counted already."),
+  RUNNING_TOTAL(
+      "These totals may continue flows that have been counted already. If their exporter never moves a flow's start, set exact_starts and store these."),
 
   MISSING_OPTIONS("The exporter has not yet sent its sampling rate or its boot time."),
 
-  /** Usually a repeat, so it is no doubt about any answer, and only evidence releases it. */
-  EQUAL_COUNTS("Each is either a repeat of a stored flow's counts, or a reply of the same size."),
+  EQUAL_COUNTS(
+      "Each is either a repeat of a stored flow's counts, or a reply of the same size. Set the exporter's out_counters."),
 
   POSSIBLE_REPLY(
-      "Each is either the reply to a stored flow, or what left the exporter of that flow.");
+      "Each is either the reply to a stored flow, or what left the exporter of that flow. Set the exporter's out_counters.");
 
   private final String explanation;
 

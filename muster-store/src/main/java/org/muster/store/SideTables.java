@@ -18,7 +18,7 @@ final class SideTables {
           SharedBatches.TABLE,
           ImportedReports.TABLE,
           CutLines.TABLE,
-          new SetAside());
+          new FormerListDoubts());
 
   /**
    * Only these may have records' text or addresses. A {@link Purge} copies them while batches wait,

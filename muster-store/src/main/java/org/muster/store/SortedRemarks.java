@@ -1,40 +1,52 @@
 package org.muster.store;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.store.HeldArea.Released;
 
 /** A batch's remarks, after each settlement has been applied to the records that came before it. */
 final class SortedRemarks {
+  private static final ImmutableSet<GapCause> ASSUMPTIONS =
+      Sets.immutableEnumSet(
+          GapCause.ASSUMED_DIRECTION, GapCause.ASSUMED_TIME, GapCause.ASSUMED_RATE);
+
   private record Doubt(HoldCause cause, String subject) {}
+
+  private record Assumption(@Nullable Table table, GapCause cause) {}
 
   private final ListMultimap<Doubt, HeldRecord> held = LinkedListMultimap.create();
   private final Map<Doubt, Settlement> firstSettlements = new LinkedHashMap<>();
   private final List<Released> released = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
 
+  /** Every record of a batch may come with an assumption, so those of one kind share a span. */
+  private final Map<Assumption, Gap> assumed = new LinkedHashMap<>();
+
   SortedRemarks(LogBatch batch, long sequence) {
     for (Remark remark : batch.remarks()) {
       switch (remark) {
+        case Gap gap when ASSUMPTIONS.contains(gap.cause()) && gap.records() == null ->
+            assumed.merge(new Assumption(gap.table(), gap.cause()), gap, Gap::and);
         case Gap gap -> add(gap);
         case HeldRecord doubtful ->
             held.put(new Doubt(doubtful.cause(), doubtful.subject()), doubtful);
         case Settlement evidence -> settle(evidence, batch.origin(), sequence);
       }
     }
+    gaps.addAll(assumed.values());
   }
 
   Collection<HeldRecord> stillHeld() {
-    return held.values().stream().filter(each -> each.cause() != HoldCause.EQUAL_COUNTS).toList();
-  }
-
-  Collection<HeldRecord> presumedRepeats() {
-    return held.values().stream().filter(each -> each.cause() == HoldCause.EQUAL_COUNTS).toList();
+    return held.values();
   }
 
   /** Those that decide about the records of earlier batches. */

@@ -115,7 +115,7 @@ final class StoreFormat {
       database.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
     }
-    for (String table : List.of(HeldArea.TABLE, new SetAside().name())) {
+    for (String table : List.of(HeldArea.TABLE, new FormerListDoubts().name())) {
       database.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS line BIGINT");
     }
     for (String column : List.of("former_batch", "former_until")) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -88,14 +87,11 @@ public final class Transaction {
     SortedRemarks remarks = new SortedRemarks(batch, sequence);
     boolean heldAny = head.heldRecords() > 0;
     if (batch.table() == Table.BLOCKLIST && heldAny) {
-      countHeld(-SetAside.entriesOf(connection(), head.blocklistSequence()));
+      countHeld(-FormerListDoubts.entriesOf(connection(), head.blocklistSequence()));
     }
     if (!remarks.stillHeld().isEmpty()) {
       heldArea().add(sequence, batch.origin(), remarks.stillHeld(), nowMillis);
       countHeld(remarks.stillHeld().size());
-    }
-    if (!remarks.presumedRepeats().isEmpty()) {
-      presumedRepeats().add(sequence, batch.origin(), remarks.presumedRepeats(), nowMillis);
     }
     if (!remarks.gaps().isEmpty()) {
       changesGaps = true;
@@ -105,12 +101,6 @@ public final class Transaction {
     write(batch, remarks.stillHeld().size());
     if (heldAny) {
       settle(remarks.settlements(), batch.origin().source(), sequence);
-    }
-    for (Settlement proof : remarks.settlements()) {
-      if (proof.cause() == HoldCause.EQUAL_COUNTS && proof.stores()) {
-        release(
-            presumedRepeats(), Filter.where("true").and("subject = ?", proof.subject()), _ -> {});
-      }
     }
     writeReleased(remarks.released());
     return receiptFrom(first);
@@ -261,6 +251,17 @@ public final class Transaction {
     return open.database().writer();
   }
 
+  /**
+   * Holds the replies that release 0.3.0 hid from snapshots. That takes a batch, if there are any.
+   */
+  public void holdFormerRepeats(Origin origin) throws SQLException, StoreException {
+    int moved = FormerListDoubts.holdEqualCounts(connection());
+    if (moved > 0) {
+      countHeld(moved);
+      append(LogBatch.of(Table.FLOWS, List.of()).from(origin));
+    }
+  }
+
   /** Stores or drops held records. That takes a batch. Returns false if there are none. */
   boolean settleHeld(Filter filter, boolean stores) throws SQLException {
     Head earlier = head;
@@ -378,15 +379,12 @@ public final class Transaction {
       countHeld(-heldArea().drop(filter));
       return;
     }
-    release(heldArea(), filter, taken -> countHeld(-taken));
-  }
 
-  private void release(HeldArea area, Filter filter, IntConsumer whenTaken) throws SQLException {
     int taken;
     do {
       List<Released> rows = new ArrayList<>();
-      taken = area.takeSome(filter, rows);
-      whenTaken.accept(taken);
+      taken = heldArea().takeSome(filter, rows);
+      countHeld(-taken);
       writeReleased(rows);
     } while (taken > 0);
   }
@@ -424,10 +422,6 @@ public final class Transaction {
       }
       write(LogBatch.of(batch.table(), rows).withBookmark(copied).from(batch.origin()), 0);
     }
-  }
-
-  private HeldArea presumedRepeats() {
-    return new HeldArea(connection(), new SetAside().name());
   }
 
   private HeldArea heldArea() {

@@ -130,7 +130,7 @@ final class Withdrawing {
     if (!released.isEmpty()) {
       here.addAll(ReleasedRecords.batchesOfOnly(connection, released));
       heldRecords += new HeldArea(connection).dropMarked(released);
-      new HeldArea(connection, new SetAside().name()).dropMarked(released);
+      new HeldArea(connection, new FormerListDoubts().name()).dropMarked(released);
     }
     return here.isEmpty() && heldRecords == 0 ? Optional.empty() : Optional.of(line(batches(here)));
   }
@@ -312,7 +312,7 @@ final class Withdrawing {
       }
       blocklistSequence = restored;
     } while (ledger.isWithdrawn(blocklistSequence));
-    heldRecords -= SetAside.restore(connection, blocklistSequence);
+    heldRecords -= FormerListDoubts.restore(connection, blocklistSequence);
   }
 
   private Kind erase(IpAddress address) throws SQLException {

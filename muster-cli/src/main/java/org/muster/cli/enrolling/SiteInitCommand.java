@@ -118,6 +118,13 @@ final class SiteInitCommand implements Callable<Integer> {
   private List<String> collected = new ArrayList<>();
 
   @Option(
+      names = "--allow",
+      split = ",",
+      paramLabel = "NETWORK",
+      description = "The networks that may send to --collect. Needed beyond loopback.")
+  private @Nullable List<String> allowed;
+
+  @Option(
       names = "--charter",
       paramLabel = "FILE",
       description =
@@ -186,10 +193,10 @@ final class SiteInitCommand implements Callable<Integer> {
     try {
       for (List<String> file : pairs(followed)) {
         sources.add(
-            LogSource.plain(file.getFirst(), Path.of(file.getLast()).toAbsolutePath(), null));
+            LogSource.plain(file.getFirst(), Path.of(file.getLast()).toAbsolutePath(), null, null));
       }
       for (List<String> port : pairs(collected)) {
-        sources.add(LogSource.plain(port.getFirst(), null, parse(port.getLast())));
+        sources.add(LogSource.plain(port.getFirst(), null, parse(port.getLast()), allowed));
       }
     } catch (IllegalArgumentException mistake) {
       throw new ParameterException(spec.commandLine(), mistake.getMessage());

@@ -59,6 +59,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
   @Mixin private PeerOptions peer;
+  @Mixin private SenderOptions senders;
 
   @Option(
       names = "--format",
@@ -117,7 +118,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--replace",
       description =
-          "Replace the rows that these records gave under another --time-zone, --map, --default-action or --exporter.")
+          "Replace the rows that these records gave under another --time-zone, --map, --default-action, --exporter or --sampling.")
   private boolean replace;
 
   @Option(
@@ -277,7 +278,8 @@ public final class ImportCommand implements Callable<Integer> {
             file,
             new LineOptions(clock, defaultAction)
                 .withColumns(ColumnMapping.of(columns))
-                .withTwoWay(twoWay));
+                .withTwoWay(twoWay)
+                .withSenders(senders.settings(known)));
       }
       importer.finish();
       return importer;
@@ -327,6 +329,7 @@ public final class ImportCommand implements Callable<Integer> {
       checkArgument(
           exporter == null || (known == LogFormat.NETFLOW && InetAddresses.isInetAddress(exporter)),
           "--exporter must be an address, and is only for the format netflow");
+      var _ = senders.settings(known);
       return known;
     } catch (IllegalArgumentException unknown) {
       throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");

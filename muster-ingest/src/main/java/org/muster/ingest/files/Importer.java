@@ -6,9 +6,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,12 +21,14 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.Setting;
 import org.muster.ingest.lines.ImportedTimes;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.FormerLog;
+import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.ListWording;
@@ -34,6 +38,7 @@ import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.BadRowException;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
 import org.muster.store.Remarks;
@@ -63,6 +68,7 @@ public final class Importer implements RecordSink {
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
   private final DifferingBatches differing = new DifferingBatches();
+  private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
   private @Nullable Replacement replacement;
   private long withdrawnRows;
 
@@ -340,7 +346,10 @@ public final class Importer implements RecordSink {
   public void remark(Remark remark) {
     rowsRead += remark instanceof HeldRecord ? 1 : 0;
     wording.held(remark);
-    hasGaps |= remark instanceof Gap;
+    hasGaps |=
+        remark instanceof Gap gap
+            && gap.cause() != GapCause.ASSUMED_TIME
+            && gap.cause() != GapCause.ASSUMED_DIRECTION;
     present().remark(remark);
   }
 
@@ -348,6 +357,46 @@ public final class Importer implements RecordSink {
   public void missing(Gap gap) {
     hasGaps = true;
     log.missing(gap);
+  }
+
+  /** An exporter's flows are refused, since a second import can give them their right rows. */
+  @Override
+  public void lacks(String sender, Setting setting) {
+    if (setting.isOfExporters()) {
+      throw new UncheckedIOException(
+          new IOException(
+              "Cannot import %s: %s. Then import it again; no row will count twice."
+                  .formatted(about.getFile(), setting.adviceForImport(sender))));
+    }
+    if (advised.add(setting)) {
+      problems.accept(about.getFile() + ": " + setting.adviceForImport(sender));
+    }
+  }
+
+  @Override
+  public void sampled(long exporter) {
+    if (!about.getDryRun() && !wasSampled(exporter)) {
+      try {
+        site.send(
+            about
+                .clone()
+                .setLog(UUID.randomUUID().getLeastSignificantBits())
+                .setSampledExporter(exporter)
+                .build());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  @Override
+  public boolean wasSampled(long exporter) {
+    String mark = ImportedRecords.markOfSampled(about.getDevice(), exporter);
+    try {
+      return site.positions(List.of(mark)).containsKey(mark);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class LogFiles {
   public void read(Path file, InputStream raw, LineOptions options) throws IOException {
     name = file.toString();
     filesRead++;
+    netflow.use(options.senders());
     table = null;
     fileMillis = options.clock().millis();
     mayBeRedated = !options.columns().timeFields().equals(ColumnMapping.NONE.timeFields());

@@ -7,12 +7,15 @@ import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.NamedNumbers;
 import org.muster.ingest.Protocols;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
 
 /**
@@ -125,7 +128,15 @@ public final class AsaParser extends LineParser {
         memory().connections.built(built, built.text("way").equals("in"));
         parsed.skipped();
       }
-      case "302014", "302016" -> parsed.row(flow(time, match(TEARDOWN, number, text, parsed)));
+      case "302014", "302016" -> {
+        Flow flow = flow(time, match(TEARDOWN, number, text, parsed));
+        parsed.row(flow);
+        // The message has one count for both directions, and nothing says how to share it out.
+        if (flow.bytes() > 0) {
+          long start = flow.timeMillis();
+          parsed.assume(new Gap(Table.FLOWS, start, start, GapCause.ASSUMED_DIRECTION, null), null);
+        }
+      }
       case "106100", "106102", "106103" -> {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
         parsed.row(event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));

@@ -7,7 +7,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -20,21 +19,19 @@ import org.muster.store.Settlement;
  * Thread-safe.
  */
 final class CutMessages {
-  /** A long message does not end before its last counter. */
-  private static final Pattern AMID_COUNTERS =
-      Pattern.compile("[ ,](?:sentbyte|rcvdbyte|sentpkt)=\\d*+[ ,]?$");
-
-  /** No whole message, however short, ends in a counter's name. */
+  /** No whole message ends in a counter's name. */
   private static final Pattern IN_A_COUNTERS_NAME =
       Pattern.compile("[ ,](?:sentbyte|rcvdbyte|sentpkt)=\\d++[ ,][rs][a-z]{0,7}+=?$");
 
   private static final Pattern AMID_POLICY = Pattern.compile("[ ,]policyname=\"[^\"]*+$");
   private static final Pattern NAME = Pattern.compile("[a-z]++");
-  private static final Pattern LAST_NUMBER =
-      Pattern.compile("(policyid|sentbyte|rcvdbyte|sentpkt|rcvdpkt)=\\d*+");
 
-  /** RFC 3164 has a relay cut at 1,024 bytes, of which the header may have been replaced since. */
-  private static final int LENGTH_OF_A_CUT_LINE = 900;
+  /** A session's last counter may lack digits, or the counters that follow it. */
+  private static final Pattern LAST_COUNTER =
+      Pattern.compile("rcvdpkt=\\d*+|(?:sentbyte|rcvdbyte|sentpkt)=\\d*+[ ,]?");
+
+  /** A denial's counters are not read, but its rule is. */
+  private static final Pattern LAST_RULE = Pattern.compile("policyid=\\d*+");
 
   private static final int MOST_SENDERS = 10_000;
 
@@ -45,10 +42,10 @@ final class CutMessages {
           .build(CacheLoader.from(Sender::new));
 
   /** Learns from any message of a device, and has it held if its last number may lack digits. */
-  void judge(String device, String line, ParsedRecord parsed) {
+  void judge(String device, String line, boolean isDenial, ParsedRecord parsed) {
     senders
         .getUnchecked(Hashing.farmHashFingerprint64().hashString(device, UTF_8).toString())
-        .judge(line, parsed);
+        .judge(line, isDenial ? LAST_RULE : LAST_COUNTER, parsed);
   }
 
   /** Throws if a denial plainly lacks the end of its rule. */
@@ -58,9 +55,7 @@ final class CutMessages {
 
   /** Throws if a session plainly lacks some of its counters. */
   static void checkSession(String line) {
-    check(
-        IN_A_COUNTERS_NAME.matcher(line).find()
-            || (line.length() >= LENGTH_OF_A_CUT_LINE && AMID_COUNTERS.matcher(line).find()));
+    check(IN_A_COUNTERS_NAME.matcher(line).find());
   }
 
   private static void check(boolean cut) {
@@ -76,36 +71,27 @@ final class CutMessages {
     private int cutAt;
     private boolean longestIsHeld;
 
-    /** A message that ended in such a number has proved to be whole. */
-    private boolean endsInNumbers;
-
     Sender(String subject) {
       this.subject = subject;
     }
 
-    synchronized void judge(String line, ParsedRecord parsed) {
+    synchronized void judge(String line, Pattern number, ParsedRecord parsed) {
       int length = Utf8.encodedLength(line.substring(line.indexOf('=') + 1));
-      String last = lastNumber(line);
-      boolean lacksReceivedPackets = last.equals("sentpkt") && line.contains("rcvdbyte=");
-      boolean unusualEnd =
-          last.equals("policyid")
-              || ((last.endsWith("byte") || lacksReceivedPackets) && !line.endsWith("=0"))
-              || (last.equals("rcvdpkt") && line.length() >= LENGTH_OF_A_CUT_LINE);
-      if (!endsInNumbers
-          && ((longestIsHeld && length > longest) || (unusualEnd && length < longest))) {
-        endsInNumbers = true;
-        parsed.remark(Settlement.store(HoldCause.POSSIBLY_CUT, subject));
+      if (length > longest) {
+        if (longestIsHeld) {
+          parsed.remark(Settlement.store(HoldCause.POSSIBLY_CUT, subject + " " + longest));
+        }
+        longest = length;
+        longestIsHeld = false;
       }
-      longest = Math.max(longest, length);
       if (length == longest && endsInANameOrQuote(line)) {
         cutAt = length;
       }
-      if (length == cutAt && !last.isEmpty()) {
-        parsed.doubt(HoldCause.POSSIBLY_CUT, "");
-      } else if (unusualEnd && !endsInNumbers) {
-        longestIsHeld = true;
-        parsed.doubt(HoldCause.POSSIBLY_CUT, subject);
+      if ((length != longest && length != cutAt) || !endsIn(number, line)) {
+        return;
       }
+      longestIsHeld |= length != cutAt;
+      parsed.doubt(HoldCause.POSSIBLY_CUT, length == cutAt ? "" : subject + " " + length);
     }
 
     private static boolean endsInANameOrQuote(String line) {
@@ -117,10 +103,10 @@ final class CutMessages {
       return line.substring(Math.max(line.lastIndexOf(' '), line.lastIndexOf(',')) + 1);
     }
 
-    /** Returns the name of the last field if that is a number that is read, or else nothing. */
-    private static String lastNumber(String line) {
-      Matcher field = LAST_NUMBER.matcher(lastField(line));
-      return field.matches() ? field.group(1) : "";
+    private static boolean endsIn(Pattern field, String line) {
+      int end = line.length() - 1;
+      int start = end - lastField(line.substring(0, end)).length();
+      return field.matcher(line).region(start, line.length()).matches();
     }
   }
 }

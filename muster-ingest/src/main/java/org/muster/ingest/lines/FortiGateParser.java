@@ -62,9 +62,8 @@ public final class FortiGateParser extends LineParser {
   void parse(String line, ParsedRecord parsed) {
     Fields fields = pairs(line.substring(start(line)));
     if (fields.find("logid") != null) {
-      memory()
-          .cuts
-          .judge(Strings.nullToEmpty(fields.findFirst("devid", List.of("devname"))), line, parsed);
+      String device = Strings.nullToEmpty(fields.findFirst("devid", List.of("devname")));
+      memory().cuts.judge(device, line, "deny".equals(fields.find("action")), parsed);
     }
     if (!"traffic".equals(fields.find("type"))
         || SyslogTag.isQuotedByAProcess(

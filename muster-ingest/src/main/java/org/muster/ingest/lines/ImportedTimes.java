@@ -87,7 +87,8 @@ public final class ImportedTimes {
 
   /** Places a time of a table, whose rows may have been sorted by anything. */
   long placeRow(LocalDateTime time, ParsedRecord parsed) {
-    return place(time.atZone(options.clock().getZone()), this::hourOfRows, parsed);
+    long millis = place(time.atZone(options.clock().getZone()), this::hourOfRows, parsed);
+    return LocalTimes.checkZone(millis, options, parsed);
   }
 
   /** Returns a flow's duration, to the first reading of its end that is not before its start. */

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.SenderSettings;
 
 /**
  * The facts that logs leave out, and that the operator or the source supplies.
@@ -31,7 +32,8 @@ public record LineOptions(
     boolean twoWay,
     long lastMillis,
     @Nullable ImportedTimes importedTimes,
-    @Nullable Supplier<OptionalLong> wrapperTime) {
+    @Nullable Supplier<OptionalLong> wrapperTime,
+    SenderSettings senders) {
   public LineOptions {
     checkArgument(
         defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
@@ -40,36 +42,66 @@ public record LineOptions(
   }
 
   public LineOptions(Clock clock, @Nullable String defaultAction) {
-    this(clock, defaultAction, ColumnMapping.NONE, false, false, 0, null, null);
+    this(
+        clock, defaultAction, ColumnMapping.NONE, false, false, 0, null, null, SenderSettings.NONE);
   }
 
   public LineOptions withColumns(ColumnMapping mapping) {
     return new LineOptions(
-        clock, defaultAction, mapping, live, twoWay, lastMillis, importedTimes, wrapperTime);
+        clock,
+        defaultAction,
+        mapping,
+        live,
+        twoWay,
+        lastMillis,
+        importedTimes,
+        wrapperTime,
+        senders);
+  }
+
+  public LineOptions withSenders(SenderSettings stated) {
+    return new LineOptions(
+        clock,
+        defaultAction,
+        columns,
+        live,
+        twoWay,
+        lastMillis,
+        importedTimes,
+        wrapperTime,
+        stated);
   }
 
   public LineOptions asLive() {
     return new LineOptions(
-        clock, defaultAction, columns, true, twoWay, lastMillis, importedTimes, wrapperTime);
+        clock,
+        defaultAction,
+        columns,
+        true,
+        twoWay,
+        lastMillis,
+        importedTimes,
+        wrapperTime,
+        senders);
   }
 
   public LineOptions withTwoWay(boolean both) {
     return new LineOptions(
-        clock, defaultAction, columns, live, both, lastMillis, importedTimes, wrapperTime);
+        clock, defaultAction, columns, live, both, lastMillis, importedTimes, wrapperTime, senders);
   }
 
   public LineOptions after(long millis) {
     return new LineOptions(
-        clock, defaultAction, columns, live, twoWay, millis, importedTimes, wrapperTime);
+        clock, defaultAction, columns, live, twoWay, millis, importedTimes, wrapperTime, senders);
   }
 
   public LineOptions datedBy(Supplier<OptionalLong> wrapper) {
     return new LineOptions(
-        clock, defaultAction, columns, live, twoWay, lastMillis, importedTimes, wrapper);
+        clock, defaultAction, columns, live, twoWay, lastMillis, importedTimes, wrapper, senders);
   }
 
   LineOptions placedBy(ImportedTimes times) {
     return new LineOptions(
-        clock, defaultAction, columns, live, twoWay, lastMillis, times, wrapperTime);
+        clock, defaultAction, columns, live, twoWay, lastMillis, times, wrapperTime, senders);
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
@@ -8,13 +9,17 @@ import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Cells;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.TcpFlags;
+import org.muster.store.BadRowException;
+import org.muster.store.CsvRecords;
 
 /**
  * The output of {@code nfdump -o csv}, {@code -o json} and {@code -o ndjson}. In {@code -o json}, a
@@ -40,10 +45,15 @@ public final class NfdumpParser extends LineParser {
           .putAll("out_bytes", "obyt")
           .build();
 
-  private static final Splitter COMMAS = Splitter.on(',').trimResults();
+  private static final Pattern HEADER = Pattern.compile("(?i)\\b(?:sa|srcAddr)\\b");
+
+  /** A spreadsheet pads nfdump's closing lines with separators, and may name its own first. */
+  private static final Pattern NO_RECORD =
+      Pattern.compile("(?i)\"?(?:Summary|No match.*|sep=.)?[\",;|\t]*+");
+
   private static final Pattern SECONDS = Pattern.compile("\\d{1,9}(?:\\.\\d{1,9})?");
   private static final Pattern FEW_DIGITS = Pattern.compile("(?<=:\\d\\d\\.)\\d{1,2}$");
-  private static final CharMatcher FIGURES = CharMatcher.anyOf("0123456789., ");
+  private static final CharMatcher FIGURES = CharMatcher.anyOf("0123456789.,;| \t\"");
   private static final long DAY_MILLIS = 86_400_000;
 
   private final ImportedTimes times;
@@ -53,6 +63,7 @@ public final class NfdumpParser extends LineParser {
   private final StringBuilder object = new StringBuilder();
 
   private List<String> header = List.of();
+  private char separator = ',';
 
   /** The last line named the figures of the summary, so the next has them. */
   private boolean inSummary;
@@ -68,7 +79,7 @@ public final class NfdumpParser extends LineParser {
     if (text.startsWith("{") || !object.isEmpty()) {
       jsonLine(text, parsed);
     } else if (!CharMatcher.anyOf("[],").matchesAllOf(text)) {
-      csvLine(text, parsed);
+      csvLine(line, parsed);
     }
   }
 
@@ -80,9 +91,10 @@ public final class NfdumpParser extends LineParser {
   @Override
   boolean mayBeCut(String line) {
     return !header.isEmpty()
-        && COMMAS.splitToList(line).size() == header.size()
-        && (OTHER_NAMES.containsKey(header.getLast())
-            || OTHER_NAMES.containsValue(header.getLast()));
+        && Splitter.on(separator).splitToList(line).size() == header.size()
+        && OTHER_NAMES.entries().stream()
+            .flatMap(names -> Stream.of(names.getKey(), names.getValue()))
+            .anyMatch(header.getLast()::equalsIgnoreCase);
   }
 
   private void jsonLine(String text, ParsedRecord parsed) {
@@ -102,19 +114,31 @@ public final class NfdumpParser extends LineParser {
     }
   }
 
-  private void csvLine(String text, ParsedRecord parsed) {
-    List<String> values = COMMAS.splitToList(text);
+  private void csvLine(String line, ParsedRecord parsed) {
+    String text = line.strip();
     boolean figures = inSummary && FIGURES.matchesAllOf(text);
-    inSummary = values.contains("avg_bps");
-    if (figures || inSummary || text.equals("Summary") || text.startsWith("No match")) {
+    inSummary = Ascii.toLowerCase(text).contains("avg_bps");
+    if (figures || inSummary || NO_RECORD.matcher(text).matches()) {
       return;
     }
-    if (values.contains("sa") || values.contains("srcAddr")) {
-      header = values;
+    if (HEADER.matcher(text).find()) {
+      separator = Cells.commonestSeparator(text, "\t,;|").orElse(',');
+      header = cells(Ascii.toLowerCase(line));
     } else if (header.isEmpty()) {
-      throw new MalformedException(DropReason.NO_HEADER, "no header yet; run nfdump without -q");
+      throw new MalformedException(
+          DropReason.NO_HEADER, "no header with sa or srcAddr yet; run nfdump without -q");
     } else {
-      record(Fields.of(header, values), parsed);
+      Fields named = Fields.of(header, cells(line));
+      record(name -> named.find(Ascii.toLowerCase(name)), parsed);
+    }
+  }
+
+  private List<String> cells(String text) {
+    try {
+      List<String> cells = new CsvRecords(text, separator).next();
+      return cells == null ? List.of() : cells.stream().map(Cells::trim).toList();
+    } catch (BadRowException e) {
+      throw new MalformedException(DropReason.BAD_SYNTAX, "a quote is out of place");
     }
   }
 
@@ -202,10 +226,26 @@ public final class NfdumpParser extends LineParser {
         : FEW_DIGITS.matcher(time).replaceFirst(digits -> Strings.padStart(digits.group(), 3, '0'));
   }
 
-  /** Returns the start time, or the time of arrival if the exporter sent none. */
+  /** Returns the start time, or the time of arrival if the exporter sent no time at all. */
   private long start(Fields fields, ParsedRecord parsed) {
-    String text = fields.text(hasTime(fields, "first") ? "first" : "received");
-    return TimeValues.millis(text, local -> times.placeRow(local, parsed));
+    if (hasTime(fields, "first")) {
+      return millis(fields.text("first"), parsed);
+    }
+    if (fields.find("first") != null || (fields.find("last") == null && header.isEmpty())) {
+      return millis(fields.text("received"), parsed);
+    }
+    Integer duration = statedDuration(fields);
+    if (fields.find("last") == null || duration == null) {
+      throw new MalformedException(
+          DropReason.MISSING_FIELD, "no start; keep the column ts, or both te and td");
+    }
+    return hasTime(fields, "last")
+        ? millis(fields.text("last"), parsed) - duration
+        : millis(fields.text("received"), parsed);
+  }
+
+  private long millis(String time, ParsedRecord parsed) {
+    return TimeValues.millis(time, local -> times.placeRow(local, parsed));
   }
 
   /** nfdump prints a missing time as the start of 1970, in its own zone. */
@@ -218,10 +258,17 @@ public final class NfdumpParser extends LineParser {
 
   /** Returns the duration. The CSV has it to the millisecond, but its times only to the second. */
   private @Nullable Integer duration(Fields fields, long start) {
-    String seconds = fields.find("duration");
-    if (seconds != null && SECONDS.matcher(seconds).matches()) {
-      return Flow.duration(new BigDecimal(seconds).movePointRight(3).longValue());
+    Integer stated = statedDuration(fields);
+    if (stated != null) {
+      return stated;
     }
     return hasTime(fields, "last") ? times.duration(start, fields.text("last")) : null;
+  }
+
+  private static @Nullable Integer statedDuration(Fields fields) {
+    String seconds = Strings.nullToEmpty(fields.find("duration")).replace(',', '.');
+    return SECONDS.matcher(seconds).matches()
+        ? Flow.duration(new BigDecimal(seconds).movePointRight(3).longValue())
+        : null;
   }
 }

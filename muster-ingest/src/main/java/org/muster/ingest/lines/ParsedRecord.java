@@ -12,7 +12,9 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.Setting;
 import org.muster.ingest.progress.RecordDraft;
+import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Remark;
@@ -25,6 +27,8 @@ final class ParsedRecord {
   private @Nullable Row supplement;
   private @Nullable HoldCause doubt;
   private String subject = "";
+  private @Nullable Setting lacked;
+  private final List<Gap> assumptions = new ArrayList<>(0);
   private int times = 1;
 
   private ParsedRecord(Supplier<String> text, RecordSink sink) {
@@ -103,11 +107,26 @@ final class ParsedRecord {
     }
   }
 
+  /** Has the rows held, to be read again once the setting is given. */
+  void awaits(Setting setting) {
+    lacked = setting;
+    doubt(HoldCause.UNKNOWN_TIME, setting.name());
+  }
+
+  /** Has the rows stored with a doubt, which the setting would settle if there is one. */
+  void assume(Gap assumption, @Nullable Setting setting) {
+    assumptions.add(assumption);
+    lacked = setting == null ? lacked : setting;
+  }
+
   boolean hasRows() {
     return !rows.isEmpty();
   }
 
   private void passOn() {
+    if (lacked != null && hasRows()) {
+      sink.lacks("", lacked);
+    }
     if (doubt == null) {
       for (int i = 0; i < times; i++) {
         rows.forEach(sink::row);
@@ -121,6 +140,9 @@ final class ParsedRecord {
       }
       List<Row> all = ImmutableList.copyOf(Iterables.concat(Collections.nCopies(times, rows)));
       sink.remark(new HeldRecord(doubt, subject, text.get(), all));
+    }
+    if (hasRows()) {
+      assumptions.forEach(sink::remark);
     }
   }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Strings.nullToEmpty;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.MonthDay;
@@ -17,6 +18,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.Setting;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
 
 /** The time at the start of a syslog line, in the form of RFC 3164, of RFC 5424, or of a vendor. */
@@ -88,7 +92,7 @@ final class SyslogTime {
   /** What follows a time and may be part of it, though it may as well be the host's name. */
   private static final String DOUBTFUL =
       "(?=(?<unread> ?[-+]\\d)| (?=[A-Zap])(?<word>[AP]M|[ap]m|%s)(?:(?<next>%s)|[:\\s])|)"
-          .formatted(ZoneNames.ANY, HOST);
+          .formatted(ABBREVIATION, HOST);
 
   private static final Pattern ISO =
       Pattern.compile(
@@ -225,23 +229,62 @@ final class SyslogTime {
     if (header.group("unread") != null) {
       parsed.doubt(HoldCause.UNKNOWN_TIME, "");
     }
-    String name = zones.isEmpty() ? doubtfulWord(header) : zones.getFirst();
-    if (name == null || isAHalf(name)) {
+    if (!zones.isEmpty()) {
+      return inNamedZone(local, zones.getFirst(), parsed);
+    }
+    String word = doubtfulWord(header);
+    if (word == null) {
+      long millis = inZone(local, null, parsed);
+      doubtLoneWord(header, local, millis, parsed);
+      return millis;
+    }
+    if (isAHalf(word)) {
       return inZone(local, null, parsed);
     }
-    if (zones.isEmpty() && ZoneNames.fits(name, local, given)) {
-      return inZone(local, null, parsed);
+    if (ZoneNames.fits(word, local, given)) {
+      return localTimes.millis(local.atZone(given), parsed);
     }
-    if (zones.isEmpty() || ZoneNames.isUnknown(name)) {
-      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
-      return inZone(local, ZoneNames.hasAUsualMeaning(name) ? name : null, parsed);
+    parsed.awaits(Setting.HEADER);
+    return inZone(local, ZoneNames.hasAUsualMeaning(word) ? word : null, parsed);
+  }
+
+  private long inNamedZone(LocalDateTime local, String name, ParsedRecord parsed) {
+    if (!ZoneNames.isUnknown(name)) {
+      return inZone(local, name, parsed);
     }
-    return inZone(local, name, parsed);
+    parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    return inZone(local, null, parsed);
+  }
+
+  /**
+   * The only word after a time is taken for the host, but a header may also lack its host. Hosts
+   * with such names are as ordinary as such headers, so the line is stored with a doubt.
+   */
+  private void doubtLoneWord(
+      Matcher header, LocalDateTime local, long millis, ParsedRecord parsed) {
+    String word = wordAfterTime(header);
+    if (word == null) {
+      return;
+    }
+    boolean mayShift =
+        isAHalf(word)
+            ? !header.group("time").contains("T")
+                && local.getHour() != inHalf(local.getHour(), word)
+            : !ZoneNames.isUnknown(word) && !ZoneNames.fits(word, local, options.clock().getZone());
+    if (mayShift) {
+      long day = Duration.ofDays(1).toMillis();
+      parsed.assume(
+          new Gap(null, millis - day, millis + day, GapCause.ASSUMED_TIME, null), Setting.HEADER);
+    }
+  }
+
+  private @Nullable String wordAfterTime(Matcher header) {
+    return options.senders().header() == null ? header.group("word") : null;
   }
 
   /** Returns the word after a time, if it may be either part of that or the host's name. */
-  private static @Nullable String doubtfulWord(Matcher header) {
-    String word = header.group("word");
+  private @Nullable String doubtfulWord(Matcher header) {
+    String word = wordAfterTime(header);
     if (word == null) {
       return null;
     }
@@ -253,7 +296,7 @@ final class SyslogTime {
   }
 
   /** AM or PM comes before any zone, so after one it is the host's name. */
-  private static @Nullable String doubtfulHalf(Matcher header) {
+  private @Nullable String doubtfulHalf(Matcher header) {
     String word = doubtfulWord(header);
     return word != null
             && isAHalf(word)
@@ -270,19 +313,25 @@ final class SyslogTime {
   /**
    * @param at where the hour is in the header's time
    */
-  private static String in24Hours(Matcher header, int at, ParsedRecord parsed) {
+  private String in24Hours(Matcher header, int at, ParsedRecord parsed) {
     String time = header.group("time");
     boolean mayBeAHost = header.group("half") == null;
     String half = mayBeAHost ? doubtfulHalf(header) : header.group("half");
     int stated = Integer.parseInt(time, at, at + 2, 10);
-    if (half == null || stated == 0 || stated > 12) {
+    int hour = half == null ? stated : inHalf(stated, half);
+    if (hour == stated) {
       return time;
     }
-    int hour = stated % 12 + (Ascii.toUpperCase(half).contains("P") ? 12 : 0);
-    if (mayBeAHost && hour != stated) {
-      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    if (mayBeAHost) {
+      parsed.awaits(Setting.HEADER);
     }
     return time.substring(0, at) + hour / 10 + hour % 10 + time.substring(at + 2);
+  }
+
+  private static int inHalf(int hour, String half) {
+    return hour == 0 || hour > 12
+        ? hour
+        : hour % 12 + (Ascii.toUpperCase(half).contains("P") ? 12 : 0);
   }
 
   /**
@@ -365,7 +414,8 @@ final class SyslogTime {
 
   private long inZone(LocalDateTime local, @Nullable String stated, ParsedRecord parsed) {
     ZoneId given = options.clock().getZone();
-    return localTimes.millis(
-        local.atZone(stated == null ? given : ZoneNames.zone(stated, local, given)), parsed);
+    return stated == null
+        ? LocalTimes.checkZone(localTimes.millis(local.atZone(given), parsed), options, parsed)
+        : localTimes.millis(local.atZone(ZoneNames.zone(stated, local, given)), parsed);
   }
 }

@@ -92,7 +92,8 @@ final class DataSets {
     var _ = SampledPacket.expand(record);
     sink.begin(() -> textOf(header.exportMillis(), held.getRecord().asReadOnlyByteBuffer()));
     Applied applied = options.new OfSet(header, null).of(record);
-    Replies.Reading reply = replies.read(header, template, record);
+    Replies.Reading reply =
+        replies.read(header, template, record, options.settingsOf(header).outCounters());
     Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
     if (held.getAddedCount() > 0) {
       meaning =
@@ -104,7 +105,7 @@ final class DataSets {
               new Counters(Volume.of(held.getAddedList()), Volume.NONE),
               false);
     }
-    pass(meaning, reply, applied, () -> raw, sink, awaiting);
+    pass(header, meaning, reply, applied, () -> raw, sink, awaiting);
   }
 
   /**
@@ -145,7 +146,8 @@ final class DataSets {
       return;
     }
     Header header = message.header();
-    Replies.Reading reply = replies.read(header, template, record);
+    Replies.Reading reply =
+        replies.read(header, template, record, options.settingsOf(header).outCounters());
     Meaning meaning = FlowRecords.read(header, record, applied, reply.isCertain());
     Supplier<String> raw = () -> rawOf(awaitingRecord(header, template, bytes.get()));
     message.stream().noteRow(meaning.flow().timeMillis());
@@ -159,16 +161,24 @@ final class DataSets {
         awaiting.accept(new HeldRecord(HoldCause.MISSING_OPTIONS, awaited, COPY, List.of()));
       }
     } else if (meaning.isRunningTotal()) {
-      RunningTotal total = TotalReports.of(message, record, bytes.get(), meaning, applied);
+      RunningTotal total =
+          TotalReports.of(
+              message,
+              record,
+              bytes.get(),
+              meaning,
+              applied,
+              options.settingsOf(header).exactStarts());
       String awaited = applied.awaited();
       if (awaited == null) {
+        stateAssumptions(header, meaning, applied, sink);
         sink.runningTotal(total);
         replies.passOn(reply, meaning.flow(), record, raw, sink);
       } else {
         sink.runningTotal(awaiting(total, awaited, awaitingRecord(header, template, bytes.get())));
       }
     } else {
-      pass(meaning, reply, applied, raw, sink, awaiting);
+      pass(header, meaning, reply, applied, raw, sink, awaiting);
     }
   }
 
@@ -177,6 +187,7 @@ final class DataSets {
     return new RunningTotal(
         total.report(),
         total.flow(),
+        total.sender(),
         (added, start) ->
             new HeldRecord(
                 HoldCause.MISSING_OPTIONS,
@@ -186,6 +197,7 @@ final class DataSets {
   }
 
   private void pass(
+      Header header,
       Meaning meaning,
       Replies.Reading reply,
       Applied applied,
@@ -194,6 +206,7 @@ final class DataSets {
       Consumer<HeldRecord> awaiting) {
     String awaited = applied.awaited();
     if (awaited == null) {
+      stateAssumptions(header, meaning, applied, sink);
       meaning.rows().forEach(sink::row);
       if (!meaning.denied()) {
         replies.passOn(reply, meaning.flow(), record, raw, sink);
@@ -202,6 +215,11 @@ final class DataSets {
       awaiting.accept(
           new HeldRecord(HoldCause.MISSING_OPTIONS, awaited, raw.get(), meaning.rows()));
     }
+  }
+
+  private static void stateAssumptions(
+      Header header, Meaning meaning, Applied applied, RecordSink sink) {
+    applied.assumptions().forEach(assumption -> assumption.state(header, meaning.flow(), sink));
   }
 
   private static String textOf(long exportMillis, ByteBuffer bytes) {

@@ -2,12 +2,16 @@ package org.muster.ingest.netflow;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
+import com.google.common.collect.ImmutableList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.ingest.ExporterSettings;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.netflow.Announcements.Boot;
 import org.muster.ingest.netflow.MessageStream.Stretch;
 import org.muster.ingest.netflow.SavedTemplates.Option.Kind;
@@ -17,7 +21,8 @@ import org.muster.ingest.totals.RunningTotal;
  * Decides which {@link Announcements} hold for a flow. A port uses another's only if it goes on
  * with that one's sequence numbers, or if that one sends no flows, this one no options, and their
  * uptimes do not differ. Otherwise it may be a second device or the same one after a restart, and
- * its flows await its own options.
+ * its flows await its own options. Where the operator's settings do not fill in what an exporter
+ * leaves out, the flow gets an {@link Assumption}.
  */
 final class ExporterOptions {
   /**
@@ -30,9 +35,27 @@ final class ExporterOptions {
       @Nullable Integer rate,
       @Nullable Integer biflowDirection,
       long bootMillis,
-      @Nullable String awaited) {
+      @Nullable String awaited,
+      ImmutableList<Assumption> assumptions) {
     Applied awaiting(@Nullable String subject) {
-      return subject == null ? this : new Applied(rate, biflowDirection, bootMillis, subject);
+      return subject == null
+          ? this
+          : new Applied(rate, biflowDirection, bootMillis, subject, assumptions);
+    }
+
+    Applied bootedAt(long millis) {
+      return new Applied(rate, biflowDirection, millis, awaited, assumptions);
+    }
+
+    Applied assumingIf(boolean holds, Assumption more) {
+      return holds
+          ? new Applied(
+              rate,
+              biflowDirection,
+              bootMillis,
+              awaited,
+              ImmutableList.<Assumption>builder().addAll(assumptions).add(more).build())
+          : this;
     }
   }
 
@@ -40,7 +63,9 @@ final class ExporterOptions {
   private final Numbering numbering;
   private final ExporterTemplates templates;
   private final FirstOptions first;
+  private final SampledExporters sampled;
   private final Consumer<String> whenSettled;
+  private SenderSettings stated = SenderSettings.NONE;
 
   /** The export time of the first flow that has awaited each subject. */
   private final Cache<String, Long> awaitedSince = Numbering.bounded();
@@ -56,12 +81,26 @@ final class ExporterOptions {
       Numbering numbering,
       ExporterTemplates templates,
       FirstOptions first,
+      SampledExporters sampled,
       Consumer<String> whenSettled) {
+    this.sampled = sampled;
     this.first = first;
     this.announcements = announcements;
     this.numbering = numbering;
     this.templates = templates;
     this.whenSettled = whenSettled;
+  }
+
+  /** Takes the operator's settings. Flows that await options may no longer need them. */
+  void use(SenderSettings settings) {
+    stated = settings;
+    if (first.isLive()) {
+      settings.exporters().keySet().forEach(first::cameFrom);
+    }
+  }
+
+  ExporterSettings settingsOf(Header header) {
+    return stated.of(header.exporter().sender());
   }
 
   static String rateSubject(Sender sender) {
@@ -80,7 +119,9 @@ final class ExporterOptions {
     if (options.get(Element.BOOT_MILLIS) != 0) {
       settle(bootSubject(message.header().sender()));
     }
-    if (options.statedRate() != null) {
+    Integer rate = options.statedRate();
+    if (rate != null) {
+      sampled.announced(message.header(), rate);
       settle(rateSubject(message.header().sender()));
     }
   }
@@ -93,6 +134,8 @@ final class ExporterOptions {
     private final @Nullable Stretch stretch;
     private final Map<Selection, Applied> known = new HashMap<>();
     private final Supplier<Optional<Boot>> boot;
+    private final Supplier<Boolean> doubtsLackOfRate;
+    private final ExporterSettings settings;
 
     /**
      * @param stretch the set's; null if it was held, and what it awaited has come
@@ -101,6 +144,8 @@ final class ExporterOptions {
       this.header = header;
       this.stretch = stretch;
       boot = Suppliers.memoize(() -> bootOf(header));
+      doubtsLackOfRate = Suppliers.memoize(() -> sampled.doubtsLackOfRate(header));
+      settings = settingsOf(header);
     }
 
     Applied of(DataRecord flow) {
@@ -110,25 +155,35 @@ final class ExporterOptions {
       Applied undated = known.computeIfAbsent(selection, _ -> withoutBoot(header, flow));
       boolean needsBoot = FlowTimes.needsBoot(flow, header);
       Applied found = needsBoot ? withBoot(undated, flow) : undated;
-      boolean lacksAny =
-          (needsBoot && found.bootMillis() == 0)
-              || (found.rate() == null && selection.sampler() != 0);
+      boolean lacksBoot = needsBoot && found.bootMillis() == 0 && !settings.timesByExport();
+      boolean lacksRate = found.rate() == null && settings.sampling() == null;
+      boolean namesASampler = selection.sampler() != 0;
       // The site counts an import's running totals, and cannot read them again.
-      return lacksAny
-              && found.awaited() == null
-              && (first.isLive() || Counters.of(flow, false).totals().isEmpty())
-          ? found.awaiting(first.await(header.exporter(), stretch == null))
-          : found;
+      if ((lacksBoot || (lacksRate && namesASampler))
+          && found.awaited() == null
+          && (first.isLive() || Counters.of(flow, false).totals().isEmpty())) {
+        found = found.awaiting(first.await(header.exporter(), stretch == null));
+      }
+      return found.awaited() != null
+          ? found
+          : found
+              .assumingIf(lacksBoot, Assumption.ENDED_AT_EXPORT)
+              .assumingIf(
+                  lacksRate && (namesASampler || doubtsLackOfRate.get()), Assumption.NO_RATE);
     }
 
     private Applied withBoot(Applied undated, DataRecord flow) {
       Boot announced = boot.get().orElse(null);
-      if (announced != null && holds(announced, header, stretch, flow)) {
-        return new Applied(
-            undated.rate(), undated.biflowDirection(), announced.millis(), undated.awaited());
-      }
       Sender own = header.sender();
       Sender announcer = announcements.announcerOfBoot(own);
+      if (announced != null && holds(announced, header, stretch, flow)) {
+        return undated
+            .bootedAt(announced.millis())
+            .assumingIf(!surelySpeaksFor(announcer, header), Assumption.BOOT_OF_ANOTHER_PORT);
+      }
+      if (settings.timesByExport()) {
+        return undated;
+      }
       if (announced == null) {
         return mayBeRestartOf(header, announcer)
             ? undated.awaiting(await(bootSubject(own), header))
@@ -143,29 +198,41 @@ final class ExporterOptions {
   private Applied withoutBoot(Header header, DataRecord flow) {
     Sender own = header.sender();
     Sender announcer = announcements.announcersAt(own.exporter()).getOrDefault(own.exporter(), own);
-    Integer rate = rateOf(header, announcer, flow);
+    Predicate<Sender> speaks = other -> speaksFor(other, header);
     Integer direction =
-        Counters.areTwoWay(flow) ? find(header, announcer, Kind.BIFLOW_DIRECTION, flow) : null;
-    if (rate != null && flow.statedRate() == null && announcements.hasOutdatedRates(own)) {
-      return new Applied(null, direction, 0, await(rateSubject(own), header));
+        Counters.areTwoWay(flow) ? find(own, announcer, Kind.BIFLOW_DIRECTION, flow, speaks) : null;
+    Integer rate = flow.statedRate();
+    if (rate != null) {
+      return new Applied(rate, direction, 0, null, ImmutableList.of());
     }
-    boolean lacksRate =
-        rate == null
-            && mayBeRestartOf(header, announcer)
-            && !announcements.hasAnyRate(own)
-            && announcements.find(announcer, Kind.RATE, flow) != null;
-    return new Applied(rate, direction, 0, lacksRate ? await(rateSubject(own), header) : null);
+    rate = announcedRate(own, announcer, flow, speaks);
+    if (rate != null && !announcements.hasOutdatedRates(own)) {
+      sampled.announced(header, rate);
+      Integer sure = announcedRate(own, announcer, flow, other -> surelySpeaksFor(other, header));
+      return new Applied(rate, direction, 0, null, ImmutableList.of())
+          .assumingIf(!rate.equals(sure), Assumption.RATE_OF_ANOTHER_PORT);
+    }
+    Integer setting = settingsOf(header).sampling();
+    if (setting != null) {
+      return new Applied(setting == 1 ? null : setting, direction, 0, null, ImmutableList.of());
+    }
+    boolean awaitsRate =
+        rate != null
+            || (mayBeRestartOf(header, announcer)
+                && !announcements.hasAnyRate(own)
+                && announcements.find(announcer, Kind.RATE, flow) != null);
+    return new Applied(
+        null,
+        direction,
+        0,
+        awaitsRate ? await(rateSubject(own), header) : null,
+        ImmutableList.of());
   }
 
-  private @Nullable Integer rateOf(Header header, Sender announcer, DataRecord flow) {
-    Integer rate = flow.statedRate();
-    if (rate == null) {
-      rate = find(header, announcer, Kind.RATE, flow);
-    }
-    return rate != null
-        ? rate
-        : announcements.rateInOtherDomains(
-            header.exporter(), flow, other -> speaksFor(other, header));
+  private @Nullable Integer announcedRate(
+      Sender own, Sender announcer, DataRecord flow, Predicate<Sender> speaks) {
+    Integer rate = find(own, announcer, Kind.RATE, flow, speaks);
+    return rate != null ? rate : announcements.rateInOtherDomains(own.exporter(), flow, speaks);
   }
 
   private Optional<Boot> bootOf(Header header) {
@@ -176,12 +243,24 @@ final class ExporterOptions {
 
   private boolean speaksFor(Sender announcer, Header header) {
     Sender own = header.sender();
-    return announcer.socket().equals(own.socket())
-        || own.port() == 0
-        || numbering.areOneStream(own, announcer)
-        || (!templates.describesFlows(announcer)
+    return isOneSocketOrStream(announcer, own)
+        || (!Boolean.FALSE.equals(settingsOf(header).oneDevice())
+            && !templates.describesFlows(announcer)
             && !templates.describesOptions(own)
             && mayShareUptime(announcer, header));
+  }
+
+  /** IPFIX has no uptime, so two of its ports look the same whether they are one device or two. */
+  private boolean surelySpeaksFor(Sender announcer, Header header) {
+    return header.exporter().isIpfix() && settingsOf(header).oneDevice() == null
+        ? isOneSocketOrStream(announcer, header.sender())
+        : speaksFor(announcer, header);
+  }
+
+  private boolean isOneSocketOrStream(Sender announcer, Sender own) {
+    return announcer.socket().equals(own.socket())
+        || own.port() == 0
+        || numbering.areOneStream(own, announcer);
   }
 
   /** Only version 9 has an uptime in its headers. */
@@ -217,10 +296,10 @@ final class ExporterOptions {
         && (stretch == null || FlowTimes.fits(flow, header, boot.millis()));
   }
 
-  private @Nullable Integer find(Header header, Sender announcer, Kind kind, DataRecord flow) {
-    Sender own = header.sender();
+  private @Nullable Integer find(
+      Sender own, Sender announcer, Kind kind, DataRecord flow, Predicate<Sender> speaks) {
     Integer value = announcements.find(own, kind, flow);
-    return value != null || announcer.equals(own) || !speaksFor(announcer, header)
+    return value != null || announcer.equals(own) || !speaks.test(announcer)
         ? value
         : announcements.find(announcer, kind, flow);
   }

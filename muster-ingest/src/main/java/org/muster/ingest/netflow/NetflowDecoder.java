@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.netflow.MessageStream.Count;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
 import org.muster.ingest.packets.CheckedReads;
@@ -81,6 +82,8 @@ public final class NetflowDecoder {
   private final Announcements announcements;
   private final FirstOptions first;
   private final Replies replies;
+  private final SampledExporters sampled;
+  private final ExporterOptions options;
   private final Numbering numbering;
   private final DataSets dataSets;
   private final WaitingSets waiting;
@@ -121,7 +124,8 @@ public final class NetflowDecoder {
     runs = new Runs(collector != null);
     templates = new ExporterTemplates(runs);
     announcements = new Announcements(runs);
-    replies = new Replies(collector != null);
+    replies = new Replies();
+    sampled = new SampledExporters(sink);
     first = new FirstOptions(collector != null, settled::add);
     numbering =
         new Numbering(
@@ -130,10 +134,16 @@ public final class NetflowDecoder {
                 settled.addAll(
                     List.of(
                         ExporterOptions.bootSubject(sender), ExporterOptions.rateSubject(sender))));
-    dataSets =
-        new DataSets(
-            new ExporterOptions(announcements, numbering, templates, first, settled::add), replies);
+    options =
+        new ExporterOptions(announcements, numbering, templates, first, sampled, settled::add);
+    dataSets = new DataSets(options, replies);
     waiting = new WaitingSets(sink);
+  }
+
+  /** Takes what the operator states about exporters, for the records from now on. */
+  public void use(SenderSettings settings) {
+    options.use(settings);
+    replies.settleAgain();
   }
 
   /**
@@ -221,7 +231,8 @@ public final class NetflowDecoder {
         + templates.changes()
         + announcements.changes()
         + numbering.changes()
-        + replies.changes();
+        + replies.changes()
+        + sampled.changes();
   }
 
   public SavedTemplates saveTemplates() {
@@ -232,6 +243,7 @@ public final class NetflowDecoder {
     announcements.saveInto(saved);
     numbering.saveInto(saved);
     replies.saveInto(saved);
+    sampled.saveInto(saved);
     return saved.build();
   }
 
@@ -249,6 +261,7 @@ public final class NetflowDecoder {
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
+    sampled.restore(saved);
   }
 
   /** Takes over what another decoder has found further on: who sends replies, and who options. */
@@ -442,16 +455,16 @@ public final class NetflowDecoder {
     }
     Message message = place(header, count, now);
     // Options go first, so that they hold for the flows that come with them or have waited.
-    for (boolean options : new boolean[] {true, false}) {
+    for (boolean ofOptions : new boolean[] {true, false}) {
       for (Learnt each : learnt) {
-        if (each.template().options() == options) {
+        if (each.template().options() == ofOptions) {
           readWaiting(header.exporter(), each, now);
         }
       }
       for (DataSet set : data) {
-        if (set.template() != null && set.template().options() == options) {
+        if (set.template() != null && set.template().options() == ofOptions) {
           dataSets.read(message, set.template(), set.bytes(), place, sink, this::await);
-        } else if (set.template() == null && !options) {
+        } else if (set.template() == null && !ofOptions) {
           waiting.add(
               new Waiting(
                   message,

@@ -5,11 +5,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
+import org.muster.ingest.ExporterSettings.OutCounters;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.Setting;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
@@ -20,10 +25,10 @@ import org.muster.store.Settlement;
  * Learns which templates have the reply in elements 23 and 24. In version 9, nProbe and Meraki put
  * it there, FortiGate repeats 1 and 2 there, and a router that states the direction uses them for a
  * flow that it saw leave. IPFIX defines them as what is left of the same flow after the device,
- * which nProbe disregards.
+ * which nProbe disregards. The setting {@code out_counters} outweighs what is learned.
  */
 final class Replies {
-  /** A FortiGate never shows a reply, so what is kept in wait for one must be bounded. */
+  /** A FortiGate never shows a reply, so what is held in wait for one must be bounded. */
   private static final int MOST_EQUAL_REPLIES = 200_000;
 
   /** A template takes one such share of the room that is left, so that later ones find some. */
@@ -31,6 +36,12 @@ final class Replies {
 
   enum Presence {
     NONE,
+
+    /** The operator says that equal counts are a repeat. */
+    REPEATED,
+
+    /** The operator says that the counts are never a reply. */
+    SAME_FLOW,
     EQUAL_OR_REPEATED,
     POSSIBLE,
     CERTAIN
@@ -41,114 +52,126 @@ final class Replies {
    *
    * @param template the fingerprint of its exporter and layout
    */
-  record Reading(Presence presence, long template, long exportMillis) {
-    private static final Reading NO_REPLY = new Reading(Presence.NONE, 0, 0);
+  record Reading(Presence presence, long template, String sender, long exportMillis) {
+    private static final Reading NO_REPLY = new Reading(Presence.NONE, 0, "", 0);
 
     boolean isCertain() {
       return presence == Presence.CERTAIN;
     }
   }
 
-  /** For each template that has proved to have replies, how many it has given in this process. */
-  private final Cache<Long, Long> proved = Numbering.bounded();
+  /** The templates that have proved to have replies. */
+  private final Cache<Long, Boolean> proved = Numbering.bounded();
 
-  /** For each template that has not, how many equal replies the store has set aside. */
+  /** For each template that has not, how many equal replies are held. */
   private final Multiset<Long> kept = HashMultiset.create();
 
-  /** The time of each such template's earliest flow with equal counts, to the minute. */
-  private final Cache<Long, Long> equalSince = Numbering.bounded();
+  /** For each template whose meaning is known, how many of its records have come since then. */
+  private final Cache<Long, Long> settled = Numbering.bounded();
 
-  /** Those of them whose equal replies have not all been kept. */
-  private final Cache<Long, Boolean> incomplete = Numbering.bounded();
+  /** Release 0.3.0 has dropped equal replies of these templates since these times, with no gap. */
+  private final Map<Long, Long> droppedSince = new HashMap<>();
 
-  private final boolean isLive;
   private long changes;
 
-  /**
-   * @param isLive equal replies may be added later. A file's must stay with their own records,
-   *     which another import may have stored, so a file is read ahead instead
-   */
-  Replies(boolean isLive) {
-    this.isLive = isLive;
-  }
-
-  Reading read(Header header, Template template, DataRecord record) {
+  Reading read(Header header, Template template, DataRecord record, @Nullable OutCounters stated) {
     Exporter exporter = header.exporter();
-    long sent = header.exportMillis();
+
     if (!Counters.haveOutCounts(record)) {
       return Reading.NO_REPLY;
     }
     boolean onlyOut = record.get(Element.BYTES) == 0;
-    if (onlyOut && !exporter.isIpfix() && record.has(Element.FLOW_DIRECTION)) {
+    if (stated != OutCounters.REPLY
+        && onlyOut
+        && !exporter.isIpfix()
+        && record.has(Element.FLOW_DIRECTION)) {
       return Reading.NO_REPLY;
     }
     long key = fingerprint(exporter, template);
     boolean differ = Counters.haveOwnOutCounts(record);
-    boolean isProof = differ && (!exporter.isIpfix() || Counters.haveMoreOutThanIn(record));
-    // What release 0.2.0 took for proof in IPFIX may have been a tunnel.
-    long proof = exporter.isIpfix() ? ~key : key;
-    if (isProof && proved.asMap().putIfAbsent(proof, 0L) == null) {
-      changes++;
+    Presence presence;
+    if (stated == OutCounters.SAME_FLOW) {
+      presence = Presence.SAME_FLOW;
+    } else if (stated == OutCounters.REPEAT && !differ) {
+      presence = Presence.REPEATED;
+    } else if (stated == OutCounters.REPLY || (stated == null && isProved(key, exporter, record))) {
+      presence = Presence.CERTAIN;
+    } else if (differ) {
+      // Counts that stand alone make the record's own row, so they cannot be a further one.
+      presence = onlyOut ? Presence.NONE : Presence.POSSIBLE;
+    } else {
+      presence = Presence.EQUAL_OR_REPEATED;
     }
-    if (proved.getIfPresent(proof) != null) {
-      return new Reading(Presence.CERTAIN, key, sent);
-    }
-    if (!differ) {
-      return isLive ? new Reading(Presence.EQUAL_OR_REPEATED, key, sent) : Reading.NO_REPLY;
-    }
-    // Counts that stand alone make the record's own row, so they cannot be a further one.
-    return onlyOut ? Reading.NO_REPLY : new Reading(Presence.POSSIBLE, key, sent);
+    return new Reading(presence, key, exporter.sender(), header.exportMillis());
   }
 
-  /** Holds or keeps a reply that is in doubt, or releases those that the record proves. */
+  private boolean isProved(long template, Exporter exporter, DataRecord record) {
+    boolean isProof =
+        Counters.haveOwnOutCounts(record)
+            && (!exporter.isIpfix() || Counters.haveMoreOutThanIn(record));
+    // What release 0.2.0 took for proof in IPFIX may have been a tunnel.
+    long proof = exporter.isIpfix() ? ~template : template;
+    if (isProof && proved.asMap().putIfAbsent(proof, true) == null) {
+      changes++;
+    }
+    return proved.getIfPresent(proof) != null;
+  }
+
+  /** Holds a reply that is in doubt, or settles those that the record decides. */
   void passOn(
       Reading reading, Flow request, DataRecord record, Supplier<String> raw, RecordSink sink) {
-    long template = reading.template();
+    Long since = droppedSince.remove(reading.template());
+    if (since != null) {
+      changes++;
+      if (reading.presence() != Presence.REPEATED && reading.presence() != Presence.SAME_FLOW) {
+        sink.missing(
+            new Gap(Table.FLOWS, since, reading.exportMillis(), GapCause.HELD_AREA_FULL, null));
+      }
+    }
     switch (reading.presence()) {
       case NONE -> {}
-      case EQUAL_OR_REPEATED -> keep(template, replyTo(request, record), sink);
+      case EQUAL_OR_REPEATED -> keep(reading, replyTo(request, record), sink);
       case POSSIBLE ->
           sink.remark(
               new HeldRecord(
                   HoldCause.POSSIBLE_REPLY,
-                  Long.toHexString(template),
+                  Long.toHexString(reading.template()),
                   raw.get(),
                   List.of(replyTo(request, record))));
-      case CERTAIN -> release(template, reading.exportMillis(), sink);
+      case CERTAIN, REPEATED, SAME_FLOW -> settle(reading, sink);
     }
   }
 
-  private void keep(long template, Flow reply, RecordSink sink) {
-    Long since = equalSince.getIfPresent(template);
-    if (since == null || reply.timeMillis() < since) {
-      equalSince.put(template, Math.floorDiv(reply.timeMillis(), 60_000) * 60_000);
-      changes++;
-    }
+  private void keep(Reading reading, Flow reply, RecordSink sink) {
+    sink.lacks(reading.sender(), Setting.OUT_COUNTERS);
+    long template = reading.template();
+    HeldRecord held =
+        new HeldRecord(HoldCause.EQUAL_COUNTS, Long.toHexString(template), "", List.of(reply));
     if (SHARES * kept.count(template) < MOST_EQUAL_REPLIES - kept.size()) {
       kept.add(template);
       changes++;
-      sink.remark(
-          new HeldRecord(HoldCause.EQUAL_COUNTS, Long.toHexString(template), "", List.of(reply)));
-    } else if (incomplete.asMap().put(template, true) == null) {
-      changes++;
+      sink.remark(held);
+    } else {
+      sink.missing(held.asGap(GapCause.HELD_AREA_FULL, reading.exportMillis()));
     }
   }
 
-  private void release(long template, long exportMillis, RecordSink sink) {
-    kept.setCount(template, 0);
-    Long since = equalSince.asMap().remove(template);
-    if (since != null && incomplete.asMap().remove(template) != null) {
-      sink.missing(
-          new Gap(Table.FLOWS, since, Math.max(since, exportMillis), GapCause.MALFORMED, null));
-    }
-
+  private void settle(Reading reading, RecordSink sink) {
+    long template = reading.template();
+    changes += kept.setCount(template, 0);
     // It is said again now and then, since a full queue or a crash may have lost it.
-    if (LongMath.isPowerOfTwo(proved.asMap().merge(template, 1L, Long::sum))) {
-      sink.remark(Settlement.store(HoldCause.POSSIBLE_REPLY, Long.toHexString(template)));
-      if (isLive) {
-        sink.remark(Settlement.store(HoldCause.EQUAL_COUNTS, Long.toHexString(template)));
+    if (LongMath.isPowerOfTwo(settled.asMap().merge(template, 1L, Long::sum))) {
+      String subject = Long.toHexString(template);
+      sink.remark(new Settlement(HoldCause.EQUAL_COUNTS, subject, reading.isCertain()));
+      if (reading.presence() != Presence.REPEATED) {
+        sink.remark(new Settlement(HoldCause.POSSIBLE_REPLY, subject, reading.isCertain()));
       }
     }
+  }
+
+  /** Has each template's next record settle what is held, under settings that may have changed. */
+  void settleAgain() {
+    settled.invalidateAll();
   }
 
   private static Flow replyTo(Flow request, DataRecord record) {
@@ -156,7 +179,7 @@ final class Replies {
   }
 
   void learnFrom(Replies other) {
-    other.proved.asMap().keySet().forEach(template -> proved.asMap().putIfAbsent(template, 0L));
+    proved.putAll(other.proved.asMap());
   }
 
   long changes() {
@@ -166,16 +189,20 @@ final class Replies {
   void saveInto(SavedTemplates.Builder saved) {
     saved
         .addAllWithReplies(proved.asMap().keySet())
-        .putAllEqualCountsSince(equalSince.asMap())
-        .addAllEqualRepliesLost(incomplete.asMap().keySet());
+        .putAllEqualCountsSince(droppedSince)
+        .addAllEqualRepliesLost(droppedSince.keySet());
     kept.forEachEntry(saved::putEqualRepliesKept);
   }
 
   void restore(SavedTemplates saved) {
-    equalSince.putAll(saved.getEqualCountsSinceMap());
+
     saved.getEqualRepliesKeptMap().forEach(kept::setCount);
-    saved.getEqualRepliesLostList().forEach(template -> incomplete.put(template, true));
-    saved.getWithRepliesList().forEach(template -> proved.put(template, 0L));
+    saved
+        .getEqualRepliesLostList()
+        .forEach(
+            template ->
+                droppedSince.put(template, saved.getEqualCountsSinceOrDefault(template, 0)));
+    saved.getWithRepliesList().forEach(template -> proved.put(template, true));
   }
 
   /**

@@ -32,7 +32,12 @@ final class TotalReports {
    * @param bytes the record, at its place in its set
    */
   static RunningTotal of(
-      Message message, DataRecord record, ByteBuffer bytes, Meaning meaning, Applied options) {
+      Message message,
+      DataRecord record,
+      ByteBuffer bytes,
+      Meaning meaning,
+      Applied options,
+      boolean exactStarts) {
     Header header = message.header();
     Flow flow = meaning.flow();
     Counters counters = meaning.counters();
@@ -72,6 +77,7 @@ final class TotalReports {
             .addAllTotals(counters.totals().toList())
             .addAllDeltas(counters.deltas().toList())
             .setUndated(FlowTimes.needsBoot(record, header) && options.bootMillis() == 0)
+            .setExactStarts(exactStarts)
             .setLacksOptions(options.awaited() != null);
     Optional.ofNullable(flow.durationMillis()).ifPresent(report::setDurationMillis);
     Optional.ofNullable(meaning.tcpFlagsBack()).ifPresent(report::setTcpFlagsBack);
@@ -80,7 +86,7 @@ final class TotalReports {
     FlowTimes.ownStart(record, flow.timeMillis())
         .ifPresent(start -> report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent));
     report.setRoughStart(!report.hasOwnStart() || FlowTimes.needsBoot(record, header));
-    return new RunningTotal(report.build(), flow);
+    return new RunningTotal(report.build(), flow, header.exporter().sender(), null);
   }
 
   private static long hashInPlace(Hasher hasher, Header header, ByteBuffer record) {

@@ -12,6 +12,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.TotalsBatch;
@@ -29,6 +30,7 @@ public record ImportedRecords(
     RawSamples samples,
     TotalsBatch totals,
     List<Gap> gaps,
+    @Nullable String sampledExporter,
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
@@ -36,6 +38,7 @@ public record ImportedRecords(
     long fileMillis) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
+  private static final String SAMPLED = "sampled exporter ";
 
   /** Leaves room to add and subtract two numbers. */
   private static final long HIGHEST_NUMBER = 1L << 60;
@@ -46,7 +49,13 @@ public record ImportedRecords(
   public static boolean mayAskFor(String name) {
     return name.startsWith(Bookmark.intactPartOf(FormerLog.PREFIX))
         || name.startsWith(FormerLog.PREFIX)
+        || name.startsWith(SAMPLED)
         || name.equals(ListEndings.OF_IMPORTS);
+  }
+
+  /** Names the bookmark that says that imports have seen this exporter announce a sampling rate. */
+  public static String markOfSampled(String device, long exporter) {
+    return SAMPLED + Long.toHexString(exporter ^ FileRecord.hash(device));
   }
 
   public static SentRecord encode(FileRecord record) {
@@ -65,8 +74,13 @@ public record ImportedRecords(
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty()) == 1,
-        "it needs either records, totals or gaps");
+        Booleans.countTrue(
+                batch.getRecordsCount() > 0,
+                !totals.isEmpty(),
+                !gaps.isEmpty(),
+                batch.hasSampledExporter())
+            == 1,
+        "it needs either records, totals, gaps or an exporter");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
     List<FileRecord> records = new ArrayList<>();
     long next = 0;
@@ -104,6 +118,9 @@ public record ImportedRecords(
         new RawSamples(batch.getRecordsList()),
         totals,
         gaps,
+        batch.hasSampledExporter()
+            ? markOfSampled(batch.getDevice(), batch.getSampledExporter())
+            : null,
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
@@ -138,6 +155,7 @@ public record ImportedRecords(
         samples,
         totals,
         gaps,
+        sampledExporter,
         false,
         true,
         hasFormerLog,

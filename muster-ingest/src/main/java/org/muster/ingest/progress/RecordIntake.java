@@ -98,6 +98,11 @@ public final class RecordIntake {
     long unknown = request.replaces() ? transaction.heldAs(HoldCause.BEFORE_UPGRADE) : 0;
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
+    } else if (request.sampledExporter() != null) {
+      transaction.append(
+          LogBatch.of(Table.FLOWS, List.of())
+              .withBookmark(new Bookmark(request.sampledExporter(), "sampled"))
+              .from(request.offer().origin()));
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(

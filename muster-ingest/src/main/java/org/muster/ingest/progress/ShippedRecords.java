@@ -108,22 +108,16 @@ public final class ShippedRecords {
 
   /**
    * Returns whether an equal batch may be of other events, and so is no sure retry. Within one
-   * instant that takes a clock of whole seconds, or a flood.
-   *
-   * @param wasConfirmed its sender has had the first one's reply, and so no cause for a retry
+   * instant, only offsets or the shipper's own stamps rule that out, and only if no two are equal.
    */
-  public boolean mayRecur(boolean wasConfirmed) {
+  public boolean mayRecur() {
     if (!isOfOneInstant()) {
       return false;
     }
     List<Shipped> events =
         records.stream().filter(each -> !each.record().possibleRows().isEmpty()).toList();
     boolean isFlood = events.stream().map(Shipped::marks).distinct().count() < events.size();
-    boolean hasFractions =
-        events.stream()
-            .map(each -> each.record().timeMillis())
-            .anyMatch(time -> time != arrivalMillis && time % 1_000 != 0);
-    return isFlood || (!hasSerials && (wasConfirmed || !hasFractions));
+    return isFlood || !hasSerials;
   }
 
   private boolean isOfOneInstant() {

@@ -4,11 +4,18 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.muster.core.runtime.Disk;
+import org.muster.store.Gap;
+import org.muster.store.Origin;
+import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a listener's exporters on disk, so that one that dies while the peer is down is missed. */
+/**
+ * Keeps a source's senders on disk, so that one that dies while the peer is down is missed. It
+ * shows each silence in manifests while that lasts, and stores it as a gap when it ends.
+ */
 final class ExporterFile implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ExporterFile.class);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
@@ -16,13 +23,18 @@ final class ExporterFile implements Closeable {
   private final Disk disk;
   private final String name;
   private final Exporters exporters;
+  private final SiteStore store;
+  private final Origin origin;
+  private final Runnable stopShowing;
   private final Poller saving;
   private SavedExporters saved = SavedExporters.getDefaultInstance();
 
   /** Call it before the listener listens. */
-  ExporterFile(Disk disk, SourceStatus listener) {
+  ExporterFile(Disk disk, SourceStatus listener, SiteStore store) {
     this.disk = disk;
-    name = listener.name().replaceAll("\\W", "-");
+    this.store = store;
+    origin = Origin.source(listener.name());
+    name = fileOf(listener.name());
     exporters = listener.exporters();
     try {
       saved = SavedExporters.parseFrom(disk.read(name).orElse(ByteString.EMPTY));
@@ -30,12 +42,31 @@ final class ExporterFile implements Closeable {
       LOG.warn("{} learns its exporters anew: {}", listener.name(), unreadable.toString());
     }
     exporters.expect(saved);
+    stopShowing = store.unstoredGaps().show(exporters::silences);
     saving =
         new Poller(new SourceStatus("exporters of " + listener.name()), SAVE_EVERY, this::save);
   }
 
+  static boolean remembersAny(Disk disk, String source) {
+    try {
+      return disk.read(fileOf(source)).filter(bytes -> !bytes.isEmpty()).isPresent();
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private static String fileOf(String source) {
+    return source.replaceAll("\\W", "-");
+  }
+
+  /** The file says that a silence has ended only after the store has its gap. */
   private synchronized boolean save() throws IOException {
     SavedExporters present = exporters.regulars();
+    List<Gap> ended = exporters.endedSilences();
+    if (!ended.isEmpty()) {
+      store.transact(null, transaction -> transaction.appendGaps(ended, origin));
+      exporters.stored(ended);
+    }
     if (!present.equals(saved)) {
       disk.write(name, present.toByteString());
       saved = present;
@@ -46,6 +77,10 @@ final class ExporterFile implements Closeable {
   @Override
   public void close() throws IOException {
     saving.close();
-    save();
+    try {
+      save();
+    } finally {
+      stopShowing.run();
+    }
   }
 }

@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +11,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 
-/** Watches each address that sends records to one listener, so that none falls silent unnoticed. */
+/**
+ * Watches each address that sends records to one listener, or each token that ships one format, so
+ * that none falls silent unnoticed.
+ */
 public final class Exporters {
   /** UDP's senders are easily forged. Newcomers are left out, since a silent one must not be. */
   private static final int MOST_WATCHED = 1_000;
@@ -23,6 +29,7 @@ public final class Exporters {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
   private static final long MINUTE = Duration.ofMinutes(1).toNanos();
   private static final long HOUR = Duration.ofHours(1).toNanos();
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final long WEEK = Duration.ofDays(7).toNanos();
 
   /**
@@ -47,16 +54,19 @@ public final class Exporters {
   private final Map<String, Watch> watched = new LinkedHashMap<>();
   private int numbered;
 
+  /** The silences that have ended, and that the store has not taken yet. */
+  private final List<Gap> ended = new ArrayList<>();
+
   Exporters(Ticker ticker) {
     this.ticker = ticker;
   }
 
   /** Returns a sink that passes everything on, and counts the records as this sender's. */
   RecordSink from(String address, RecordSink sink) {
-    return new ForwardingSink(() -> sink, () -> noteRecord(address));
+    return new ForwardingSink(() -> sink, () -> noteRecords(address, 1));
   }
 
-  private synchronized void noteRecord(String address) {
+  synchronized void noteRecords(String address, long count) {
     long now = ticker.read();
     Watch watch = watched.get(address);
     if (watch == null && watched.size() < MOST_WATCHED) {
@@ -64,8 +74,37 @@ public final class Exporters {
       watched.put(address, watch);
     }
     if (watch != null) {
-      watch.noteRecord(now);
+      if (watch.isSilent(now)) {
+        end(watch);
+      }
+      watch.noteRecords(now, count);
     }
+  }
+
+  /** A store that takes nothing for long must not make the list grow without end. */
+  private void end(Watch watch) {
+    Gap silence = watch.silence();
+    ended.add(ended.size() < MOST_WATCHED ? silence : ended.removeLast().and(silence));
+  }
+
+  /** Returns the silences that no batch has yet: those that last, and those that have ended. */
+  synchronized List<Gap> silences() {
+    long now = ticker.read();
+    List<Gap> all = new ArrayList<>(ended);
+    watched.values().stream()
+        .filter(watch -> watch.isSilent(now))
+        .map(Watch::silence)
+        .reduce(Gap::and)
+        .ifPresent(all::add);
+    return all;
+  }
+
+  synchronized List<Gap> endedSilences() {
+    return List.copyOf(ended);
+  }
+
+  synchronized void stored(List<Gap> silences) {
+    ended.removeAll(silences);
   }
 
   synchronized void noteLoss(SequenceLoss loss) {
@@ -80,7 +119,14 @@ public final class Exporters {
   /** In the order of their first records. One that has been silent for a week is forgotten. */
   public synchronized List<Report> reports() {
     long now = ticker.read();
-    watched.values().removeIf(watch -> now - watch.lastRecord > (watch.isRegular() ? WEEK : HOUR));
+    for (Watch watch : List.copyOf(watched.values())) {
+      if (now - watch.lastRecord > (watch.isRegular() ? WEEK : HOUR)) {
+        watched.remove(watch.address);
+        if (watch.isSilent(now)) {
+          end(watch);
+        }
+      }
+    }
     return watched.values().stream().map(watch -> watch.report(now)).toList();
   }
 
@@ -93,7 +139,10 @@ public final class Exporters {
             .addExportersBuilder()
             .setAddress(report.address())
             .setUsualPauseSeconds(report.usualPause().toSeconds())
-            .setSilentHours(report.sinceLastRecord().toHours());
+            .setSilentHours(report.sinceLastRecord().toHours())
+            .setHeardMillis(
+                watch.heardMillis - (report.silent() ? 0 : watch.heardMillis % HOUR_MILLIS))
+            .setSilent(report.silent());
       }
     }
     return saved.build();
@@ -105,6 +154,11 @@ public final class Exporters {
       long lastHeard = ticker.read() - exporter.getSilentHours() * HOUR;
       Watch watch = new Watch(exporter.getAddress(), ++numbered, lastHeard);
       watch.assumePause(exporter.getUsualPauseSeconds() * SECOND);
+      watch.wasSilent = exporter.getSilent();
+      watch.heardMillis =
+          exporter.getHeardMillis() != 0
+              ? exporter.getHeardMillis()
+              : watch.heardMillis - (exporter.getSilentHours() + 1) * HOUR_MILLIS;
       watched.put(exporter.getAddress(), watch);
     }
   }
@@ -133,6 +187,12 @@ public final class Exporters {
     /** The longest pauses of the last week, by when they ended. */
     private final TreeMap<Long, Long> pauses = new TreeMap<>();
 
+    /** By the wall clock, when its last burst began. */
+    private long heardMillis = System.currentTimeMillis();
+
+    /** It was silent when the peer stopped, and has sent nothing since. */
+    private boolean wasSilent;
+
     private long records;
     private long bursts = 1;
     private long lastBurst;
@@ -158,13 +218,14 @@ public final class Exporters {
       bursts = BURSTS_TO_LEARN;
     }
 
-    void noteRecord(long now) {
+    void noteRecords(long now, long count) {
       if (now - lastBurst >= SECOND) {
         notePause(now);
       }
       turnMinute(now);
-      inThisMinute++;
-      records++;
+      inThisMinute += count;
+      records += count;
+      wasSilent = false;
       lastRecord = now;
     }
 
@@ -175,6 +236,7 @@ public final class Exporters {
         pauses.values().remove(Collections.min(pauses.values()));
       }
       lastBurst = now;
+      heardMillis = System.currentTimeMillis();
       bursts++;
     }
 
@@ -191,19 +253,33 @@ public final class Exporters {
       return bursts >= BURSTS_TO_LEARN;
     }
 
+    boolean isSilent(long now) {
+      long silence = now - lastRecord;
+      return wasSilent
+          || (silence > MINUTE && isRegular() && silence > PAUSES_TO_SILENCE * usualPause());
+    }
+
+    /** Flows are dated by their start, so those that it has not sent may be an hour older. */
+    Gap silence() {
+      return new Gap(null, heardMillis, System.currentTimeMillis(), GapCause.SILENT_SENDER, null)
+          .reachingBack(Gap.LONGEST_LAG.toMillis());
+    }
+
+    /** The second longest, so that a quiet night is usual and a single outage is not. */
+    private long usualPause() {
+      return pauses.isEmpty() ? 0 : Collections.min(pauses.values());
+    }
+
     Report report(long now) {
       turnMinute(now);
-      // The second longest, so that a quiet night is usual and a single outage is not.
-      long usual = pauses.isEmpty() ? 0 : Collections.min(pauses.values());
-      long silence = now - lastRecord;
       return new Report(
           address,
           number,
           records,
           inLastMinute,
-          Duration.ofNanos(silence),
-          Duration.ofNanos(usual),
-          isRegular() && silence > Math.max(MINUTE, PAUSES_TO_SILENCE * usual),
+          Duration.ofNanos(now - lastRecord),
+          Duration.ofNanos(usualPause()),
+          isSilent(now),
           lostDatagrams,
           lostRecords);
     }

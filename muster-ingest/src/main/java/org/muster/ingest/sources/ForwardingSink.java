@@ -5,9 +5,9 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
+import org.muster.ingest.Setting;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
 import org.muster.store.Remark;
 
 /**
@@ -30,7 +30,7 @@ record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord, Runnable a
 
   @Override
   public void remark(Remark remark) {
-    if (remark instanceof HeldRecord held && held.cause() != HoldCause.EQUAL_COUNTS) {
+    if (remark instanceof HeldRecord) {
       atRecord.run();
     }
     target.get().remark(remark);
@@ -45,6 +45,11 @@ record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord, Runnable a
   @Override
   public void lost(SequenceLoss loss) {
     target.get().lost(loss);
+  }
+
+  @Override
+  public void lacks(String sender, Setting setting) {
+    target.get().lacks(sender, setting);
   }
 
   @Override

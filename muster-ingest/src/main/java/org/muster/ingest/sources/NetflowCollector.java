@@ -1,32 +1,26 @@
 package org.muster.ingest.sources;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
-import org.muster.core.schema.Row;
+import org.muster.ingest.ExporterSettings;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SenderSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.ingest.packets.SequenceGaps;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.TakenRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,8 +36,6 @@ final class NetflowCollector {
    */
   private static final Duration TEMPLATE_PATIENCE = Duration.ofMinutes(31);
 
-  private static final int MOST_READ_AGAIN_AT_ONCE = 20_000;
-
   private final NetflowDecoder decoder;
   private final Disk disk;
   private final String fileName;
@@ -52,9 +44,10 @@ final class NetflowCollector {
   /** What state format 3 has saved, until a source has been given it. */
   private TotalsBatch formerTotals = new TotalsBatch();
 
-  /** For each source, the subjects whose held records can now be read again. */
-  private final List<Set<String>> settled = new ArrayList<>();
+  /** One for each source. */
+  private final List<Rereading> rereadings = new ArrayList<>();
 
+  private final Map<InetSocketAddress, SenderSettings> settingsOfSources = new HashMap<>();
   private boolean failing;
   private int listeners;
 
@@ -67,7 +60,7 @@ final class NetflowCollector {
     decoder =
         new NetflowDecoder(
             new ForwardingSink(() -> sink, () -> {}),
-            subject -> settled.forEach(each -> each.add(subject)));
+            subject -> rereadings.forEach(each -> each.settled(subject)));
     boolean stale = false;
     try {
       Optional<ByteString> saved = disk.read(fileName);
@@ -87,12 +80,13 @@ final class NetflowCollector {
 
   /** Returns the handler for one more source. */
   DatagramReceiver.Handler handlerFor(RowQueue source) {
-    Set<String> subjects = new HashSet<>();
-    TotalsBatch adopted = join(subjects);
+    Rereading rereading = new Rereading(HoldCause.MISSING_OPTIONS, this::readAgain);
+    TotalsBatch adopted = join(rereading);
     if (!adopted.isEmpty()) {
       source.enqueue(adopted::commit);
     }
-    source.followUpWith(() -> rereading(subjects));
+    source.enqueue((transaction, origin, _) -> transaction.holdFormerRepeats(origin));
+    source.followUpWith(rereading::due);
     return new DatagramReceiver.Handler() {
       @Override
       public void received(InetSocketAddress sender, ByteBuffer datagram) {
@@ -112,63 +106,30 @@ final class NetflowCollector {
     };
   }
 
-  private synchronized TotalsBatch join(Set<String> subjects) {
+  /** Takes one source's settings, in place of those that it had. */
+  synchronized void configure(InetSocketAddress source, SenderSettings settings) {
+    settingsOfSources.put(source, settings);
+    Map<String, ExporterSettings> all = new HashMap<>();
+    settingsOfSources.values().forEach(each -> all.putAll(each.exporters()));
+    decoder.use(new SenderSettings(LateLines.STORED, null, all));
+  }
+
+  private synchronized TotalsBatch join(Rereading rereading) {
     listeners++;
-    settled.add(subjects);
+    rereadings.add(rereading);
     TotalsBatch adopted = formerTotals;
     formerTotals = new TotalsBatch();
     return adopted;
   }
 
-  private synchronized List<RowQueue.Work> rereading(Set<String> subjects) {
-    Set<String> due = Set.copyOf(subjects);
-    subjects.clear();
-    if (due.isEmpty()) {
-      return List.of();
-    }
-    return List.of(
-        (transaction, origin, appender) -> {
-          List<TakenRecord> held =
-              transaction.takeHeldRaw(
-                  new HeldSelection(origin.source(), HoldCause.MISSING_OPTIONS),
-                  due,
-                  MOST_READ_AGAIN_AT_ONCE);
-          ListMultimap<Set<Table>, TakenRecord> byTables = ArrayListMultimap.create();
-          RowList found = readAgain(held, byTables, due, subjects);
-          for (LogBatch batch : found.batches()) {
-            transaction.releaseInNextBatch(byTables.get(tablesOf(batch.rows())));
-            appender.append(batch.from(origin));
-          }
-        });
-  }
-
-  /** If these may not be all, their subjects are due again in the next round. */
-  private synchronized RowList readAgain(
-      List<TakenRecord> held,
-      ListMultimap<Set<Table>, TakenRecord> byTables,
-      Set<String> due,
-      Set<String> nextRound) {
-    RowList found = new RowList(null);
-    for (TakenRecord record : held) {
-      int before = found.rows.size();
-      decoder.readAgain(record.raw(), found);
-      if (found.rows.size() > before) {
-        byTables.put(tablesOf(Iterables.skip(found.rows, before)), record);
-      }
-    }
-    if (held.size() == MOST_READ_AGAIN_AT_ONCE && !found.rows.isEmpty()) {
-      nextRound.addAll(due);
-    }
-    return found;
-  }
-
-  private static Set<Table> tablesOf(Iterable<? extends Row> rows) {
-    return ImmutableSet.copyOf(Iterables.transform(rows, Row::table));
+  private synchronized void readAgain(String raw, RecordSink into) {
+    decoder.readAgain(raw, into);
   }
 
   private synchronized void decode(
       RecordSink source, InetSocketAddress sender, ByteBuffer datagram) {
     sink = source;
+
     String address = sender.getAddress().getHostAddress();
     decoder.decode(address, sender.getPort(), address, datagram, nowMillis());
   }

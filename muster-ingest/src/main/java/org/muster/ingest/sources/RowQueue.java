@@ -28,6 +28,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
+import org.muster.ingest.Setting;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.Gap;
@@ -56,6 +57,7 @@ final class RowQueue implements RecordSink, Closeable {
   /** A running total takes several times the memory of a row. */
   private static final int CAPACITY_FOR_TOTALS = 100_000;
 
+  private static final int MOST_HELD_FOR_A_SETTING = 150_000;
   private static final int LARGEST_BATCH = 50_000;
   private static final int BACKLOG_WORTH_A_BATCH = 20_000;
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
@@ -116,10 +118,28 @@ final class RowQueue implements RecordSink, Closeable {
       unstored.lost(gap);
       return;
     }
+    if (remark instanceof HeldRecord line && wouldCrowdOthersOut(line)) {
+      Gap span = lostAs(GapCause.ASSUMED_TIME, line);
+      unstored.lost(new Gap(null, span.fromMillis(), span.toMillis(), span.cause(), null));
+      line.rows().forEach(this::row);
+      return;
+    }
     boolean taken = remarks.offer(remark);
     if (remark instanceof HeldRecord held) {
-      account(held.asGap(causeIf(taken), System.currentTimeMillis()));
+      account(
+          taken
+              ? held.asGap(GapCause.NOT_STORED, System.currentTimeMillis())
+              : lostAs(GapCause.QUEUE_FULL, held));
     }
+  }
+
+  /**
+   * A full held area would lose these lines, and stop the followers, so they get a doubt instead.
+   */
+  private boolean wouldCrowdOthersOut(HeldRecord line) {
+    return line.cause() == HoldCause.UNKNOWN_TIME
+        && !line.subject().isEmpty()
+        && store.head().heldRecords() >= MOST_HELD_FOR_A_SETTING;
   }
 
   @Override
@@ -138,6 +158,11 @@ final class RowQueue implements RecordSink, Closeable {
   /** Returns the sink for one sender's records. */
   RecordSink from(InetAddress sender) {
     return status.exporters().from(sender.getHostAddress(), this);
+  }
+
+  @Override
+  public void lacks(String sender, Setting setting) {
+    status.lacks(sender, setting);
   }
 
   @Override
@@ -172,7 +197,7 @@ final class RowQueue implements RecordSink, Closeable {
 
   /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
-    return rows.size() > CAPACITY / 2;
+    return rows.size() > CAPACITY / 2 || remarks.size() > LARGEST_BATCH / 2;
   }
 
   /** Names the times of all the data that the listener holds and cannot decode yet. */
@@ -215,6 +240,15 @@ final class RowQueue implements RecordSink, Closeable {
   private void offered(Row row, boolean taken) {
     long time = row instanceof Flow flow ? flow.timeMillis() : ((FirewallEvent) row).timeMillis();
     account(new Gap(row.table(), time, time, causeIf(taken), 1L));
+  }
+
+  /** A record whose time is in doubt may be of another zone, or of the present. */
+  private static Gap lostAs(GapCause cause, HeldRecord held) {
+    long now = System.currentTimeMillis();
+    Gap stated = held.asGap(cause, now);
+    return held.cause() == HoldCause.UNKNOWN_TIME
+        ? stated.and(new Gap(null, now, now, cause, 0L)).reachingBack(Duration.ofDays(1).toMillis())
+        : stated;
   }
 
   private static GapCause causeIf(boolean taken) {
@@ -302,6 +336,7 @@ final class RowQueue implements RecordSink, Closeable {
     }
     if (!reports.isEmpty()) {
       reports.doubt(store.recentErasures()::reach);
+      reports.whenStartsMatter(sender -> lacks(sender, Setting.EXACT_STARTS));
       enqueue(reports::commit);
     }
     return reports;
@@ -364,7 +399,7 @@ final class RowQueue implements RecordSink, Closeable {
     List<Remark> rest = new ArrayList<>();
     for (Remark remark : batch.remarks()) {
       if (remark instanceof HeldRecord held) {
-        lost.add(held.asGap(GapCause.HELD_AREA_FULL, System.currentTimeMillis()));
+        lost.add(lostAs(GapCause.HELD_AREA_FULL, held));
       } else {
         rest.add(remark);
       }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
@@ -165,17 +166,13 @@ public final class Shipment {
    */
   public record Stored(Receipt receipt, boolean replayed) {}
 
-  /** What the way in which a batch has come says of it, if it equals an earlier one. */
-  public enum Repeat {
-    /** Its sender has given it the same key. */
-    IS_A_RETRY,
-    MAY_BE_A_RETRY,
-    /** Its connection has carried the earlier one's reply. */
-    FOLLOWS_THE_REPLY
-  }
-
-  /** Stores or holds its records. If the key is known, they are held unless they are a retry. */
-  public Stored store(SiteStore store, RequestKey key, Repeat repeat) throws IOException {
+  /**
+   * Stores or holds its records. If the key is known, it returns the first receipt, and holds them
+   * unless they are surely a retry.
+   *
+   * @param hasOwnKey the sender has given the batch a key, so an equal one is a retry
+   */
+  public Stored store(SiteStore store, RequestKey key, boolean hasOwnKey) throws IOException {
     if (shipper.format() == LogFormat.JSONL && rows > 0 && neverMatched().isEmpty()) {
       unmapped.release(store, status);
     }
@@ -192,10 +189,14 @@ public final class Shipment {
               }
             });
     if (!isNew.get()) {
-      if (repeat == Repeat.IS_A_RETRY || !records.mayRecur(repeat == Repeat.FOLLOWS_THE_REPLY)) {
-        return new Stored(receipt, true);
+      if (!hasOwnKey && records.mayRecur()) {
+        Receipt held = store.transact(null, transaction -> records.hold(transaction, origin));
+        status.tally().addHeld(held.heldRecords());
       }
-      receipt = store.transact(null, transaction -> records.hold(transaction, origin));
+      return new Stored(receipt, true);
+    }
+    if (rows > 0) {
+      status.exporters().noteRecords(shipper.name(), rows);
     }
     if (rows == 0 && malformed > 0) {
       // This leaves the key unused, so that the batch may come again with other options.
@@ -305,6 +306,11 @@ public final class Shipment {
   private final class Sink extends RecordDraft {
     Sink() {
       comesAfter(System.currentTimeMillis());
+    }
+
+    @Override
+    public void lacks(String sender, Setting setting) {
+      status.lacks(sender, setting);
     }
 
     @Override

@@ -1,6 +1,10 @@
 package org.muster.ingest.sources;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -9,6 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.Setting;
 import org.muster.ingest.progress.Admitted;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
@@ -28,6 +33,10 @@ public final class SourceStatus {
 
   private static final Duration LOSS_IS_REPORTED_FOR = Duration.ofHours(1);
 
+  private static final int MOST_LACKS_NAMED = 8;
+
+  private record Lack(String sender, Setting setting) {}
+
   private final String name;
   private final boolean continuous;
   private final Ticker ticker;
@@ -35,6 +44,7 @@ public final class SourceStatus {
   private final Exporters exporters;
   private final ShipperYields shippers;
   private final UnmatchedMappings unmatched = new UnmatchedMappings();
+  private final Cache<Lack, Boolean> lacks;
   private volatile @Nullable String trouble;
   private @Nullable String missing;
   private long missingUntilNanos;
@@ -56,6 +66,13 @@ public final class SourceStatus {
     this.continuous = continuous;
     this.ticker = ticker;
     exporters = new Exporters(ticker);
+    lacks =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MOST_LACKS_NAMED)
+            .expireAfterWrite(LOSS_IS_REPORTED_FOR)
+            .ticker(ticker)
+            .build();
     shippers = new ShipperYields(ticker, LOSS_IS_REPORTED_FOR);
     storedAtNanos = ticker.read();
     periodStartNanos = storedAtNanos;
@@ -83,10 +100,29 @@ public final class SourceStatus {
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble)
         .or(this::missingRecords)
+        .or(this::settingsToAdd)
         .or(() -> continuous ? lackOfRows() : Optional.empty())
         .or(exporters::trouble)
         .or(unmatched::trouble)
         .or(shippers::trouble);
+  }
+
+  private Optional<String> settingsToAdd() {
+    return Optional.of(
+            lacks.asMap().keySet().stream()
+                .map(lack -> lack.setting().adviceForSource(lack.sender()))
+                .sorted()
+                .collect(joining("; and ")))
+        .filter(advice -> !advice.isEmpty());
+  }
+
+  /** Reports for an hour, or until {@link #reconfigured}, that a sender needs a setting. */
+  void lacks(String sender, Setting setting) {
+    lacks.put(new Lack(sender, setting), true);
+  }
+
+  void reconfigured() {
+    lacks.invalidateAll();
   }
 
   private synchronized Optional<String> missingRecords() {

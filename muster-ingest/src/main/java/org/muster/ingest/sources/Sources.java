@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Outage;
@@ -55,7 +56,7 @@ public final class Sources implements Closeable {
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
-  /** The listeners, with the oldest first. */
+  /** The listeners and the watches of shippers, with the oldest first. */
   private final List<Closeable> running = new CopyOnWriteArrayList<>();
 
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
@@ -72,6 +73,11 @@ public final class Sources implements Closeable {
     downtime = closer.register(new Downtime(store));
     leftovers = closer.register(new Leftovers());
     followers = closer.register(new Followers(store, statuses, memories));
+    for (LogFormat format : LogFormat.values()) {
+      if (ExporterFile.remembersAny(exporters, nameOfShippers(format))) {
+        shipped.put(format, watchShippers(format));
+      }
+    }
   }
 
   /**
@@ -97,8 +103,18 @@ public final class Sources implements Closeable {
 
   /** Returns the shipper that sends this format with the token of this name. Thread-safe. */
   public Shipper shipper(String name, LogFormat format) {
-    SourceStatus status = shipped.computeIfAbsent(format, _ -> add(format + " over HTTP", true));
+    SourceStatus status = shipped.computeIfAbsent(format, this::watchShippers);
     return new Shipper(name, format, status, memories.of(format + " from " + name));
+  }
+
+  private SourceStatus watchShippers(LogFormat format) {
+    SourceStatus status = add(nameOfShippers(format), true);
+    running.add(new ExporterFile(exporters, status, store));
+    return status;
+  }
+
+  private static String nameOfShippers(LogFormat format) {
+    return format + " over HTTP";
   }
 
   /**
@@ -111,7 +127,8 @@ public final class Sources implements Closeable {
   }
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */
-  public Listener collectFlows(ListeningAddress listener, Disk templates) throws IOException {
+  public Listener collectFlows(ListeningAddress listener, Disk templates, SenderSettings settings)
+      throws IOException {
     NetflowCollector collector =
         collectors.computeIfAbsent(
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
@@ -119,6 +136,7 @@ public final class Sources implements Closeable {
         "netflow " + listener,
         listener,
         (queue, name) -> {
+          collector.configure(listener.address(), settings);
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
             return new DatagramReceiver(listener, name, queue, handler);
@@ -127,7 +145,10 @@ public final class Sources implements Closeable {
             throw unbound;
           }
         },
-        (receiver, address, _) -> receiver.allow(address));
+        (receiver, address, options) -> {
+          receiver.allow(address);
+          collector.configure(address.address(), options.senders());
+        });
   }
 
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
@@ -175,7 +196,7 @@ public final class Sources implements Closeable {
     SourceStatus status = add(name, true);
     RowQueue queue = new RowQueue(store, status);
     Closer parts = Closer.create();
-    parts.register(new ExporterFile(exporters, status));
+    parts.register(new ExporterFile(exporters, status, store));
     Closeable whole =
         () -> {
           try (queue) {
@@ -205,12 +226,14 @@ public final class Sources implements Closeable {
       @Override
       public void reconfigure(ListeningAddress address, LineOptions options) {
         change.apply(server, address, options);
+        status.reconfigured();
       }
 
       @Override
       public void close() {
         running.remove(whole);
         queue.retire();
+        status.exporters().silences().forEach(queue::remark);
         try {
           parts.close();
         } catch (IOException e) {

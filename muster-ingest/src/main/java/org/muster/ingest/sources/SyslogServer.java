@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SenderSettings.LateLines;
+import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
@@ -38,6 +40,7 @@ import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.sources.Unstored.Sockets;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
+import org.muster.store.HoldCause;
 
 /**
  * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With
@@ -72,6 +75,7 @@ final class SyslogServer implements Closeable {
   private volatile SyslogParsers parsers;
   private volatile LineOptions options;
   private final RowQueue queue;
+  private final Rereading rereading;
   private final Closer closer = Closer.create();
 
   /** The open connections, with the {@link System#nanoTime} of each one's last message. */
@@ -106,6 +110,12 @@ final class SyslogServer implements Closeable {
                         .knowing(memory));
     parsers = parsersFor.apply(options);
     this.queue = queue;
+    rereading =
+        new Rereading(
+            HoldCause.UNKNOWN_TIME,
+            (line, into) -> parsers.forConnection().accept(line, () -> name, into));
+    queue.followUpWith(rereading::due);
+    releaseWhatIsStated();
     try {
       datagrams =
           listener.tls() != null
@@ -133,6 +143,16 @@ final class SyslogServer implements Closeable {
     if (!chosen.equals(options) && !parsers.forConnection().readsHeaders()) {
       options = chosen;
       parsers = parsersFor.apply(chosen);
+      releaseWhatIsStated();
+    }
+  }
+
+  private void releaseWhatIsStated() {
+    if (options.senders().lateLines() != LateLines.HELD) {
+      rereading.settled(Setting.TIME_ZONE.name());
+    }
+    if (options.senders().header() != null) {
+      rereading.settled(Setting.HEADER.name());
     }
   }
 

@@ -22,7 +22,7 @@ enum Relation {
 
   /**
    * @param oneSender the two are known to have come from one device
-   * @param isVague that device is one of the {@link VagueExporters}
+   * @param isVague that device may move a flow's start, or repeat an idle flow that has none
    */
   static Relation of(Report known, Report next, boolean oneSender, boolean isVague) {
     boolean overtaken = isBefore(next, known);
@@ -49,23 +49,6 @@ enum Relation {
             && areSentTogether(older, newer)
             && isQuiet(older, newer);
     return twins && !newer.getNamed() ? IN_DOUBT : SAME;
-  }
-
-  /**
-   * Returns whether two of a sender's reports show by themselves that it is vague. Two places that
-   * meter one connection do not: they see it end together, or report it in one round.
-   */
-  static boolean areVague(Report one, Report other) {
-    if (!haveOneSetOfLabels(one, other) || (one.hasOwnStart() && haveOneStart(one, other))) {
-      return false;
-    }
-    Relation relation = of(one, other, true, false);
-    boolean comesAgain =
-        relation != OTHER
-            && Math.abs(other.getExportMillis() - one.getExportMillis()) > JITTER_MILLIS;
-    return one.hasOwnStart()
-        ? relation == SAME || (comesAgain && Math.abs(end(other) - end(one)) > 2 * JITTER_MILLIS)
-        : comesAgain && lasts(one) && isQuiet(one, other);
   }
 
   static Volume totalsOf(Report report) {
@@ -156,24 +139,12 @@ enum Relation {
       return OTHER;
     }
     if (!atOnce) {
-      return isVague || couldInclude(newer, older) ? IN_DOUBT : OTHER;
+      return isVague ? IN_DOUBT : OTHER;
     }
     boolean oneRound =
         newer.getExportMillis() - older.getExportMillis() <= JITTER_MILLIS
             && older.getReason() == newer.getReason();
     return newer.getPlaced() && !oneRound ? SAME : IN_DOUBT;
-  }
-
-  /**
-   * A retry begins after the first try has left the exporter's cache. This flow ran on both sides
-   * of the other's report, or in its place on both sides of its packets.
-   */
-  private static boolean couldInclude(Report newer, Report older) {
-    long reportedAfter = older.getExportMillis() - newer.getStartMillis();
-    return (reportedAfter > 2 * JITTER_MILLIS && reportedAfter <= newer.getDurationMillis())
-        || (newer.getPlaced()
-            && newer.getOwnStart() < older.getOwnStart()
-            && end(newer) > end(older));
   }
 
   /** The next flow on the same ports looks like the last one, if the end of that was not heard. */

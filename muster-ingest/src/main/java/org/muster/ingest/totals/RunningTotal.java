@@ -10,16 +10,17 @@ import org.muster.store.HeldRecord;
  * A record that gives its flow's volume so far.
  *
  * @param flow its row, without the counts
+ * @param sender its exporter's address; empty if that is not known
  * @param holder present if the report lacks options, and can be read again when they come
  */
-public record RunningTotal(Report report, Flow flow, @Nullable Holder holder) {
+public record RunningTotal(Report report, Flow flow, String sender, @Nullable Holder holder) {
   /** Holds what a report has added to its flow, whose rows have this time so far. */
   public interface Holder {
     HeldRecord hold(Volume added, long startMillis);
   }
 
   public RunningTotal(Report report, Flow flow) {
-    this(report, flow, null);
+    this(report, flow, "", null);
   }
 
   /** An exporter reports a flow that goes on at least this often. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
@@ -43,6 +44,7 @@ public final class TotalsBatch {
   private final List<RunningTotal> totals = new ArrayList<>();
   private final List<FileSpan> spans = new ArrayList<>();
   private Predicate<Flow> beganBeforeAnErasure = _ -> false;
+  private Consumer<String> whenStartsMatter = _ -> {};
   private final List<Report> adopted = new ArrayList<>();
 
   /** Throws {@link IllegalArgumentException} unless the bytes are from {@link #toBytes}. */
@@ -110,24 +112,20 @@ public final class TotalsBatch {
   public void commit(Transaction transaction, Origin origin, Appender appender)
       throws SQLException, StoreException {
     TotalsTable table = new TotalsTable(transaction);
-    VagueExporters vague = new VagueExporters(table, reports());
+
     Map<Integer, List<Long>> beforeUpgrade =
         table.sumsBeforeUpgrade(Lists.transform(totals, TotalsBatch::earlierRows));
     KnownFlows known;
     TotalsCounter counter;
     try {
       Senders senders = new Senders(Iterables.concat(storedSpans(table), spans));
-      int vagueBefore;
-      // What the batch shows of an exporter holds for its earlier reports too.
-      do {
-        vagueBefore = vague.count();
-        known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
-        counter = new TotalsCounter(known, senders, vague, beganBeforeAnErasure);
-        adopted.forEach(counter::adopt);
-        for (int i = 0; i < totals.size(); i++) {
-          counter.count(totals.get(i), Volume.of(beforeUpgrade.getOrDefault(i, List.of())));
-        }
-      } while (vague.count() > vagueBefore);
+      known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
+      counter = new TotalsCounter(known, senders, beganBeforeAnErasure);
+      adopted.forEach(counter::adopt);
+      for (int i = 0; i < totals.size(); i++) {
+        counter.count(totals.get(i), Volume.of(beforeUpgrade.getOrDefault(i, List.of())));
+      }
+
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
     }
@@ -139,13 +137,20 @@ public final class TotalsBatch {
     }
     // A file may be imported again at any time, whereas a datagram's copy follows it closely.
     table.add(
-        Iterables.concat(
-            known.newEntries(), vague.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
+        Iterables.concat(known.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
         origin.importId() == null);
     LogBatch batch =
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);
     appender.append(origin.importId() == null ? batch : ErasedRows.leftOutOf(batch, transaction));
     table.settle(counter.settlements());
+    totals.stream()
+        .filter(total -> counter.inexact().contains(total.report().getExporter()))
+        .forEach(total -> whenStartsMatter.accept(total.sender()));
+  }
+
+  /** Has the listener told of senders whose totals are held for want of {@code exact_starts}. */
+  public void whenStartsMatter(Consumer<String> listener) {
+    whenStartsMatter = listener;
   }
 
   /** Has the first report of such flows held, since its totals may include what was erased. */

@@ -29,21 +29,18 @@ final class TotalsCounter {
 
   private final KnownFlows known;
   private final Senders senders;
-  private final VagueExporters vague;
+
   private final Predicate<Flow> beganBeforeAnErasure;
   private final List<Flow> rows = new ArrayList<>();
   private final List<HeldRecord> held = new ArrayList<>();
   private final Set<Settlement> settlements = new LinkedHashSet<>();
+  private final Set<Long> inexact = new LinkedHashSet<>();
 
-  TotalsCounter(
-      KnownFlows known,
-      Senders senders,
-      VagueExporters vague,
-      Predicate<Flow> beganBeforeAnErasure) {
+  TotalsCounter(KnownFlows known, Senders senders, Predicate<Flow> beganBeforeAnErasure) {
+
     this.beganBeforeAnErasure = beganBeforeAnErasure;
     this.known = known;
     this.senders = senders;
-    this.vague = vague;
   }
 
   /** Takes note of totals whose rows are stored already. */
@@ -78,6 +75,11 @@ final class TotalsCounter {
     return settlements;
   }
 
+  /** The exporters of whose totals some are held only for want of {@code exact_starts}. */
+  Set<Long> inexact() {
+    return inexact;
+  }
+
   private CountedFlow flowOf(Report report, List<CountedFlow> near, Volume beforeUpgrade) {
     List<Match> matches = new ArrayList<>(1);
     for (CountedFlow flow : near.reversed()) {
@@ -94,11 +96,12 @@ final class TotalsCounter {
     }
     Match best = Collections.min(matches, Match.BEST_FIRST);
     CountedFlow flow = best.flow();
-    if (senders.areOne(flow.last(), report) && Relation.areVague(flow.last(), report)) {
-      vague.addSenderOf(report);
-    }
     if (best.relation() == Relation.SAME) {
       return flow;
+    }
+    if (Relation.of(flow.last(), report, senders.areOne(flow.last(), report), false)
+        == Relation.OTHER) {
+      inexact.add(report.getExporter());
     }
     return known.begin(
         firstState(report)
@@ -183,7 +186,7 @@ final class TotalsCounter {
   }
 
   private Relation relation(Report earlier, Report next) {
-    return Relation.of(earlier, next, senders.areOne(earlier, next), vague.haveSent(next));
+    return Relation.of(earlier, next, senders.areOne(earlier, next), !next.getExactStarts());
   }
 
   private void hold(

@@ -26,6 +26,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Head;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -56,6 +57,7 @@ class ImportedFlowsTest {
 
   @TempDir Path folder;
   private SiteStore store;
+  private LineOptions reading = Findings.OPTIONS;
   private int sequence;
 
   @BeforeEach
@@ -119,6 +121,7 @@ class ImportedFlowsTest {
                 set(257, 0, 100)));
     byte[] flow = report(BYTES, 0, 5_000, 6_000, 1_000, ENDED);
     load(options, flow);
+    reading = reading.withSenders(Findings.stating("sampling=none"));
     load(flow);
     try (Snapshot snapshot = store.pin()) {
       assertThat(SampleRows.select(snapshot, "sampling", Table.FLOWS)).containsExactly("100");
@@ -508,7 +511,7 @@ class ImportedFlowsTest {
   private void load(byte[]... files) throws IOException {
     Importer importer = new Importer(LogFormat.NETFLOW, new LocalSite(store), _ -> {});
     for (byte[] file : files) {
-      importer.read(Files.write(folder.resolve("capture"), file), Findings.OPTIONS);
+      importer.read(Files.write(folder.resolve("capture"), file), reading);
     }
     importer.finish();
     assertThat(importer.tally().malformed()).isEmpty();

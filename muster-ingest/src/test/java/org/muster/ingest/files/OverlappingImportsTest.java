@@ -3,6 +3,7 @@ package org.muster.ingest.files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
 import static org.muster.ingest.Exports.optionSets;
@@ -411,6 +412,8 @@ class OverlappingImportsTest {
     byte[] flow = ipfix(1_799_000_000, 0, 0, flowSets(Map.of(1, 84, 22, 1_000, 21, 2_000)));
     byte[] boot = ipfix(1_799_000_001, 1, 0, optionSets(Map.of(160, 1_798_999_000_000L)));
     Path file = Files.write(folder.resolve("flows"), flow);
+    assertThatThrownBy(() -> load(file)).hasMessageContaining("--times");
+    options = options.withSenders(Findings.stating("times=export"));
     load(file);
     load(Files.write(file, Bytes.concat(flow, boot)));
     assertThat(count(store, Table.FLOWS)).isEqualTo(1);

@@ -1,7 +1,7 @@
 package org.muster.ingest.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
 import static org.muster.ingest.Exports.optionSets;
@@ -22,10 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 
@@ -39,6 +41,7 @@ class SeparateImportsTest {
   private String device = "";
   private boolean isIpfix = true;
   private int domain;
+  private LineOptions options = Findings.OPTIONS;
 
   @BeforeEach
   void open() throws IOException {
@@ -52,68 +55,76 @@ class SeparateImportsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure("separate-imports-lost-the-sampling-rate")
-  void filesThatGoOnKeepTheRateAlsoWhenImportedAgain(boolean inIpfix) throws Exception {
+  void aFileWithoutItsExportersRateIsRefusedUntilThatIsGiven(boolean inIpfix) throws Exception {
     isIpfix = inIpfix;
+    load(rate(0, 10), flow(1));
+    close();
+    open();
+    isRefusedFor("--sampling", flow(2));
+    assertThat(column("sampling")).isEqualTo("[10]");
+    state("sampling=10");
     for (int turn = 0; turn < 2; turn++) {
-      load(rate(0, 10), flow(1));
       load(flow(2));
-      close();
-      open();
       load(flow(3));
-      load(flow(4), rate(5, 20), flow(6));
-      load(flow(7));
+      load(rate(5, 20), flow(6));
     }
-    assertThat(column("sampling")).isEqualTo("[10, 10, 10, 10, 20, 20]");
+    assertThat(column("sampling")).isEqualTo("[10, 10, 10, 20]");
     assertThat(store.head().heldRecords()).isZero();
     long batches = store.head().sequence();
-    load(flow(3));
+    load(rate(0, 10), flow(1));
     assertThat(store.head().sequence()).isEqualTo(batches);
   }
 
   @Test
-  @ExpectedFailure("separate-imports-lost-the-sampling-rate")
-  void theyKeepTheBootTimeToo() throws Exception {
-    load(message(0, optionSets(Map.of(160, 1_000L * (NOON - 600)))), flow(1));
-    load(message(2, flowSets(Map.of(1, 900, 22, 1_000, 21, 2_000))));
-    assertThat(column("epoch_ms(ts)")).endsWith(1_000L * (NOON - 599) + "]");
+  void aFileWithoutItsBootTimeIsRefusedUnlessItIsNamedWithTheOneBefore() throws Exception {
+    byte[] boot = message(0, optionSets(Map.of(160, 1_000L * (NOON - 600))));
+    byte[] byUptime = message(2, flowSets(Map.of(1, 900, 22, 1_000, 21, 2_000)));
+    load(boot, flow(1));
+    isRefusedFor("--times", byUptime);
+    load(boot, flow(1), byUptime);
+    assertThat(column("epoch_ms(ts)"))
+        .isEqualTo("[%d, %d]", 1_000L * (NOON + 60), 1_000L * (NOON - 599));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  @ExpectedFailure("separate-imports-lost-the-sampling-rate")
-  void aFileThatDoesNotGoOnIsHeldOnce(int number) throws Exception {
+  void aFileThatDoesNotGoOnIsRefusedToo(int number) throws Exception {
     load(rate(10, 10), flow(11));
-    load(flow(number));
-    load(flow(number));
+    isRefusedFor("--sampling", flow(number));
     assertThat(column("sampling")).isEqualTo("[10]");
-    assertThat(store.head().heldRecords()).isEqualTo(1);
   }
 
   @Test
-  @ExpectedFailure("separate-imports-lost-the-sampling-rate")
-  void aReplacementGivesItTheRateOnceTheFileBeforeItHasCome() throws Exception {
-    load(rate(0, 10), flow(1));
+  void aReplacementGivesAnEarlierImportItsRate() throws Exception {
     load(flow(3));
-    load(flow(2));
-    Path file = Files.write(folder.resolve("raw"), flow(3));
-    assertThatCode(() -> LocalSite.replacing(importer(), Findings.OPTIONS, file))
-        .doesNotThrowAnyException();
-    load(flow(4));
-    assertThat(column("sampling")).isEqualTo("[10, 10, 10, 10]");
+    load(rate(0, 10), flow(1));
+    state("sampling=10");
+    LocalSite.replacing(importer(), options, Files.write(folder.resolve("raw"), flow(3)));
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "sampling", Table.FLOWS)).containsExactly("10", "10");
+    }
     assertThat(store.head().heldRecords()).isZero();
   }
 
   @Test
-  void unsampledExportersAreNotHeld() throws Exception {
+  void equalOutCountersAreRefusedUntilTheirMeaningIsGiven() throws Exception {
+    byte[] ping = message(0, flowSets(Map.of(1, 84, 23, 84)));
+    isRefusedFor("--out-counters", ping);
+    state("out_counters=reply");
+    load(ping);
+    assertThat(column("bytes")).isEqualTo("[84, 84]");
+  }
+
+  @Test
+  void unsampledExportersAreNotRefused() throws Exception {
     load(rate(0, 10), flow(1));
-    load(flow(100));
     domain = 1;
     load(flow(2));
     domain = 0;
     exporter = "192.0.2.2";
+    load(rate(2, 1));
     load(flow(3));
-    assertThat(column("sampling")).isEqualTo("[10, NULL, NULL, NULL]");
+    assertThat(column("sampling")).isEqualTo("[10, NULL, NULL]");
   }
 
   @Test
@@ -130,11 +141,22 @@ class SeparateImportsTest {
   void anExporterThatStoppedSamplingHoursAgoHasNoRate() throws Exception {
     isIpfix = false;
     load(rate(0, 1_000), flow(1));
+    state("sampling=none");
     for (int number = 2; number <= 4; number++) {
       int seconds = NOON + 3_000 * (number - 1);
       load(version9(seconds, number, domain, version9FlowSets(Map.of(1, 60 + number))));
     }
     assertThat(column("sampling")).endsWith("NULL]");
+  }
+
+  private void state(String settings) {
+    options = options.withSenders(Findings.stating(settings));
+  }
+
+  private void isRefusedFor(String option, byte[] message) {
+    long batches = store.head().sequence();
+    assertThatThrownBy(() -> load(message)).hasMessageContainingAll(exporter, option);
+    assertThat(store.head().sequence()).isEqualTo(batches);
   }
 
   private byte[] rate(int number, int rate) {
@@ -162,7 +184,7 @@ class SeparateImportsTest {
 
   private void load(byte[]... messages) throws IOException {
     Importer importer = importer();
-    importer.read(Files.write(folder.resolve("raw"), Bytes.concat(messages)), Findings.OPTIONS);
+    importer.read(Files.write(folder.resolve("raw"), Bytes.concat(messages)), options);
     importer.finish();
     assertThat(importer.changedRecords()).isZero();
   }

@@ -21,10 +21,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 
@@ -315,6 +315,39 @@ class LineParsersTest {
     assertThat(found.problems).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts;sa;da;pr;ibyt;td\n2027-01-04 10:00:00;::1;::2;47;40;1,5\nSummary;;;;;",
+        "sep=;\nTS;SA;DA;PR;IBYT;TD\n2027-01-04 10:00:00;::1;::2;47;40;1.5\n;;;;;",
+        "x\tts\tsa\tda\tpr\tibyt\ttd\n\t2027-01-04 10:00:00\t::1\t::2\t47\t40\t1.5",
+        "\"ts\",\"sa\",\"da\",\"pr\",\"ibyt\",\"td\"\n\"2027-01-04 10:00:00\",\"::1\",\"::2\",47,40,\"1,5\"",
+        "te,td,sa,da,pr,ibyt,tr\n2027-01-04 10:00:01.5,1.5,::1,::2,47,40,2027-01-04 11:00:00"
+      })
+  void nfdumpsCsvGivesTheSameRowHoweverItWasSaved(String text) {
+    Findings found = parsed("nfdump", text.split("\n", -1));
+    assertThat(found.problems).isEmpty();
+    assertThat(found.lines())
+        .containsExactly("2027-01-04T10:00:00.000Z,1500,::1,::2,,,47,0,40,,,,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"te", "tr"})
+  void nfdumpsCsvWithoutAStartIsNotDatedByAnotherTime(String time) {
+    Findings found = parsed("nfdump", time + ",sa,da,pr,ibyt", "2027-01-04 10:00:00,::1,::2,47,40");
+    assertThat(found.rows).isEmpty();
+    assertThat(found.problems).singleElement().asString().contains("keep the column ts");
+  }
+
+  @Test
+  void anAsasBytesOfBothDirectionsAreStoredWithADoubt() {
+    String teardown =
+        "Jan 04 2027 10:00:00: %ASA-6-302014: Teardown TCP connection 1 for outside:192.0.2.9/443 to inside:10.0.0.5/9 duration 0:00:05 bytes ";
+    Findings found = parsed("asa", teardown + "4000 TCP FINs", teardown + "0 SYN Timeout");
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.gaps()).containsExactly(GapCause.ASSUMED_DIRECTION);
+  }
+
   @ParameterizedTest(name = "{2}")
   @CsvSource(
       delimiter = '|',
@@ -375,7 +408,10 @@ class LineParsersTest {
             + " sentpkt=1 rcvdpkt=2";
     Findings found = parsed("fortigate", line + " appcat=\"unscanned\"", line);
     assertThat(found.problems).isEmpty();
-    assertThat(found.lines()).isNotEmpty().isEqualTo(parsed("fortigate", line, line).lines());
+    assertThat(found.lines())
+        .hasSize(4)
+        .isEqualTo(parsed("fortigate", line, line + " appcat=\"unscanned\"").lines());
+    assertThat(parsed("fortigate", line, line).held).hasSize(2);
   }
 
   private void endInANumberAfterAMessageOfLength(int before, int held) {
@@ -414,7 +450,6 @@ class LineParsersTest {
   }
 
   @Test
-  @ExpectedFailure("well-formed-lines-with-two-meanings")
   void aShortSessionThatIsCutInsideItsLastCounterIsNotStored() {
     String cut =
         "eventtime=1799000000 logid=13 type=traffic srcip=::1 dstip=::2 proto=47 action=close sentbyte=720 rcvdbyte=720 sentpkt=12 rcvdpkt=1";
@@ -422,8 +457,7 @@ class LineParsersTest {
   }
 
   @Test
-  @ExpectedFailure("well-formed-lines-with-two-meanings")
-  void norIsOneWithoutReceivedCountsThatIsCutInsideItsPackets() {
+  void aSessionWithoutReceivedCountsThatIsCutInsideItsPacketsIsNotStored() {
     String cut =
         "eventtime=1799000000 logid=13 type=traffic srcip=::1 dstip=::2 proto=47 action=close sentbyte=720 sentpkt=1";
     assertThat(parsed("fortigate", cut).rows).isEmpty();
@@ -434,18 +468,24 @@ class LineParsersTest {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
             + " action=\"close\" duration=1 sentbyte=100 sentpkt=1";
-    assertThat(parsed("fortigate", line).rows).hasSize(1);
+    assertThat(parsed("fortigate", line + " appcat=x", line).rows).hasSize(2);
 
     String doubtful = line.replace(" sentpkt", " rcvdbyte=0 sentpkt");
     Findings found = parsed("fortigate", doubtful, doubtful + "2", doubtful);
-    assertThat(found.rows).hasSize(3);
-    assertThat(found.held).isEmpty();
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.held).map(HeldRecord::raw).containsExactly(doubtful + "2");
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"sentbyte=12", "sentbyte=1234 rcvdbyte=56", "sentbyte=720 rcvdbyte=9 sentpkt=1"})
-  void butItIsHeldUntilALongerOneComes(String end) {
+      strings = {
+        "sentbyte=12",
+        "sentbyte=12 ",
+        "sentbyte=0",
+        "sentbyte=1234 rcvdbyte=56",
+        "sentbyte=720 rcvdbyte=9 sentpkt=1"
+      })
+  void aSessionThatEndsInACounterIsHeldUntilALongerOneComes(String end) {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
             + " action=\"close\" duration=1 ";

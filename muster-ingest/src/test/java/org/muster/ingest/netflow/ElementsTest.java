@@ -24,10 +24,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
+import org.muster.ingest.Setting;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 
@@ -170,11 +171,13 @@ class ElementsTest {
 
   @ParameterizedTest
   @CsvSource({"20000, 0", "20001, 1"})
-  void equalRepliesThatFoundNoRoomAreAGapOnceTheyProveToBeReplies(int equal, int gaps) {
+  void equalRepliesThatFindNoRoomAreAGapAtOnce(int equal, int gaps) {
     decoder = new NetflowDecoder(found, _ -> {});
     for (int i = 0; i < equal; i++) {
       sendOutCounts(900);
     }
+    assertThat(found.gaps()).hasSize(gaps);
+    assertThat(found.lacked).containsExactly(Setting.OUT_COUNTERS);
     restartCollector();
     sendOutCounts(5_000, 5_000);
     assertThat(found.rows.size()).isEqualTo(equal + 20_004);
@@ -182,9 +185,44 @@ class ElementsTest {
   }
 
   @Test
-  @ExpectedFailure("equal-reply-taken-for-a-repeat")
+  void repliesThatTheLastReleaseDroppedAreAGapUnlessTheyAreSaidToBeRepeats() {
+    sendOutCounts(900);
+    long template = Long.parseUnsignedLong(found.held.getFirst().subject(), 16);
+    SavedTemplates former =
+        SavedTemplates.newBuilder()
+            .addEqualRepliesLost(template)
+            .putEqualCountsSince(template, 7)
+            .build();
+    for (String setting : List.of("out_counters=repeat", "")) {
+      decoder = new NetflowDecoder(found, _ -> {});
+      decoder.restoreTemplates(former);
+      restartCollector();
+      decoder.use(Findings.stating(setting));
+      assertThat(found.gaps()).isEmpty();
+      sendOutCounts(900, 900);
+    }
+    assertThat(found.gaps()).containsExactly(GapCause.HELD_AREA_FULL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reply, 0/900 0/900 0/900 back 0/900 back 0/900 back 0/800 0/900 back 0/5000, 0",
+    "repeat, 0/900 0/900 0/900 0/900, 2",
+    "same_flow, 0/900 0/900 0/900 0/900, 0"
+  })
+  void theSettingForOutCountersDecidesAndSettlesWhatIsHeld(
+      String meaning, String counts, int held) {
+    sendOutCounts(900, 800);
+    decoder.use(Findings.stating("out_counters=" + meaning));
+    sendOutCounts(900, 5_000);
+    assertThat(counts()).isEqualTo(counts);
+    assertThat(found.held).hasSize(held);
+  }
+
+  @Test
   void anEqualReplyIsStoredHoweverManyComeBeforeTheProof() {
     restartCollector();
+    decoder.use(Findings.stating("out_counters=reply"));
     for (int i = 0; i < 20_001; i++) {
       sendOutCounts(900);
     }

@@ -20,9 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.SenderSettings;
+import org.muster.ingest.Setting;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 
 /** Whose templates, sampling rate and boot time a flow gets, and when it must wait for them. */
@@ -37,6 +39,7 @@ class ExporterOptionsTest {
   private final Findings found = new Findings();
   private NetflowDecoder decoder = new NetflowDecoder(found);
   private int exportSeconds = NOON + 60;
+  private SenderSettings settings = SenderSettings.NONE;
 
   /** Each port numbers its records by itself. */
   private final Map<Integer, Integer> sequences = new HashMap<>();
@@ -128,6 +131,7 @@ class ExporterOptionsTest {
     }
     restart();
     flow(2);
+    hasOnlyDoubts(1, GapCause.ASSUMED_RATE, Setting.SAMPLING);
     assertThat(flows().map(Flow::sampling).toList())
         .hasToString(sentAFlow ? "[10, null]" : "[null]");
   }
@@ -138,6 +142,7 @@ class ExporterOptionsTest {
     for (int port : new int[] {1, 2, 1, 2}) {
       flow(port);
     }
+    hasOnlyDoubts(2, GapCause.ASSUMED_RATE, Setting.SAMPLING);
     assertThat(flows().map(flow -> flow.bytes() + " " + flow.sampling()))
         .containsExactly("1 10", "1 10", "2 null", "2 null");
   }
@@ -159,6 +164,7 @@ class ExporterOptionsTest {
     flow(2);
     exportSeconds += 3_700;
     flow(2);
+    hasOnlyDoubts(2, GapCause.ASSUMED_RATE, Setting.SAMPLING);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, null, null);
   }
 
@@ -173,8 +179,8 @@ class ExporterOptionsTest {
 
   /** An idle sampled exporter and an unsampled one send what one device does in the next test. */
   @Test
-  @ExpectedFailure("idle-exporter-lends-its-rate")
   void anExporterLendsNoRateBeforeItsOwnFirstFlow() {
+    state("one_device=false sampling=none");
     announceRate(1, 10);
     flow(2);
     flow(1);
@@ -183,7 +189,47 @@ class ExporterOptionsTest {
   }
 
   @Test
+  void withoutASettingAnotherPortsRateIsAssumed() {
+    announceRate(1, 10);
+    flow(2);
+    hasOnlyDoubts(1, GapCause.ASSUMED_RATE, Setting.ONE_DEVICE);
+    assertThat(flows().map(Flow::sampling)).containsExactly(10);
+  }
+
+  @Test
+  void withoutASettingAnotherPortsBootTimeIsAssumed() {
+    announceBoot(1, -600);
+    flowAtUptime(2, 640);
+    hasOnlyDoubts(1, GapCause.ASSUMED_TIME, Setting.ONE_DEVICE);
+    assertThat(starts()).containsExactly(40L);
+  }
+
+  @Test
+  void flowsThatWereStoredBeforeAnExportersFirstRateComeIntoDoubtAlsoAfterARestart() {
+    flow(1);
+    restart();
+    exportSeconds += 7_200;
+    announceRate(1, 10);
+    assertThat((Gap) found.remarks.removeFirst())
+        .returns(GapCause.ASSUMED_RATE, Gap::cause)
+        .matches(
+            gap -> gap.fromMillis() < 1_000L * NOON && gap.toMillis() == 1_000L * exportSeconds);
+    flow(1);
+    assertThat(flows().map(Flow::sampling)).containsExactly(null, 10);
+  }
+
+  @Test
+  void aStatedRateHoldsOnlyUntilTheExporterGivesItsOwn() {
+    state("sampling=100");
+    flow(1);
+    announceRate(1, 10);
+    flow(1);
+    assertThat(flows().map(Flow::sampling)).containsExactly(100, 10);
+  }
+
+  @Test
   void aPortThatSendsOnlyOptionsSpeaksForTheOthers() {
+    state("one_device=true");
     for (int round = 0; round < 2; round++) {
       announceRate(1, 10);
       flow(2);
@@ -201,6 +247,9 @@ class ExporterOptionsTest {
     }
     restart();
     sendVersion9(2, ofFlows, version9FlowSets(Map.of(BYTES, 1)));
+    if (rate == null) {
+      hasOnlyDoubts(3, GapCause.ASSUMED_RATE, Setting.SAMPLING);
+    }
     assertThat(flows().map(Flow::sampling)).containsExactly(rate, rate, rate);
   }
 
@@ -218,7 +267,20 @@ class ExporterOptionsTest {
     send(1, 6, optionSets(Map.of(SAMPLER, 1, SAMPLING_INTERVAL, 10)));
     send(1, 256, flowSets(Map.of(SAMPLER, 1, BYTES, 1)));
     send(2, 7, flowSets(Map.of(SAMPLER, 1, BYTES, 2)));
+    hasOnlyDoubts(1, GapCause.ASSUMED_RATE, Setting.SAMPLING);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, null);
+  }
+
+  private void state(String stated) {
+    settings = Findings.stating(stated);
+    decoder.use(settings);
+  }
+
+  private void hasOnlyDoubts(int count, GapCause cause, Setting lacked) {
+    decoder.finish();
+    assertThat(found.gaps()).hasSize(count).containsOnly(cause);
+    assertThat(found.lacked).contains(lacked);
+    found.remarks.removeIf(Gap.class::isInstance);
   }
 
   private void announceBoot(int port, int secondsAfterNoon) {
@@ -261,6 +323,7 @@ class ExporterOptionsTest {
     SavedTemplates saved = decoder.saveTemplates();
     decoder = new NetflowDecoder(found);
     decoder.restoreTemplates(saved);
+    decoder.use(settings);
   }
 
   private Stream<Long> starts() {

@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.SenderSettings;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 
 class FirstOptionsTest {
@@ -58,6 +59,7 @@ class FirstOptionsTest {
     crash();
     send(3_701, 0, BY_UPTIME);
     assertThat(found.rows).hasSize(4);
+    assertThat(found.gaps()).filteredOn(GapCause.ASSUMED_TIME::equals).hasSize(4);
   }
 
   @Test
@@ -69,14 +71,28 @@ class FirstOptionsTest {
   }
 
   @Test
-  @ExpectedFailure("flows-before-the-first-options-are-guessed-at")
-  void aCollectorGuessesNoTimeHoweverManyFlowsComeFirst() {
+  void aFlowThatFindsNoRoomToAwaitItsBootTimeIsStoredWithADoubt() {
     for (int i = 0; i <= 200_000; i++) {
       found.held.clear();
       found.remarks.clear();
       send(0, 0, BY_UPTIME);
+      assertThat(found.gaps()).hasSameSizeAs(found.rows);
     }
+    assertThat(found.gaps()).containsExactly(GapCause.ASSUMED_TIME);
+  }
+
+  @Test
+  void theSettingForTimesReleasesTheFlowsThatAwaitABootTimeWithNoDoubt() {
+    send(0, 0, BY_UPTIME);
     assertThat(found.rows).isEmpty();
+    decoder.use(
+        new SenderSettings(
+            SenderSettings.LateLines.STORED,
+            null,
+            Map.of("192.0.2.1", Findings.stating("times=export").of(""))));
+    send(1, 0, BY_UPTIME);
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.gaps()).isEmpty();
   }
 
   @Test

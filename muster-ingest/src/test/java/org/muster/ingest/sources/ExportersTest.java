@@ -5,12 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Period;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 
 class ExportersTest {
   private long seconds;
@@ -22,6 +32,60 @@ class ExportersTest {
         }
       };
   private SourceStatus status = new SourceStatus("netflow", true, ticker);
+  private SiteStore store;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    store = SiteStore.open(folder.resolve("store"), "site");
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void aSilenceIsAGapWhileItLastsOverARestartAndAfterItHasEnded(@TempDir Path folder)
+      throws Exception {
+    Disk disk = new FileDisk(folder);
+    try (var _ = new ExporterFile(disk, status, store)) {
+      sendEveryHalfMinute(10, "192.0.2.1", "192.0.2.2");
+      sendEveryHalfMinute(3, "192.0.2.2");
+      assertThat(gapsOfTheLastMinute()).isEmpty();
+      sendEveryHalfMinute(1, "192.0.2.2");
+      assertThat(gapsOfTheLastMinute()).containsExactly("silent_sender");
+    }
+    status = new SourceStatus("netflow", true, ticker);
+    try (var _ = new ExporterFile(disk, status, store)) {
+      assertThat(gapsOfTheLastMinute()).containsExactly("silent_sender");
+      assertThat(store.head().sequence()).isZero();
+      sendEveryHalfMinute(1, "192.0.2.1");
+      assertThat(status.trouble()).isEmpty();
+    }
+    assertThat(gapsOfTheLastMinute()).containsExactly("silent_sender");
+  }
+
+  @Test
+  void aSenderThatIsForgottenLeavesItsGap(@TempDir Path folder) throws Exception {
+    try (var _ = new ExporterFile(new FileDisk(folder), status, store)) {
+      sendEveryHalfMinute(10, "192.0.2.1");
+      seconds += 8 * 86_400;
+      assertThat(status.exporters().reports()).isEmpty();
+    }
+    assertThat(gapsOfTheLastMinute()).containsExactly("silent_sender");
+  }
+
+  private List<String> gapsOfTheLastMinute() throws SQLException, IOException {
+    long micros = 1_000 * System.currentTimeMillis();
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot
+          .covered(() -> Map.of(Table.FIREWALL, new Period(micros - 60_000_000, micros)))
+          .getGapsList()
+          .stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
+  }
 
   @Test
   void oneOfTwoThatStopsIsNamedAfterThreeOfItsPausesEvenAfterAnEarlierOutage() {
@@ -66,7 +130,7 @@ class ExportersTest {
 
   private void run(Disk disk, int halfMinutes, String... senders) throws IOException {
     status = new SourceStatus("netflow [::]:2055", true, ticker);
-    try (var _ = new ExporterFile(disk, status)) {
+    try (var _ = new ExporterFile(disk, status, store)) {
       sendEveryHalfMinute(halfMinutes, senders);
     }
   }

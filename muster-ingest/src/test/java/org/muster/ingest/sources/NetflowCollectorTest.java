@@ -37,6 +37,8 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.netflow.SavedTemplates;
+import org.muster.store.HeldSelection;
+import org.muster.store.HoldCause;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -161,12 +163,12 @@ class NetflowCollectorTest {
   }
 
   @Test
-  void equalRepliesOutlastACrashUnseenButNoErasure() throws Exception {
+  void equalRepliesAreHeldAndOutlastACrashButNoErasure() throws Exception {
     for (int flow = 0; flow < 3_000; flow++) {
       receive(PORT, ipfix(START, flow, 0, flowSets(Map.of(SOURCE, 100 + flow, 1, 84, 23, 84))));
     }
     crash();
-    assertThat(store.head().heldRecords()).isZero();
+    assertThat(store.head().heldRecords()).isEqualTo(3_000);
     store.withdraw(Withdrawal.ofAddress(IpAddress.ipv4(100)));
     close();
     open();
@@ -175,6 +177,31 @@ class NetflowCollectorTest {
     receive(PORT, ipfix(START, 3_001, 0, flowSets(Map.of(SOURCE, 1, 1, 84, 23, 5_000))));
     assertThat(stored("count(*)")).containsExactly("" + 2 * 3_001);
     assertThat(gaps("cause")).isEmpty();
+  }
+
+  @Test
+  void repliesThatTheLastReleaseSetAsideAreHeldAfterTheUpgrade() throws Exception {
+    receive(PORT, ipfix(START, 0, 0, flowSets(Map.of(1, 84, 23, 84))));
+    queue.close();
+    execute("INSERT INTO former_list_doubts FROM held");
+    store.settleHeld(new HeldSelection(null, HoldCause.EQUAL_COUNTS), false);
+    for (int start = 0; start < 2; start++) {
+      start();
+      queue.close();
+      assertThat(store.head().heldRecords()).isOne();
+    }
+    close();
+    open();
+    assertThat(store.head().heldRecords()).isOne();
+    receive(PORT, ipfix(START, 1, 0, flowSets(Map.of(1, 70, 23, 5_000))));
+    assertThat(stored("bytes")).containsExactlyInAnyOrder("84", "84", "70", "5000");
+  }
+
+  private void execute(String sql) throws Exception {
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement()) {
+      statement.execute(sql);
+    }
   }
 
   @Test

@@ -16,10 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Period;
@@ -199,11 +200,43 @@ class OtherTimeFormsTest {
   }
 
   @Test
-  @ExpectedFailure("pm-and-offsets-were-passed-over")
   void anUnknownZoneInTheHostsPlaceIsNotPassedOver() {
     assertThat(parse(LogFormat.NETFILTER, "2027-01-08 12:01:01 BRT fw @").rows)
         .map(row -> Instant.ofEpochMilli(((FirewallEvent) row).timeMillis()))
         .doesNotContain(Instant.parse("2027-01-08T12:01:01Z"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BRT fw, true",
+    "RELAY fw, true",
+    "CET fw, true",
+    "PM, true",
+    "pm, false",
+    "CET, false"
+  })
+  void aWordAfterTheTimeIsHeldOrDoubtedUntilItIsSaidToBeAHost(String words, boolean isHeld) {
+    String line = "Jan  3 03:01:01 " + words + " " + PACKET;
+    Findings unstated = new Findings();
+    LogFormat.NETFILTER.newParser("", Findings.OPTIONS).accept(line, () -> "", unstated);
+    assertThat(unstated.lacked).containsExactly(Setting.HEADER);
+    assertThat(isHeld ? unstated.held : unstated.rows).hasSize(1);
+    assertThat(unstated.gaps().contains(GapCause.ASSUMED_TIME)).isEqualTo(!isHeld);
+
+    Findings stated = new Findings();
+    LineOptions hosts = Findings.OPTIONS.withSenders(Findings.stating("header=hosts"));
+    LogFormat.NETFILTER.newParser("", hosts).accept(line, () -> "", stated);
+    assertThat(stated.lines()).singleElement().asString().startsWith("2027-01-03T03:01:01");
+    assertThat(stated.remarks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"03:01:01 EDGE", "03:01:01 am", "15:01:01 pm", "03:01:01 WET", "03:01:01 fw EDGE"})
+  void anOrdinaryHostNeedsNoSetting(String header) {
+    RowList parsed = parse(LogFormat.NETFILTER, "Jan  8 " + header + " @");
+    assertThat(parsed.rows).hasSize(1);
+    assertThat(parsed.remarks).isEmpty();
   }
 
   @Test

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
@@ -225,18 +224,16 @@ class ShipmentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"250, 0", "0, 1"})
-  void oneBareLineThatComesAgainIsHeldOnlyIfItsClockCountsSeconds(int millis, int held)
-      throws Exception {
+  @ValueSource(ints = {250, 0})
+  void oneBareLineThatComesAgainIsHeldAndGetsTheFirstReply(int millis) throws Exception {
     String line = yesterday.plusMillis(millis) + " fw " + PACKET.formatted(1);
-    ship(line, LogFormat.NETFILTER, null, at(now));
-    ship(line, LogFormat.NETFILTER, null, at(now));
+    Receipt first = ship(line, LogFormat.NETFILTER, null, at(now));
+    assertThat(ship(line, LogFormat.NETFILTER, null, at(now))).isEqualTo(first);
     assertThat(SampleRows.count(store, Table.FIREWALL)).isOne();
-    assertThat(store.head().heldRecords()).isEqualTo(held);
+    assertThat(store.head().heldRecords()).isOne();
   }
 
   @Test
-  @ExpectedFailure("retry-of-one-record-was-held")
   void twoEqualBareLinesOfOneMillisecondAreBothKept() throws Exception {
     String line = yesterday.plusMillis(250) + " fw " + PACKET.formatted(1);
     ship(line, LogFormat.NETFILTER, null, at(now));
@@ -248,7 +245,8 @@ class ShipmentTest {
   void anEqualBatchOfOneMillisecondIsHeld() throws IOException {
     String batch = (yesterday.plusMillis(250) + " fw " + PACKET.formatted(1) + "\n").repeat(3);
     ship(batch, LogFormat.NETFILTER, null, at(now));
-    assertThat(ship(batch, LogFormat.NETFILTER, null, at(now)).heldRecords()).isEqualTo(3);
+    ship(batch, LogFormat.NETFILTER, null, at(now));
+    assertThat(store.head().heldRecords()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -257,11 +255,7 @@ class ShipmentTest {
     String body =
         "[%s,%s,\"text\",%s]".formatted(flow("\"n\":1"), flow("\"n\":" + value), flow("\"n\":3"));
     Shipment shipment = parse(body.getBytes(ISO_8859_1), LogFormat.JSONL, null, at(now));
-    long rows =
-        shipment
-            .store(store, new RequestKey(body, null), Shipment.Repeat.MAY_BE_A_RETRY)
-            .receipt()
-            .rows();
+    long rows = shipment.store(store, new RequestKey(body, null), false).receipt().rows();
     assertThat(rows).isGreaterThanOrEqualTo(2);
     assertThat(rows + shipment.malformed()).isEqualTo(4);
   }
@@ -356,7 +350,7 @@ class ShipmentTest {
             format,
             field == null ? null : new Shipment.Members(field, null),
             options)
-        .store(store, new RequestKey(body, null), Shipment.Repeat.MAY_BE_A_RETRY)
+        .store(store, new RequestKey(body, null), false)
         .receipt();
   }
 

@@ -43,6 +43,7 @@ import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
@@ -87,9 +88,11 @@ class SourcesTest {
 
   @Test
   void theCollectorOutlivesRubbishAndKeepsTemplatesAcrossARestart() throws Exception {
-    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     assertThatThrownBy(
-            () -> sources.collectFlows(new ListeningAddress(address, List.of()), templates))
+            () ->
+                sources.collectFlows(
+                    new ListeningAddress(address, List.of()), templates, SenderSettings.NONE))
         .hasMessageContaining("stop what is using that port");
     send("rubbish".getBytes(UTF_8));
     send(Exports.version5(EXPORT_SECONDS, 0, 0, 29));
@@ -99,7 +102,7 @@ class SourcesTest {
 
     sources.close();
     sources = new Sources(store, new FileDisk(folder.resolve("exporters")));
-    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
     await(() -> count(store, Table.FLOWS) == 29 + 1);
   }
@@ -121,7 +124,7 @@ class SourcesTest {
 
   @Test
   void aRunningTotalInDoubtIsHeld() throws Exception {
-    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     send(total(0, 1_000));
     send(total(0, 1_200));
     await(() -> tally().stored() == 2 && store.head().heldRecords() == 1);
@@ -133,7 +136,8 @@ class SourcesTest {
       sources = new Sources(store, new FileDisk(folder.resolve("exporters")));
       for (int host = 1; host <= 2; host++) {
         address = new InetSocketAddress("127.0.0." + host, address.getPort());
-        sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+        sources.collectFlows(
+            new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
         send(total(0x6b39_0000 + 100 * host, 1_000 * round));
         await(() -> sources.statuses().getLast().tally().stored() == 1);
       }
@@ -155,7 +159,9 @@ class SourcesTest {
   @Test
   void aSenderThatIsNotAllowedIsCountedAndNotStored() throws Exception {
     sources.collectFlows(
-        new ListeningAddress(address, List.of(IpNetwork.parse("10.0.0.0/8"))), templates);
+        new ListeningAddress(address, List.of(IpNetwork.parse("10.0.0.0/8"))),
+        templates,
+        SenderSettings.NONE);
     send(Exports.version5(EXPORT_SECONDS, 0, 0, 29));
     await(() -> tally().malformed().containsKey(DropReason.SENDER_NOT_ALLOWED));
     sources.close();
@@ -177,7 +183,7 @@ class SourcesTest {
 
   @Test
   void lossesAreCountedForTheExporterThatHadThem() throws Exception {
-    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     for (int step = 1; step <= 2; step++) {
       try (DatagramSocket exporter =
           new DatagramSocket(0, InetAddresses.forString("127.0.0." + step))) {

@@ -80,7 +80,7 @@ class SplitSendersTest {
       } else if (between == Between.A_REFUSAL) {
         var _ = parse(format, line);
       }
-      parse(format, line).store(store, new RequestKey(line, null), Shipment.Repeat.MAY_BE_A_RETRY);
+      parse(format, line).store(store, new RequestKey(line, null), false);
     }
     sources.close();
   }

@@ -39,6 +39,7 @@ import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
@@ -240,7 +241,9 @@ class UnstoredRecordsTest {
   void theGapOfAStopReachesAsFarAheadAsRecordsHaveBeenDated(boolean removed) throws Exception {
     Sources.Listener listener =
         sources.collectFlows(
-            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+            new ListeningAddress(address, List.of()),
+            new SimulatedDisk(new Random(1)),
+            SenderSettings.NONE);
     send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
     await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
     if (removed) {
@@ -258,7 +261,9 @@ class UnstoredRecordsTest {
   void aRunThatHearsNothingRemembersThatASenderIsAhead(boolean removed) throws Exception {
     Sources.Listener listener =
         sources.collectFlows(
-            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+            new ListeningAddress(address, List.of()),
+            new SimulatedDisk(new Random(1)),
+            SenderSettings.NONE);
     send(Exports.ipfix(now + 120, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now + 120))));
     await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
     long leadMillis = 1_000L * (now + 120) - System.currentTimeMillis();
@@ -351,7 +356,9 @@ class UnstoredRecordsTest {
     open(folder, FULL_DISK);
     Sources.Listener listener =
         sources.collectFlows(
-            new ListeningAddress(address, List.of()), new SimulatedDisk(new Random(1)));
+            new ListeningAddress(address, List.of()),
+            new SimulatedDisk(new Random(1)),
+            SenderSettings.NONE);
     sendFlowThatBegan(yesterday);
     await().until(() -> causesAt(1_000L * yesterday).contains("not_stored"));
 
@@ -406,7 +413,8 @@ class UnstoredRecordsTest {
   private void listen(LogFormat format) throws IOException {
     ListeningAddress listener = new ListeningAddress(address, List.of());
     switch (format) {
-      case NETFLOW -> sources.collectFlows(listener, new SimulatedDisk(new Random(1)));
+      case NETFLOW ->
+          sources.collectFlows(listener, new SimulatedDisk(new Random(1)), SenderSettings.NONE);
       case SFLOW -> sources.collectSamples(listener, Clock.systemUTC());
       default -> sources.serveSyslog(listener, format, Findings.OPTIONS);
     }

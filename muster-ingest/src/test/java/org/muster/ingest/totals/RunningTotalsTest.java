@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.netflow.NetflowDecoder;
@@ -62,6 +61,7 @@ class RunningTotalsTest {
   @TempDir Path folder;
   private SiteStore store;
   private final Findings found = new Findings();
+  private final List<String> lackingExactStarts = new ArrayList<>();
   private NetflowDecoder decoder = new NetflowDecoder(found);
   private int exportSeconds = START + 60;
   private int sequence;
@@ -330,7 +330,17 @@ class RunningTotalsTest {
   }
 
   @Test
+  void withoutExactStartsARetryIsHeldAndItsExporterIsNamed() {
+    for (int second = 0; second < 2; second++, exportSeconds += 2) {
+      report(second, second, 60, Map.of(INTERFACE, 1));
+    }
+    assertThat(lackingExactStarts).containsExactly("router");
+    assertHeld(60, 60);
+  }
+
+  @Test
   void aRetryThatIsReportedLaterIsAnotherFlow() {
+    decoder.use(Findings.stating("exact_starts=true"));
     for (int second = 0; second < 2; second++, exportSeconds += 2) {
       report(second, second, 60, Map.of(INTERFACE, 1));
     }
@@ -482,6 +492,7 @@ class RunningTotalsTest {
   @ParameterizedTest(name = "first reported after {0} seconds; the retry ends after {1}")
   @CsvSource({"60, 1, 60", "60, 40, 1000", "1, 1, 60", "3, 60, 1000"})
   void aRetryCountsInFullWhereStartsDoNotMove(int reported, int end, int total) {
+    decoder.use(Findings.stating("exact_starts=true"));
     exportSeconds = START + reported;
     report(0, 0, 60, Map.of(INTERFACE, 1));
     exportSeconds += 60;
@@ -501,7 +512,6 @@ class RunningTotalsTest {
   }
 
   @Test
-  @ExpectedFailure("flow-of-no-duration-counted-again")
   void aShortFlowThatIsReportedAtOnceCountsOnceIfALaterBatchShowsThatStartsMove() {
     exportSeconds = START;
     report(0, 0, 60, Map.of(INTERFACE, 1));
@@ -554,6 +564,7 @@ class RunningTotalsTest {
   @ParameterizedTest(name = "the second place reports {0} seconds later")
   @ValueSource(ints = {1, 30})
   void aConnectionThatIsMeteredTwiceShowsNoMovedStart(int later) {
+    decoder.use(Findings.stating("exact_starts=true"));
     report(0, 20, 6000, Map.of(SOURCE, 9));
     exportSeconds += later;
     report(1, 21, 6000, Map.of(SOURCE, 9));
@@ -566,6 +577,7 @@ class RunningTotalsTest {
 
   @Test
   void aConnectionThatIsMeteredTwiceShowsNoRepeatedIdleFlow() {
+    decoder.use(Findings.stating("exact_starts=true"));
     for (int duration : new int[] {10_000, 10_000, 0, 0}) {
       exportSeconds += duration == 0 ? 64 : 1;
       flow(Map.of(START_SECONDS, 0, SOURCE, 1 + duration, DURATION, duration, TOTAL_BYTES, 76));
@@ -643,6 +655,7 @@ class RunningTotalsTest {
 
   @Test
   void equalFlowsThatHaveOnlyADurationCountInFull() {
+    decoder.use(Findings.stating("exact_starts=true"));
     for (int flow = 0; flow < 2; flow++, exportSeconds += 64) {
       flow(Map.of(START_SECONDS, 0, DURATION, 0, TOTAL_BYTES, 76));
     }
@@ -882,6 +895,7 @@ class RunningTotalsTest {
     found.totals.forEach(batch::add);
     found.totals.clear();
     batch.doubt(store.recentErasures()::reach);
+    batch.whenStartsMatter(lackingExactStarts::add);
     assertDoesNotThrow(
         () ->
             store.transact(

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
@@ -20,11 +18,12 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.ingest.SenderSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.sources.Shipment;
-import org.muster.ingest.sources.Shipment.Repeat;
 import org.muster.ingest.sources.Shipper;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
@@ -40,10 +39,6 @@ public final class ShipperCalls implements Routes.Endpoint {
 
   private final BatchCalls.Logs logs;
   private final BiFunction<String, LogFormat, Shipper> shippers;
-
-  /** The latest batches that have had a 200, each hashed with its connection. */
-  private final Cache<HashCode, Boolean> replied =
-      CacheBuilder.newBuilder().maximumSize(1_000).build();
 
   private ShipperCalls(BatchCalls.Logs logs, BiFunction<String, LogFormat, Shipper> shippers) {
     this.logs = logs;
@@ -65,7 +60,8 @@ public final class ShipperCalls implements Routes.Endpoint {
   @Override
   public void serve(Call call) throws HttpException {
     Exchange exchange = call.exchange();
-    exchange.allowOnly(List.of("field", "time_field", "map", "time_zone", "default_action"));
+    exchange.allowOnly(
+        List.of("field", "time_field", "map", "time_zone", "header", "default_action"));
     LogFormat format;
     LineOptions options;
     try {
@@ -109,23 +105,17 @@ public final class ShipperCalls implements Routes.Endpoint {
           }
           String content = sender + Hashing.sha256().hashBytes(bytes);
           HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
-          HashCode delivery =
-              Hashing.sha256().hashUnencodedChars(exchange.connectionId() + content);
-          Repeat keyless =
-              replied.getIfPresent(delivery) == null
-                  ? Repeat.MAY_BE_A_RETRY
-                  : Repeat.FOLLOWS_THE_REPLY;
-          Repeat repeat = key.isPresent() ? Repeat.IS_A_RETRY : keyless;
           Shipment.Stored stored;
           try {
-            stored = shipment.store(store, new RequestKey(content, () -> parameters), repeat);
+            stored =
+                shipment.store(store, new RequestKey(content, () -> parameters), key.isPresent());
           } catch (KeyReusedException readOtherwiseBefore) {
             // Its stored records are known by their hashes, and the others may be readable now.
             stored =
                 shipment.store(
-                    store, new RequestKey(content + parameters, () -> parameters), repeat);
+                    store, new RequestKey(content + parameters, () -> parameters), key.isPresent());
           }
-          replied.put(delivery, true);
+
           return reply(exchange, shipment, stored);
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
@@ -166,6 +156,11 @@ public final class ShipperCalls implements Routes.Endpoint {
     ZoneId zone = exchange.parameter("time_zone").map(ZoneId::of).orElse(ZoneId.systemDefault());
     return new LineOptions(
             Clock.fixed(Instant.now(), zone), exchange.parameter("default_action").orElse(null))
-        .withColumns(ColumnMapping.of(columns));
+        .withColumns(ColumnMapping.of(columns))
+        .withSenders(
+            new SenderSettings(
+                exchange.parameter("time_zone").isPresent() ? LateLines.STORED : LateLines.DOUBTED,
+                exchange.parameter("header").orElse(null),
+                Map.of()));
   }
 }

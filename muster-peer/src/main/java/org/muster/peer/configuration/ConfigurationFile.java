@@ -157,7 +157,7 @@ public final class ConfigurationFile {
   public static void write(Path file, SiteConfiguration configuration) throws IOException {
     StringBuilder text = new StringBuilder();
     text.append("# One site of a Muster pact. Run it with `muster peer THIS_FILE`.\n");
-    append(text, configuration);
+    append(text, configuration, "");
     DurableFiles.overwrite(file, text.toString());
   }
 
@@ -165,17 +165,17 @@ public final class ConfigurationFile {
    * Writes one section by hand, because the TOML library cannot write the comments that an operator
    * needs.
    */
-  private static void append(StringBuilder text, Record section) {
+  private static void append(StringBuilder text, Record section, String parents) {
     for (RecordComponent setting : section.getClass().getRecordComponents()) {
       Object value = valueOf(setting, section);
       if (value instanceof Record inner) {
         text.append("\n# %s\n[%s]\n".formatted(commentOf(setting), nameOf(setting)));
-        append(text, inner);
+        append(text, inner, nameOf(setting) + ".");
       } else if (isRepeatedSection(setting)) {
-        String heading = "[[" + nameOf(setting) + "]]\n";
+        String heading = "[[" + parents + nameOf(setting) + "]]\n";
         text.append("\n# %s\n# %s".formatted(commentOf(setting), heading));
         for (Object element : value == null ? List.of() : (List<?>) value) {
-          append(text.append(heading), (Record) element);
+          append(text.append(heading), (Record) element, nameOf(setting) + ".");
         }
       } else if (!setting.getType().isRecord()) {
         text.append("# ").append(commentOf(setting)).append('\n');

@@ -378,9 +378,4 @@ public final class Exchange {
       channel.eventLoop().execute(task);
     }
   }
-
-  /** Is the same for the requests of one connection, and for no others. */
-  public String connectionId() {
-    return channel.id().asLongText();
-  }
 }

@@ -108,7 +108,9 @@ final class ConfiguredSources {
   private Sources.Listener listen(LogSource source, ListeningAddress address) throws IOException {
     LogFormat format = LogFormat.named(source.format());
     return switch (format) {
-      case NETFLOW -> sources.collectFlows(address, new FileDisk(stateFolder.resolve("templates")));
+      case NETFLOW ->
+          sources.collectFlows(
+              address, new FileDisk(stateFolder.resolve("templates")), source.senders());
       case SFLOW -> sources.collectSamples(address, options(source).clock());
       default -> sources.serveSyslog(address, format, options(source));
     };
@@ -159,7 +161,8 @@ final class ConfiguredSources {
 
   private static LineOptions options(LogSource source) {
     ZoneId zone = source.timeZone() == null ? ZoneId.systemDefault() : ZoneId.of(source.timeZone());
-    LineOptions options = new LineOptions(Clock.system(zone), source.defaultAction());
+    LineOptions options =
+        new LineOptions(Clock.system(zone), source.defaultAction()).withSenders(source.senders());
     return source.map() == null ? options : options.withColumns(ColumnMapping.of(source.map()));
   }
 }

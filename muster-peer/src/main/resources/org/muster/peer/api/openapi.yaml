@@ -471,6 +471,7 @@ paths:
         - {name: time_field, in: query, schema: {type: string}, description: The member that dates a wrapped line without a time.}
         - {name: map, in: query, schema: {type: string}, description: "For jsonl, as in ts=time,src_ip=source.ip."}
         - {name: time_zone, in: query, schema: {type: string}, description: For times that have none.}
+        - {name: header, in: query, schema: {enum: [hosts]}, description: The word after a syslog line's time is always a host's name.}
         - {name: default_action, in: query, schema: {type: string}, description: For firewall lines that name no verdict.}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip, identity]}}
       requestBody:

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.ingest.ExporterSettings;
 
 class ConfigurationFileTest {
   private static final String SMALLEST =
@@ -94,6 +95,43 @@ class ConfigurationFileTest {
     assertThatIOException()
         .isThrownBy(() -> read(line + "\n" + SMALLEST))
         .withMessageContaining("has a value of the wrong kind");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "listen = '0.0.0.0:514'",
+        "listen = '[::]:514'",
+        "listen = '192.0.2.1:514'\nallow = []"
+      })
+  void aListenerBeyondLoopbackMustSayWhoMaySend(String source) {
+    assertThatIOException()
+        .isThrownBy(() -> read(SMALLEST + "[[sources]]\nformat = 'pf'\n" + source))
+        .withMessageContaining("allow = [");
+  }
+
+  @Test
+  void anExportersSettingsAreReadAndWritten() throws IOException {
+    String source =
+        """
+        [[sources]]
+        format = "netflow"
+        listen = "0.0.0.0:2055"
+        allow = ["2001:db8::/32"]
+        [[sources.exporters]]
+        address = "2001:db8::1"
+        sampling = 1000
+        out_counters = "repeat"
+        """;
+    SiteConfiguration configuration = read(SMALLEST + source);
+    assertThat(configuration.sources().getFirst().senders().of("2001:db8:0:0:0:0:0:1"))
+        .isEqualTo(ExporterSettings.parse("repeat", "1000", null, null, null));
+    Path copy = folder.resolve("copy.toml");
+    ConfigurationFile.write(copy, configuration);
+    assertThat(ConfigurationFile.read(copy)).isEqualTo(configuration);
+    assertThatIOException()
+        .isThrownBy(() -> read(SMALLEST + source.replace("1000", "0")))
+        .withMessageContaining("sampling must be");
   }
 
   private SiteConfiguration read(String text) throws IOException {

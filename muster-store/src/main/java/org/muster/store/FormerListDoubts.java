@@ -4,11 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.core.schema.IpAddress;
 
-/**
- * Held records that no snapshot counts: those of {@link HoldCause#EQUAL_COUNTS}, and the entries of
- * replaced blocklists, which come back with their list.
- */
-final class SetAside implements SideTable {
+/** The held entries of replaced blocklists. No snapshot counts them until their list comes back. */
+final class FormerListDoubts implements SideTable {
   /** Sets aside the held entries of the list in force, and returns how many there were. */
   static int entriesOf(Connection connection, long list) throws SQLException {
     Database.execute(
@@ -22,6 +19,13 @@ final class SetAside implements SideTable {
   static int restore(Connection connection, long list) throws SQLException {
     Sql.update(connection, "INSERT INTO held FROM former_list_doubts WHERE batch = ?", list);
     return Sql.update(connection, "DELETE FROM former_list_doubts WHERE batch = ?", list);
+  }
+
+  /** Holds the replies that release 0.3.0 kept in this table, and returns how many there were. */
+  static int holdEqualCounts(Connection connection) throws SQLException {
+    String replies = "FROM former_list_doubts WHERE cause = '" + HoldCause.EQUAL_COUNTS + "'";
+    int count = Sql.update(connection, "INSERT INTO held " + replies);
+    return count == 0 ? 0 : Sql.update(connection, "DELETE " + replies);
   }
 
   @Override
