@@ -6,7 +6,8 @@ If someone other than its author has tried to break a fix, the file ends with wh
 Whatever such an attempt broke is a bug too, and is described in the same file or in one of its own.
 
 A bug that is open, or only partly fixed, is among the [known issues](../../docs/known-issues.md). It has a test that is marked
-`@ExpectedFailure`, which fails the build as soon as the bug is gone. The [README](../../README.md#known-issues) lists the open ones.
+`@ExpectedFailure`, which fails the build as soon as the bug is gone.
+One that is proved to have no fix is marked as *a limit*. The manual states it, and its tests demand the safe outcome.
 
 ## Lost data
 

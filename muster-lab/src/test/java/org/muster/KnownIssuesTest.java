@@ -17,7 +17,7 @@ import org.muster.core.testing.ExpectedFailure;
 /** The journal, the manual and the tests agree on which bugs are open. */
 class KnownIssuesTest {
   private static final Path BUGS = Path.of("journal/bugs");
-  private static final Pattern ANY_STATUS = status("Fixed|Partly fixed|Open");
+  private static final Pattern ANY_STATUS = status("Fixed|A limit|Partly fixed|Open");
   private static final Pattern OPEN = status("Partly fixed|Open");
 
   @Test
@@ -30,7 +30,6 @@ class KnownIssuesTest {
     String page = Files.readString(Path.of("docs/known-issues.md"));
 
     assertThat(linked(page, "../" + BUGS + "/")).isEqualTo(bugs(OPEN));
-    assertThat(linked(Files.readString(Path.of("README.md")), BUGS + "/")).isEqualTo(bugs(OPEN));
   }
 
   @Test
