@@ -5,6 +5,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.muster.lab.simulation.scenarios.Conditions;
 import org.muster.lab.simulation.scenarios.Scenario;
 import org.muster.lab.simulation.scenarios.ScenarioReport;
 import org.muster.lab.simulation.scenarios.Setup;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "simulate",
+    subcommands = MeasureCostsCommand.class,
     description = "Runs the protocol in a simulated pact, and checks every promise.")
 public final class SimulateCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -45,8 +47,35 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The most that a site can use. Default: the scenario's own.")
   @Nullable Double cores;
 
-  @Option(names = "--threads", description = "Seeds that run at once. Default: one a core.")
+  @Option(
+      names = "--threads",
+      description = "Seeds that run at once, or threads for one seed of hunt. Default: one a core.")
   int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--table",
+      description =
+          "For hunt: the costs, as hunt, attack or FILE.jsonl. Default: ${DEFAULT-VALUE}.")
+  String table = Conditions.USUAL.table();
+
+  @Option(
+      names = "--cost-factor",
+      description = "For hunt: multiplies all that peers spend. Default: ${DEFAULT-VALUE}.")
+  double costFactor = Conditions.USUAL.costFactor();
+
+  @Option(names = "--flooded-sites", description = "For hunt. Default: ${DEFAULT-VALUE}.")
+  int floodedSites = Conditions.USUAL.floodedSites();
+
+  @Option(names = "--thin-victim", description = "For hunt: one flooded site has a thin link.")
+  boolean thinVictim;
+
+  @Option(
+      names = "--commit-millis",
+      description = "For hunt: the time between a site's batches. Default: ${DEFAULT-VALUE}.")
+  int commitMillis = Conditions.USUAL.commitMillis();
+
+  @Option(names = "--surge-seconds", description = "For hunt. Default: ${DEFAULT-VALUE}.")
+  int surgeSeconds = Conditions.USUAL.surgeSeconds();
 
   // Shows how a run came to its end. It is off because it prints every frame. Turn it on to trace a
   // seed that failed. The gain was not measured. See journal/simulator.md.
@@ -57,6 +86,10 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     if (seeds < 1
         || threads < 1
+        || costFactor <= 0
+        || commitMillis < 1
+        || floodedSites < 0
+        || surgeSeconds < 0
         || !isPositive(sites)
         || !isPositive(seconds)
         || !isPositive(cores)) {
@@ -69,7 +102,15 @@ public final class SimulateCommand implements Callable<Integer> {
             seed,
             sites == null ? OptionalInt.empty() : OptionalInt.of(sites),
             seconds == null ? OptionalInt.empty() : OptionalInt.of(seconds),
-            cores == null ? OptionalDouble.empty() : OptionalDouble.of(cores));
+            cores == null ? OptionalDouble.empty() : OptionalDouble.of(cores),
+            new Conditions(
+                table,
+                costFactor,
+                floodedSites,
+                thinVictim,
+                commitMillis,
+                surgeSeconds,
+                seeds == 1 ? threads : 1));
     PrintWriter out = spec.commandLine().getOut();
     return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
   }

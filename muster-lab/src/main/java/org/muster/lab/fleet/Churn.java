@@ -39,20 +39,24 @@ public record Churn(
 
   /** Every machine computes the same list. All is healed when the churn's length has passed. */
   public List<Fault> schedule(Fleet fleet, long startMillis) {
+    return schedule(fleet.seed(), fleet.foundingProcesses(), startMillis);
+  }
+
+  public List<Fault> schedule(long seed, int processes, long startMillis) {
     if (percentPerMinute <= 0) {
       return List.of();
     }
     // Unlike the newer generators, Random gives the same numbers on every version of Java.
-    Random random = new Random(fleet.seed() * 0x9E3779B97F4A7C15L);
-    Draft draft = new Draft(fleet.foundingProcesses(), startMillis, random);
-    double gapMillis = 60_000 / (percentPerMinute / 100 * fleet.foundingProcesses());
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    Draft draft = new Draft(processes, startMillis, random);
+    double gapMillis = 60_000 / (percentPerMinute / 100 * processes);
     boolean massLossDue = massLossMillis >= 0 && massLossMillis < lengthMillis;
     List<Kind> deck = new ArrayList<>(kinds);
     for (int step = 0; ; step++) {
       long time = (long) ((step + random.nextDouble()) * gapMillis);
       if (massLossDue && time >= massLossMillis) {
         massLossDue = false;
-        long victims = Math.max(1, Math.round(fleet.foundingProcesses() * MASS_LOSS_SHARE));
+        long victims = Math.max(1, Math.round(processes * MASS_LOSS_SHARE));
         for (int victim = 0; victim < victims; victim++) {
           draft.strike(Kind.CRASH, massLossMillis, endOfAbsence(massLossMillis, random));
         }

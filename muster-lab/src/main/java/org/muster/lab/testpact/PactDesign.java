@@ -44,6 +44,12 @@ public record PactDesign(
     /** The network of the target load. */
     public static final Network WIDE_AREA = new Network(30, 250, 5, 20, false);
 
+    public boolean isThin(int site) {
+      return thinEvery > 0
+          && (site % thinEvery == thinEvery - 1
+              || (thinVictim && site == LogDesign.FIRST_FLOODED_SITE));
+    }
+
     public Network withThinVictim() {
       return new Network(minRoundTripMillis, maxRoundTripMillis, thinEvery, thinMegabits, true);
     }
@@ -201,12 +207,6 @@ public record PactDesign(
 
   /** Returns the limit on a site's link, or 0 if it has none. */
   int limitMegabits(int siteNumber) {
-    if (network == null || network.thinEvery() == 0) {
-      return 0;
-    }
-    boolean thin =
-        siteNumber % network.thinEvery() == network.thinEvery() - 1
-            || (network.thinVictim() && siteNumber == LogDesign.FIRST_FLOODED_SITE);
-    return thin ? network.thinMegabits() : 0;
+    return network != null && network.isThin(siteNumber) ? network.thinMegabits() : 0;
   }
 }

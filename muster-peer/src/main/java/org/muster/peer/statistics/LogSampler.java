@@ -27,7 +27,7 @@ import org.muster.store.Snapshot;
 import org.muster.store.TableReader;
 
 /** Draws a sample of each table from one snapshot. Of the logs, it reads only the newest rows. */
-final class LogSampler {
+public final class LogSampler {
   /** Logs whose newest record is at most this old are taken to go on. */
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 
@@ -53,7 +53,7 @@ final class LogSampler {
   }
 
   /** Of the rows as a question to the pact sees them. */
-  static SiteStatistics sample(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
+  public static SiteStatistics sample(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
       throws SQLException {
     return sample(snapshot, pseudonyms, pseudonyms, now);
   }

@@ -1,6 +1,7 @@
 package org.muster.testkit.world;
 
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's machine. Its disk and access line persist, while its process can crash and restart.
@@ -16,6 +17,7 @@ public final class Host {
   final Line downward;
   private SimulatedLoop loop;
   private SimulatedTransport transport;
+  private @Nullable TimedMachine machine;
   private boolean powered = true;
   private boolean blocksInbound;
   private long clockErrorMillis;
@@ -55,6 +57,11 @@ public final class Host {
   /** Returns the disk that holds the site's key, which does not share the other's faults. */
   public SimulatedDisk keyDisk() {
     return keyDisk;
+  }
+
+  /** Has its next processes run on that machine, where their work takes time. */
+  public void moveTo(TimedMachine shared) {
+    machine = shared;
   }
 
   /** Whether there is a process, paused or not. */
@@ -116,6 +123,14 @@ public final class Host {
 
   public long bytesReceived() {
     return downward.bytes();
+  }
+
+  @Nullable TimedMachine machine() {
+    return machine;
+  }
+
+  long writes() {
+    return disk.writesWithFolders() + keyDisk.writesWithFolders();
   }
 
   long clockErrorMillis() {

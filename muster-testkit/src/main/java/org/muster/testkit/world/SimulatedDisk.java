@@ -73,6 +73,14 @@ public final class SimulatedDisk implements Disk {
     return writes;
   }
 
+  long writesWithFolders() {
+    long sum = writes;
+    for (SimulatedDisk folder : folders.values()) {
+      sum += folder.writesWithFolders();
+    }
+    return sum;
+  }
+
   @Override
   public Optional<ByteString> read(String name) throws IOException {
     checkReadable();

@@ -34,10 +34,11 @@ final class SimulatedLink {
     uplink = transport.uplink;
   }
 
-  Cancellable send(Frame frame, long order, Runnable left) {
-    Weigher.Load load = network.weigh(frame, order);
+  Cancellable send(Frame frame, Weigher.Load load, Runnable left, Trail cause) {
     long size = load.bytes() + HEADER_BYTES;
-    Outgoing outgoing = new Outgoing(frame, load.order(), uplink.enter(size), left, size);
+    Outgoing outgoing =
+        new Outgoing(
+            frame, load.order(), uplink.enter(size), left, size, cause, network.events.now());
     queue.add(outgoing);
     feed();
     return () -> {
@@ -66,10 +67,11 @@ final class SimulatedLink {
   /** A new connection replaces any old one, which the other end has forgotten. */
   void connected(Wire fresh) {
     wire = fresh;
-    transport.loop.execute(
+    transport.loop.scheduleInWorld(
+        0,
         () -> {
           if (!closed) {
-            transport.receiver().heard(remote.site());
+            transport.connected(remote.site());
             feed();
           }
         });
@@ -99,13 +101,17 @@ final class SimulatedLink {
     lastLeftAt = Math.max(lastLeftAt, Math.max(sentAt, down.book(now, size)));
     next.unsent -= size;
     uplink.leave(size);
-    requireNonNull(wire).carry(lastLeftAt, size, next.unsent == 0 ? next.frame : null);
+    Trail trail =
+        transport.isTimed()
+            ? next.cause.then(Trail.Wait.LINK, next.queuedAt, lastLeftAt, congesting(sentAt))
+            : Trail.NONE;
+    requireNonNull(wire).carry(lastLeftAt, size, next.unsent == 0 ? next.frame : null, trail);
     if (next.unsent == 0) {
-      transport.loop.schedule(lastLeftAt - now, queue.remove().left);
+      transport.loop.scheduleInWorld(lastLeftAt - now, queue.remove().left);
     }
     if (lastLeftAt > sentAt) {
       congested = true;
-      transport.loop.schedule(lastLeftAt - now, this::resume);
+      transport.loop.scheduleInWorld(lastLeftAt - now, this::resume);
     }
   }
 
@@ -127,6 +133,11 @@ final class SimulatedLink {
     }
   }
 
+  /** The host whose line the last chunk was the later to pass. */
+  private Host congesting(long sentAt) {
+    return lastLeftAt > sentAt ? remote : transport.host;
+  }
+
   private void resume() {
     congested = false;
     feed();
@@ -134,7 +145,7 @@ final class SimulatedLink {
 
   private void drop(Outgoing outgoing) {
     uplink.leave(outgoing.unsent);
-    transport.loop.execute(outgoing.left);
+    transport.loop.scheduleInWorld(0, outgoing.left);
   }
 
   static final class Outgoing implements Comparable<Outgoing> {
@@ -142,9 +153,20 @@ final class SimulatedLink {
     private final long order;
     private final long number;
     private final Runnable left;
+    private final Trail cause;
+    private final long queuedAt;
     private long unsent;
 
-    private Outgoing(Frame frame, long order, long number, Runnable left, long size) {
+    private Outgoing(
+        Frame frame,
+        long order,
+        long number,
+        Runnable left,
+        long size,
+        Trail cause,
+        long queuedAt) {
+      this.cause = cause;
+      this.queuedAt = queuedAt;
       this.frame = frame;
       this.order = order;
       this.number = number;

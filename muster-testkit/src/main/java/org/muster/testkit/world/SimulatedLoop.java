@@ -1,6 +1,7 @@
 package org.muster.testkit.world;
 
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -9,7 +10,8 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 
 /**
- * The loop of one process. Callbacks take no time; none runs while it is paused or once it dies.
+ * The loop of one process. No callback runs while it is paused or once it dies. Callbacks take no
+ * time, unless the host is on a {@link TimedMachine}.
  */
 public final class SimulatedLoop implements Loop {
   private static final int LONGEST_OFFLOAD_STEP_MILLIS = 8;
@@ -19,6 +21,7 @@ public final class SimulatedLoop implements Loop {
   private final RandomGenerator random;
   private final long origin;
   private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+  final @Nullable TimedProcess timed;
   private boolean paused;
   private boolean stopped;
   private boolean diskStalls;
@@ -33,6 +36,25 @@ public final class SimulatedLoop implements Loop {
     this.random = random;
     // Two processes' clocks have nothing in common, so code that compares them should fail.
     origin = random.nextLong(1L << 32);
+    TimedMachine machine = host.machine();
+    timed = machine == null ? null : new TimedProcess(host, this, machine);
+  }
+
+  /** The process's account, if its work takes time. */
+  public Optional<TimedProcess> timed() {
+    return Optional.ofNullable(timed);
+  }
+
+  /**
+   * Runs a task that touches anything outside this process. A callback must do so through this, in
+   * case other machines are running.
+   */
+  public void affectWorld(Runnable effect) {
+    if (timed == null) {
+      effect.run();
+    } else {
+      timed.affectWorld(effect);
+    }
   }
 
   /** Injects a fault after this many more callbacks, so that it can fall between any two steps. */
@@ -78,6 +100,18 @@ public final class SimulatedLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
+    return timed == null ? scheduleInWorld(delayMillis, task) : timed.schedule(delayMillis, task);
+  }
+
+  @Override
+  public void coalesceFor(long millis, long periodMillis) {
+    if (timed != null) {
+      timed.coalesceFor(millis, periodMillis);
+    }
+  }
+
+  /** For the transport's own steps, which touch other hosts and cost nothing. */
+  Cancellable scheduleInWorld(long delayMillis, Runnable task) {
     Timer timer = new Timer(task);
     events.add(events.now() + Math.min(delayMillis, Long.MAX_VALUE / 2), timer);
     return timer;
@@ -85,14 +119,18 @@ public final class SimulatedLoop implements Loop {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
-    if (!diskStalls) {
+    if (timed != null) {
+      timed.offload(work, done);
+    } else if (!diskStalls) {
       runAside(diskDelayMillis, work, done);
     }
   }
 
   @Override
   public <T> void compute(Supplier<T> work, Consumer<T> done) {
-    if (!computingStalls) {
+    if (timed != null) {
+      timed.compute(work, done);
+    } else if (!computingStalls) {
       runAside(0, work, done);
     }
   }
@@ -125,7 +163,7 @@ public final class SimulatedLoop implements Loop {
     step(task);
   }
 
-  private void step(Runnable task) {
+  void step(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException e) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
@@ -18,6 +19,7 @@ public final class SimulatedTransport implements Transport {
   final Host host;
   final SimulatedLoop loop;
   final SimulatedUplink uplink;
+  private final @Nullable TimedProcess timed;
   private final Network network;
   private final Map<String, SimulatedLink> links = new LinkedHashMap<>();
   private @Nullable Receiver receiver;
@@ -29,6 +31,7 @@ public final class SimulatedTransport implements Transport {
     this.host = host;
     this.loop = loop;
     this.network = network;
+    timed = loop.timed;
     uplink = new SimulatedUplink(host.upward, loop, network.events);
   }
 
@@ -43,15 +46,16 @@ public final class SimulatedTransport implements Transport {
 
   /** Closes the links to sites that may no longer be dialled, as a change of the roster does. */
   public void closeLinksOfDeparted() {
-    loop.execute(
+    Runnable closing =
         () -> {
           for (String site : List.copyOf(links.keySet())) {
             if (!dials.test(site)) {
-              disconnect(site);
-              receiver().broken(site);
+              closeLink(site);
+              tellBroken(site);
             }
           }
-        });
+        };
+    loop.affectWorld(() -> loop.scheduleInWorld(0, closing));
   }
 
   @Override
@@ -65,18 +69,49 @@ public final class SimulatedTransport implements Transport {
     if (loop.isStopped()) {
       return Cancellable.NOTHING;
     }
+    Weigher.Load load = network.weigh(frame, order);
+    return timed == null
+        ? enqueue(site, frame, load, left, Trail.NONE)
+        : sendLater(timed, site, frame, load, left);
+  }
+
+  /** Pays for the frame now, and queues it once the machines have stopped. */
+  private Cancellable sendLater(
+      TimedProcess process, String site, Frame frame, Weigher.Load load, Runnable left) {
+    process.charge(costOf(process, 1, load.bytes()));
+    Trail cause = process.trail();
+    var sending =
+        new Runnable() {
+          Cancellable queued = Cancellable.NOTHING;
+
+          @Override
+          public void run() {
+            long queuedAt = process.now();
+            Runnable tell =
+                () ->
+                    process.execute(
+                        cause.then(Trail.Wait.LINK, queuedAt, process.now(), host), left);
+            queued = enqueue(site, frame, load, tell, cause);
+          }
+        };
+    process.affectWorld(sending);
+    return () -> process.affectWorld(() -> sending.queued.cancel());
+  }
+
+  private Cancellable enqueue(
+      String site, Frame frame, Weigher.Load load, Runnable left, Trail cause) {
     SimulatedLink link = links.get(site);
     if (link == null) {
       Host remote = network.find(site);
       if (remote == null || !dials.test(site)) {
-        loop.execute(left);
-        loop.execute(() -> receiver().broken(site));
+        loop.scheduleInWorld(0, left);
+        loop.scheduleInWorld(0, () -> tellBroken(site));
         return Cancellable.NOTHING;
       }
       link = linkTo(remote);
       new SimulatedDial(link, network).begin();
     }
-    return link.send(frame, order, left);
+    return link.send(frame, load, left, cause);
   }
 
   /**
@@ -85,9 +120,17 @@ public final class SimulatedTransport implements Transport {
    */
   @Override
   public void identify(String address, Consumer<String> answered) {
+    loop.affectWorld(
+        () ->
+            probe(
+                address,
+                site -> tell(Trail.Wait.OPENING, Tariff::handshake, () -> answered.accept(site))));
+  }
+
+  private void probe(String address, Consumer<String> answered) {
     Host remote = network.find(address.substring(0, address.indexOf('.')));
     if (remote != null) {
-      loop.schedule(
+      loop.scheduleInWorld(
           2L * network.roundTripMillis(host.site(), remote.site()),
           () -> {
             if (!remote.blocksInbound()
@@ -116,6 +159,10 @@ public final class SimulatedTransport implements Transport {
 
   @Override
   public void disconnect(String site) {
+    loop.affectWorld(() -> closeLink(site));
+  }
+
+  private void closeLink(String site) {
     SimulatedLink link = links.remove(site);
     if (link != null) {
       link.close(true);
@@ -146,7 +193,53 @@ public final class SimulatedTransport implements Transport {
     return links.computeIfAbsent(remote.site(), _ -> new SimulatedLink(this, remote, network));
   }
 
-  Receiver receiver() {
+  boolean isTimed() {
+    return timed != null;
+  }
+
+  void connected(String site) {
+    tell(Trail.Wait.OPENING, Tariff::handshake, () -> receiver().heard(site));
+  }
+
+  /** Takes in a chunk that does not end its frame. */
+  void readPart(String site, long bytes, Trail cause) {
+    if (timed == null) {
+      receiver().heard(site);
+    } else {
+      timed.hurry();
+      timed.post(cause, costOf(timed, 0, bytes), false, () -> receiver().heard(site));
+    }
+  }
+
+  /** Takes in a frame, of whose bytes so many are new. */
+  void read(String site, Frame frame, long bytes, Trail cause) {
+    if (timed == null) {
+      receiver().received(site, frame);
+    } else {
+      timed.post(cause, costOf(timed, 1, bytes), false, () -> receiver().received(site, frame));
+    }
+  }
+
+  private void tellBroken(String site) {
+    tell(Trail.Wait.BREAKING, _ -> 0, () -> receiver().broken(site));
+  }
+
+  private void tell(Trail.Wait event, ToDoubleFunction<Tariff> cost, Runnable news) {
+    if (timed == null) {
+      news.run();
+    } else {
+      Trail cause = Trail.NONE.then(event, 0, timed.now(), host);
+      timed.post(cause, cost.applyAsDouble(timed.machine().tariff()), false, news);
+    }
+  }
+
+  /** Charges the machine's network, and returns what the process must pay itself. */
+  private static double costOf(TimedProcess process, int frames, long bytes) {
+    process.machine().chargeKernel(frames, bytes);
+    return process.machine().tariff().frames().millis(frames, bytes);
+  }
+
+  private Receiver receiver() {
     return requireNonNull(receiver, "The transport has not been started");
   }
 
@@ -159,7 +252,7 @@ public final class SimulatedTransport implements Transport {
         () -> {
           if (links.remove(link.remote.site(), link)) {
             link.close(true);
-            receiver().broken(link.remote.site());
+            tellBroken(link.remote.site());
           }
         });
   }

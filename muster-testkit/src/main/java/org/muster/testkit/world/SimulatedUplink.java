@@ -46,7 +46,7 @@ final class SimulatedUplink {
     waiting.add(link);
     if (!turnIsDue) {
       turnIsDue = true;
-      loop.schedule(busyMillis(), this::takeTurns);
+      loop.scheduleInWorld(busyMillis(), this::takeTurns);
     }
     return false;
   }
@@ -62,7 +62,7 @@ final class SimulatedUplink {
     }
     turnIsDue = !waiting.isEmpty();
     if (turnIsDue) {
-      loop.schedule(busyMillis(), this::takeTurns);
+      loop.scheduleInWorld(busyMillis(), this::takeTurns);
     }
   }
 

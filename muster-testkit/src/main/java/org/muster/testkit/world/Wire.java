@@ -15,7 +15,7 @@ final class Wire {
   private static final int LONGEST_REORDERING_MILLIS = 2000;
 
   /** Part of a frame on the wire. Only a frame's last chunk holds the frame itself. */
-  private record Chunk(long size, @Nullable Frame frame) {}
+  private record Chunk(long size, @Nullable Frame frame, Trail trail) {}
 
   private final SimulatedLink sender;
   private final SimulatedLink receiver;
@@ -57,9 +57,15 @@ final class Wire {
     return !stuck.isEmpty() && network.events.now() >= firstRetryAt;
   }
 
-  void carry(long leavesAt, long size, @Nullable Frame frame) {
+  void carry(long leavesAt, long size, @Nullable Frame frame, Trail cause) {
     lastArrival = leavesAt + delayMillis;
-    Chunk chunk = new Chunk(size, frame);
+    Chunk chunk =
+        new Chunk(
+            size,
+            frame,
+            sender.transport.isTimed()
+                ? cause.then(Trail.Wait.FLIGHT, leavesAt, lastArrival, sender.transport.host)
+                : cause);
     network.events.add(lastArrival, () -> arrive(chunk));
   }
 
@@ -131,44 +137,44 @@ final class Wire {
     boolean wasFull = !hasRoom();
     unreadBytes -= chunk.size();
     if (wasFull && hasRoom()) {
-      sender.transport.loop.schedule(delayMillis, sender::feed);
+      sender.transport.loop.scheduleInWorld(delayMillis, sender::feed);
     }
     Frame frame = chunk.frame();
     if (frame != null) {
-      deliverFlakily(frame);
+      deliverFlakily(chunk, frame);
     } else if (isOpen()) {
-      receiver.transport.receiver().heard(receiver.remote.site());
+      receiver.transport.readPart(receiver.remote.site(), chunk.size(), chunk.trail());
     }
   }
 
-  private void deliverFlakily(Frame frame) {
+  private void deliverFlakily(Chunk last, Frame frame) {
     Flakiness flakiness = network.flakiness();
     if (network.happens(flakiness.loss())) {
       return;
     }
     if (network.happens(flakiness.duplication())) {
-      deliverLate(frame);
+      deliverLate(last, frame);
     }
     if (network.happens(flakiness.breaking())) {
       network.after(0, () -> sender.transport.lose(sender));
     }
     if (network.happens(flakiness.reordering())) {
-      deliverLate(frame);
+      deliverLate(last, frame);
     } else if (isOpen()) {
-      deliver(frame);
+      deliver(last, frame);
     }
   }
 
-  private void deliverLate(Frame frame) {
-    receiver.transport.loop.schedule(
-        network.random.nextInt(LONGEST_REORDERING_MILLIS), () -> deliver(frame));
+  private void deliverLate(Chunk last, Frame frame) {
+    receiver.transport.loop.scheduleInWorld(
+        network.random.nextInt(LONGEST_REORDERING_MILLIS), () -> deliver(last, frame));
   }
 
-  private void deliver(Frame frame) {
+  private void deliver(Chunk last, Frame frame) {
     String from = receiver.remote.site();
     SimulatedLoop loop = receiver.transport.loop;
     network.record(from, sender.remote.site(), frame);
-    Runnable receive = () -> receiver.transport.receiver().received(from, frame);
+    Runnable receive = () -> receiver.transport.read(from, frame, last.size(), last.trail());
     if (loop.isPaused() || loop.isStopped()) {
       // An observer has just injected a fault.
       loop.run(receive);

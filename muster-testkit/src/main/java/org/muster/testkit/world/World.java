@@ -28,6 +28,7 @@ public final class World {
   private static final int DEFAULT_MEGABITS = 1000;
 
   private final EventQueue events = new EventQueue();
+  private final TimedMachines machines = new TimedMachines(events);
   private final SplittableRandom seeds;
   private final Network network;
 
@@ -45,6 +46,16 @@ public final class World {
     Host host = new Host(site, megabits, events, network, seeds.split());
     network.attach(host);
     return host;
+  }
+
+  /** Adds a machine on which work takes time. Hosts that are moved to it share its cores. */
+  public TimedMachine addMachine(int cores) {
+    return machines.add(cores);
+  }
+
+  /** Has so many real threads run the machines. The run is the same with any number. */
+  public void setThreads(int threads) {
+    machines.setThreads(threads);
   }
 
   public Network network() {

@@ -21,22 +21,21 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.FailureCause;
 import org.muster.core.query.Layout;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.lab.simulation.costs.CostTable;
+import org.muster.testkit.world.SimulatedLoop;
 
-/** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
+/**
+ * An engine that computes {@link Provenance} in the time that the real one would take over the
+ * rows.
+ */
 public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
-  private static final double MILLIS_PER_JOB = 1;
-  private static final double MILLIS_PER_ROW = 75e-6;
-
-  /** Over the hunt. It is so small because a large merge is dealt as it is made. */
-  private static final double MILLIS_PER_DEALT_ROW = 2e-6;
-
-  private static final double USUAL_JOB_MILLIS = 10;
   private static final long SPILL_MILLIS = 3;
   private static final String FAILING = "This peer's disk is failing.";
 
@@ -44,12 +43,12 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
 
   private final ModelSite site;
   private final Loop loop;
-  private final WorkQueue work;
+  private final Jobs work;
 
-  public ModelEngine(ModelSite site, Loop loop) {
+  public ModelEngine(ModelSite site, SimulatedLoop loop) {
     this.site = site;
     this.loop = loop;
-    work = new WorkQueue(site, loop);
+    work = loop.timed().<Jobs>map(EngineThreads::new).orElseGet(() -> new WorkQueue(site, loop));
   }
 
   /** Jobs that are running or waiting. */
@@ -60,13 +59,13 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public Cancellable contribute(
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
-    Shape shape = Shape.of(query.getSql());
-    double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.scannedSize());
+    ModelPlan plan = site.planOf(query);
+    double millis = site.charge(plan.costs().scanMillis().applyAsDouble(site));
     return work.submit(
         query,
         millis + site.scanDelayMillis(),
         attempts::started,
-        () -> done.accept(contribution(query, shape)));
+        () -> done.accept(contribution(query, plan, leastSequence)));
   }
 
   @Override
@@ -85,7 +84,7 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     }
     return compute(
         query,
-        rows(bundles) * MILLIS_PER_ROW,
+        site.planOf(query).costs().merge().millis(rows(bundles)),
         () -> new Merged(merged(query, bundles), rejected.buildOrThrow()),
         done);
   }
@@ -93,16 +92,17 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    ModelPlan plan = site.planOf(query);
     Supplier<List<Bundle>> blocks =
         () -> {
-          ModelPartitioner partitioner = new ModelPartitioner(query, layout, loop.random());
+          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout, loop.random());
           for (Batch batch : merged.getBatchesList()) {
             Parcel parcel = Parcel.decode(batch.getData());
             partitioner.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
           }
           return partitioner.blocks();
         };
-    return compute(query, rows(List.of(merged)) * MILLIS_PER_DEALT_ROW, blocks, done);
+    return compute(query, plan.costs().split().millis(rows(List.of(merged))), blocks, done);
   }
 
   @Override
@@ -112,31 +112,41 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    Shape shape = Shape.of(query.getSql());
-    Total input = input(shape, stage, blocks);
+    ModelPlan plan = site.planOf(query);
+    Total input = input(plan, stage, blocks);
     if (stage == 1) {
       site.countRehashed(input.volume().rows());
     }
     Supplier<List<Bundle>> outputs =
         () -> {
-          ModelPartitioner partitioner = new ModelPartitioner(query, layout, loop.random());
-          for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-            ModelExchange flow = shape.flows().get(exchange);
+          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout, loop.random());
+          for (int exchange = 0; exchange < plan.flows().size(); exchange++) {
+            Flow flow = plan.flows().get(exchange);
             if (flow.stage() == stage) {
-              Volume survivors = input.volume().times(flow.survival());
+              Volume survivors = flow.survivors(input.volume());
               partitioner.deal(exchange, input.provenance().through(exchange), survivors);
             }
           }
           return partitioner.blocks();
         };
-    return compute(query, input.volume().rows() * MILLIS_PER_ROW, outputs, done);
+    return compute(query, plan.stage(stage).cost().millis(input.volume().rows()), outputs, done);
   }
 
   @Override
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
-    Shape shape = Shape.of(query.getSql());
-    Total input = input(shape, shape.lastStage(), blocks);
-    return compute(query, input.volume().rows() * MILLIS_PER_ROW, input.provenance()::toJson, done);
+    ModelPlan plan = site.planOf(query);
+    Total input = input(plan, plan.lastStage(), blocks);
+    return compute(
+        query,
+        plan.stage(plan.lastStage()).cost().millis(input.volume().rows()),
+        input.provenance()::toJson,
+        computed ->
+            done.accept(
+                plan.failsProof() && computed instanceof Computed.Value
+                    ? new Computed.QueryFault<>(
+                        "The hint may have changed the answer.",
+                        FailureCause.newBuilder().setUnproved(true).build())
+                    : computed));
   }
 
   @Override
@@ -176,35 +186,36 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
 
   @Override
   public long processorWaitMillis() {
-    return site.processorWaitMillis(USUAL_JOB_MILLIS);
+    return work.processorWaitMillis();
   }
 
   @Override
   public int idlePercent() {
-    return site.idlePercent();
+    return work.idlePercent();
   }
 
   @Override
   public int slowdownPercent() {
-    return site.slowdownPercent();
+    return work.slowdownPercent();
   }
 
   private <T> Cancellable computeDeltas(
       List<TypedBatch> batches, Supplier<T> result, Consumer<Computed<T>> done) {
     long rows = batches.stream().mapToLong(typed -> typed.getBatch().getRows()).sum();
     Query aheadOfAll = Query.newBuilder().setIssuedAtMillis(Long.MIN_VALUE).build();
-    return compute(aheadOfAll, rows * ModelDeltas.MILLIS_PER_ROW, result, done);
+    return compute(
+        aheadOfAll, Shape.Rates.JOB_MILLIS + rows * ModelDeltas.MILLIS_PER_ROW, result, done);
   }
 
   private <T> Cancellable compute(
       Query query, double coreMillis, Supplier<T> result, Consumer<Computed<T>> done) {
     checkArgument(
-        !query.getSql().startsWith(Shape.CHANGED_OPERATOR.name())
-            || planVersion().stamp(query).equals(query),
+        !Shape.CHANGED_OPERATOR.isOf(query.getSql()) || planVersion().stamp(query).equals(query),
         "An engine was given a plan of another version");
     return work.submit(
         query,
-        site.charge(MILLIS_PER_JOB + coreMillis),
+        site.charge(coreMillis),
+        () -> {},
         () ->
             done.accept(
                 site.isFailing()
@@ -212,23 +223,21 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
                     : new Computed.Value<>(result.get())));
   }
 
-  private Contribution contribution(Query query, Shape shape) {
+  private Contribution contribution(Query query, ModelPlan plan, long leastSequence) {
     Optional<MissingSite.Reason> absence = site.absence();
     if (absence.isPresent()) {
       return Contribution.newBuilder().setAbsent(absence.get()).build();
     }
-    CoveredSite snapshot = site.head();
-    if (shape == Shape.DIVISION_BY_ZERO && snapshot.getSequence() % 2 == 1) {
+    CoveredSite snapshot = site.read(leastSequence);
+    if (Shape.DIVISION_BY_ZERO.isOf(query.getSql()) && snapshot.getSequence() % 2 == 1) {
       return Contribution.newBuilder().setFailure("division by zero").build();
     }
     Bundle.Builder bundle = Bundle.newBuilder();
-    for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-      ModelExchange flow = shape.flows().get(exchange);
+    for (int exchange = 0; exchange < plan.flows().size(); exchange++) {
+      Flow flow = plan.flows().get(exchange);
       if (flow.stage() == 0) {
-        Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
-        double size = flow.grows() ? site.size() : site.scale();
-        Volume volume =
-            flow.perSite().times(size).mergedTo(flow.commonKeys()).plus(site.spoofedRows(flow));
+        Provenance provenance = plan.contribution(query.getSql(), snapshot, exchange);
+        Volume volume = flow.sentBy(site);
         bundle.addBatches(
             ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
                 .toBatch(exchange, site.paddedBytes()));
@@ -240,13 +249,13 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
   }
 
   private Bundle merged(Query query, List<Bundle> bundles) {
-    Shape shape = Shape.of(query.getSql());
+    ModelPlan plan = site.planOf(query);
     Bundle.Builder merged = Bundle.newBuilder();
-    for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-      ModelExchange flow = shape.flows().get(exchange);
+    for (int exchange = 0; exchange < plan.flows().size(); exchange++) {
+      Flow flow = plan.flows().get(exchange);
       if (flow.stage() == 0) {
         Total total = total(bundles, Integer.valueOf(exchange)::equals);
-        Volume volume = total.volume().mergedTo(flow.commonKeys());
+        Volume volume = flow.merged(total.volume(), total.provenance().count());
         merged.addBatches(
             ModelPartitioner.parcel(query, flow, total.provenance(), volume, total.destination())
                 .toBatch(exchange, site.paddedBytes())
@@ -256,8 +265,8 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     return merged.build();
   }
 
-  private static Total input(Shape shape, int stage, List<Bundle> blocks) {
-    ModelExchange.Reader reader = shape.reader(stage);
+  private static Total input(ModelPlan plan, int stage, List<Bundle> blocks) {
+    CostTable.Stage reader = plan.stage(stage);
     Total total = total(blocks, reader.reads()::contains);
     checkArgument(
         !reader.single() || ModelPartitioner.isForPartitionZero(total.destination()),

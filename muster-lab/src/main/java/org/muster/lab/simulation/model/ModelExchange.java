@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.model;
 
-import java.util.List;
 import org.muster.core.plan.Exchange.Distribution;
 
 /**
@@ -18,7 +17,13 @@ record ModelExchange(
     Volume perSite,
     boolean grows,
     long commonKeys,
-    double survival) {
+    double survival)
+    implements Flow {
+  private static final int BATCH_HEADER_BYTES = 200;
+
+  /** What a flood adds to a site's rare keys, in median sites, as measured. */
+  private static final double FLOOD_KEYS = 50;
+
   static ModelExchange fromSites(
       Distribution distribution, int bytesPerRow, Volume perSite, long keys) {
     return new ModelExchange(0, distribution, bytesPerRow, perSite, true, keys, 1);
@@ -35,14 +40,26 @@ record ModelExchange(
         stage, distribution, bytesPerRow, perSite, false, commonKeys, survival);
   }
 
-  /** A stage after the first. */
-  record Reader(boolean single, List<Integer> reads) {
-    static Reader everywhere(Integer... reads) {
-      return new Reader(false, List.of(reads));
-    }
+  @Override
+  public Volume sentBy(ModelSite site) {
+    Volume usual = perSite.times(grows ? site.size() : site.scale()).mergedTo(commonKeys);
+    return site.isFlooded() && grows
+        ? usual.plus(new Volume(0, perSite.rare(), 0).times(FLOOD_KEYS * site.scale()))
+        : usual;
+  }
 
-    static Reader once(Integer... reads) {
-      return new Reader(true, List.of(reads));
-    }
+  @Override
+  public Volume merged(Volume sum, long contributions) {
+    return sum.mergedTo(commonKeys);
+  }
+
+  @Override
+  public Volume survivors(Volume input) {
+    return input.times(survival);
+  }
+
+  @Override
+  public long bytes(Volume rows, boolean dealt) {
+    return BATCH_HEADER_BYTES + rows.rows() * bytesPerRow;
   }
 }

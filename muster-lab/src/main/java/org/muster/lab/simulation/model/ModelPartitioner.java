@@ -13,27 +13,25 @@ import org.muster.core.query.Query;
 
 /** Makes a query's batches, and deals them into one block for each partition. */
 final class ModelPartitioner {
-  private static final int BATCH_HEADER_BYTES = 200;
-
   private final Query query;
-  private final Shape shape;
+  private final ModelPlan plan;
   private final Layout layout;
   private final RandomGenerator random;
   private final List<Bundle.Builder> blocks = new ArrayList<>();
 
-  ModelPartitioner(Query query, Layout layout, RandomGenerator random) {
+  ModelPartitioner(Query query, ModelPlan plan, Layout layout, RandomGenerator random) {
     this.query = query;
     this.layout = layout;
     this.random = random;
-    shape = Shape.of(query.getSql());
+    this.plan = plan;
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       blocks.add(Bundle.newBuilder());
     }
   }
 
   static Parcel parcel(
-      Query query, ModelExchange flow, Provenance provenance, Volume volume, long destination) {
-    long bytes = BATCH_HEADER_BYTES + volume.rows() * flow.bytesPerRow();
+      Query query, Flow flow, Provenance provenance, Volume volume, long destination) {
+    long bytes = flow.bytes(volume, destination != Parcel.UNDEALT);
     return new Parcel(bytes, Precedence.of(query), provenance, volume, destination);
   }
 
@@ -56,7 +54,7 @@ final class ModelPartitioner {
   }
 
   void deal(int exchange, Provenance provenance, Volume volume) {
-    ModelExchange flow = shape.flows().get(exchange);
+    Flow flow = plan.flows().get(exchange);
     Exchange.Distribution distribution = flow.distribution();
     int partitions = distribution == Exchange.Distribution.GATHER ? 1 : blocks.size();
     List<Provenance> shares = provenance.deal(partitions, random);

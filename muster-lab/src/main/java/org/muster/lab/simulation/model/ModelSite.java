@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testkit.world.World;
 
@@ -19,20 +20,24 @@ import org.muster.testkit.world.World;
 public final class ModelSite implements OwnBatches {
   private static final int BATCH_GAP_MILLIS = 700;
 
+  /** For so long, the real engine may leave out a batch that the witnesses have yet to note. */
+  private static final int REAL_LAG_MILLIS = 1_000;
+
   private static final int AVERAGED_JOBS = 128;
   private static final int HANG_MILLIS = 86_400_000;
 
-  /** What a flood adds to a site's scans and to its rare keys, in median sites, as measured. */
+  /** What a flood adds to a site's scans, in median sites, as measured. */
   private static final double FLOOD_SCANS = 9;
-
-  private static final double FLOOD_KEYS = 50;
 
   private final String site;
   private final double size;
   private final double scale;
   private final double cores;
   private final LongSupplier clock;
-  private final int phaseMillis;
+  private Catalogue catalogue = Catalogue.BUILT_IN;
+  private int batchGapMillis = BATCH_GAP_MILLIS;
+  private int lagMillis;
+  private long lastRead;
   private MissingSite.@Nullable Reason absence;
   private PlanVersion planVersion = PlanVersion.CURRENT;
   private Machine machine = Machine.UNSHARED;
@@ -59,7 +64,20 @@ public final class ModelSite implements OwnBatches {
     this.scale = scale;
     this.cores = cores;
     this.clock = clock;
-    phaseMillis = Math.floorMod(site.hashCode() * 7919, BATCH_GAP_MILLIS);
+  }
+
+  /**
+   * Has it answer a table's questions, commit a batch so often, and read snapshots as the real
+   * engine does. Call it before the site starts.
+   */
+  public void actAsInTheBenchmark(Catalogue questions, int commitMillis) {
+    catalogue = questions;
+    batchGapMillis = commitMillis;
+    lagMillis = REAL_LAG_MILLIS;
+  }
+
+  ModelPlan planOf(Query query) {
+    return catalogue.planOf(query);
   }
 
   /** Its engine takes work from now on, and finishes none. */
@@ -95,7 +113,23 @@ public final class ModelSite implements OwnBatches {
   }
 
   public long sequenceAt(long worldMillis) {
-    return (worldMillis + phaseMillis) / BATCH_GAP_MILLIS;
+    return (worldMillis + phaseMillis()) / batchGapMillis;
+  }
+
+  /** The oldest batch that may end the snapshot of a question that is asked at that time. */
+  public long leastSequenceAt(long worldMillis) {
+    return sequenceAt(worldMillis - lagMillis);
+  }
+
+  /** The snapshot for a contribution that must hold at least that batch. */
+  CoveredSite read(long leastSequence) {
+    long now = clock.getAsLong();
+    lastRead = Math.clamp(leastSequence, Math.max(lastRead, leastSequenceAt(now)), sequenceAt(now));
+    return snapshot(lastRead);
+  }
+
+  private int phaseMillis() {
+    return Math.floorMod(site.hashCode() * 7919, batchGapMillis);
   }
 
   public CoveredSite snapshot(long sequence) {
@@ -105,7 +139,7 @@ public final class ModelSite implements OwnBatches {
         .setSite(site)
         .setSnapshot(ByteString.copyFrom(id))
         .setSequence(sequence)
-        .setNewestRecordMillis(World.EPOCH_MILLIS + sequence * BATCH_GAP_MILLIS - phaseMillis)
+        .setNewestRecordMillis(World.EPOCH_MILLIS + sequence * batchGapMillis - phaseMillis())
         .build();
   }
 
@@ -136,7 +170,7 @@ public final class ModelSite implements OwnBatches {
   }
 
   /** Whether this site computes just what the asker means by a question of this shape. */
-  public boolean agreesWith(ModelSite asker, Shape shape) {
+  public boolean agreesWith(ModelSite asker, ModelQuestion shape) {
     return shape != Shape.CHANGED_OPERATOR || planVersion.equals(asker.planVersion);
   }
 
@@ -156,11 +190,8 @@ public final class ModelSite implements OwnBatches {
     return size + (flooded ? FLOOD_SCANS * scale : 0);
   }
 
-  /** The rows that a flood adds to the exchange. */
-  Volume spoofedRows(ModelExchange flow) {
-    return flooded && flow.grows()
-        ? new Volume(0, flow.perSite().rare(), 0).times(FLOOD_KEYS * scale)
-        : Volume.NOTHING;
+  public boolean isFlooded() {
+    return flooded;
   }
 
   void moveTo(Machine shared) {
@@ -210,7 +241,7 @@ public final class ModelSite implements OwnBatches {
     return rowsRehashed;
   }
 
-  CoveredSite head() {
+  private CoveredSite head() {
     return snapshot(sequenceAt(clock.getAsLong()));
   }
 

@@ -3,33 +3,23 @@ package org.muster.lab.simulation.model;
 import static org.muster.core.plan.Exchange.Distribution.BROADCAST;
 import static org.muster.core.plan.Exchange.Distribution.GATHER;
 import static org.muster.core.plan.Exchange.Distribution.HASH;
-import static org.muster.lab.simulation.model.ModelExchange.Reader.everywhere;
-import static org.muster.lab.simulation.model.ModelExchange.Reader.once;
 import static org.muster.lab.simulation.model.ModelExchange.fromSites;
 import static org.muster.lab.simulation.model.ModelExchange.fromStage;
 
-import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Column;
-import org.muster.core.plan.Exchange;
-import org.muster.core.plan.Expression;
 import org.muster.core.plan.Plan;
-import org.muster.core.plan.Project;
-import org.muster.core.plan.Relation;
-import org.muster.core.plan.Stage;
-import org.muster.core.plan.Type;
-import org.muster.core.query.CoveredSite;
+import org.muster.lab.simulation.costs.CostTable;
+import org.muster.lab.simulation.costs.CostTable.Cost;
+import org.muster.lab.simulation.costs.CostTable.Role;
 
 /**
  * A kind of question: its stages and exchanges, and what they cost at full size. The first six are
  * the attack load's, with sizes and times measured on the real engine. The rest exist to give the
  * dataflow other plans to get wrong.
  */
-@SuppressWarnings("ImmutableEnumChecker") // Its exchanges and readers never change.
-public enum Shape {
+@SuppressWarnings("ImmutableEnumChecker") // Its passes never change.
+public enum Shape implements ModelQuestion {
   FLAGSHIP(
       20,
       6,
@@ -115,36 +105,38 @@ public enum Shape {
   /** Fails at every site whose sequence is odd, as a division by zero might. */
   DIVISION_BY_ZERO(0, 2, List.of(fromSites(GATHER, 8, new Volume(1, 0, 0), 1)), List.of(once(0)));
 
-  /** The position of {@code src_ip} among the columns of {@code flows}. */
-  private static final int SOURCE_ADDRESS = 3;
-
   private final int percent;
-  private final double scanMillis;
-  private final ImmutableList<ModelExchange> flows;
-  private final ImmutableList<ModelExchange.Reader> readers;
+  private final Passes passes;
 
-  Shape(
-      int percent,
-      double scanMillis,
-      List<ModelExchange> flows,
-      List<ModelExchange.Reader> readers) {
+  Shape(int percent, double scanMillis, List<ModelExchange> flows, List<CostTable.Stage> stages) {
     this.percent = percent;
-    this.scanMillis = scanMillis;
-    this.flows = ImmutableList.copyOf(flows);
-    this.readers = ImmutableList.copyOf(readers);
+    Plan.Builder plan =
+        PlanSkeletons.of(flows, stages, name().equals("LOOKUP") || name().equals("HOT_JOIN"));
+    switch (name()) {
+      case "CHANGED_OPERATOR" -> plan.getStagesBuilder(0).addShared(PlanSkeletons.reversal());
+      case "SKEWED_JOIN" -> plan.getExchangesBuilder(0).setSpreadAgainst(1);
+      case "DIVISION_BY_ZERO" -> plan.getStagesBuilder(0).addShared(PlanSkeletons.division());
+      default -> {}
+    }
+    var costs =
+        new ModelPlan.Costs(
+            0,
+            site -> Rates.JOB_MILLIS + scanMillis * site.scannedSize(),
+            Rates.ROWS,
+            Rates.DEALING);
+    passes =
+        new Passes(
+            List.of(new ModelPlan(0, Role.PLAIN, false, costs, flows, stages, plan.build())));
   }
 
-  /** A model query's text is its shape's label and a number. */
-  static Shape of(String sql) {
-    return valueOf(sql.substring(0, sql.indexOf(' ')));
-  }
-
-  public String sql(int number) {
-    return name() + " " + number;
-  }
-
+  @Override
   public String label() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public Passes passes() {
+    return passes;
   }
 
   /** Its share of the attack load. */
@@ -152,133 +144,31 @@ public enum Shape {
     return percent;
   }
 
-  /** The stages and exchanges. The relations are the least that is well typed, and are not run. */
   public Plan plan() {
-    Plan.Builder plan = Plan.newBuilder().addStages(Stage.getDefaultInstance());
-    for (ModelExchange.Reader reader : readers) {
-      plan.addStages(Stage.newBuilder().setSingle(reader.single()).addAllReads(reader.reads()));
-    }
-    for (ModelExchange flow : flows) {
-      Exchange.Builder exchange =
-          plan.addExchangesBuilder().setStage(flow.stage()).setDistribution(flow.distribution());
-      exchange.addTypesBuilder();
-      if (flow.stage() == 0) {
-        exchange.setSource(scan(this == LOOKUP || this == HOT_JOIN));
-      } else {
-        exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
-      }
-    }
-    if (this == CHANGED_OPERATOR) {
-      plan.getStagesBuilder(0).addShared(reversal());
-    }
-    if (this == SKEWED_JOIN) {
-      plan.getExchangesBuilder(0).setSpreadAgainst(1);
-    }
-    if (this == DIVISION_BY_ZERO) {
-      plan.getStagesBuilder(0).addShared(division());
-    }
-    for (String name : List.of("checksum", "contributions")) {
-      plan.addColumns(Column.newBuilder().setName(name).setTypeName("bigint"));
-      plan.getResultBuilder().getValuesBuilder().addTypesBuilder();
-    }
-    return plan.build();
+    return passes.plain().plan();
   }
 
-  /** Shows a root whether the sites read their flows for one address or for all. */
-  private static Relation scan(boolean forOneAddress) {
-    Type address = Type.newBuilder().setKind(Type.Kind.INET).build();
-    Relation.Builder flows = Relation.newBuilder();
-    flows.getScanBuilder().addColumns(SOURCE_ADDRESS);
-    Project.Builder project = Project.newBuilder().setInput(flows);
-    if (forOneAddress) {
-      Call.Builder test =
-          project
-              .getInputBuilder()
-              .getFilterBuilder()
-              .setInput(flows)
-              .getConditionBuilder()
-              .setType(Type.getDefaultInstance())
-              .getCallBuilder()
-              .setOperator(Call.Operator.EQUAL);
-      test.addArgumentsBuilder().setType(address).setColumn(0);
-      test.addArgumentsBuilder()
-          .setType(address)
-          .getLiteralBuilder()
-          .getNetworkBuilder()
-          .setAddress(ByteString.fromHex("cb007107"))
-          .setBits(32);
-    }
-    project
-        .addExpressionsBuilder()
-        .setType(Type.getDefaultInstance())
-        .getLiteralBuilder()
-        .setBoolean(true);
-    return Relation.newBuilder().setProject(project).build();
+  /** Whether this is the shape of a query with that text. */
+  boolean isOf(String sql) {
+    return sql.startsWith(name());
   }
 
-  /** Shows a root that a value at a single site could make the plan fail. */
-  private static Relation division() {
-    Type number = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
-    Expression column = Expression.newBuilder().setType(number).setColumn(0).build();
-    Project.Builder project = Project.newBuilder();
-    project.getInputBuilder().getValuesBuilder().addTypes(number);
-    project
-        .addExpressionsBuilder()
-        .setType(number)
-        .getCallBuilder()
-        .setOperator(Call.Operator.DIVIDE)
-        .addArguments(column)
-        .addArguments(column);
-    return Relation.newBuilder().setProject(project).build();
+  private static CostTable.Stage everywhere(Integer... reads) {
+    return new CostTable.Stage(false, List.of(reads), Rates.ROWS);
   }
 
-  /** The rows of an exact answer, worked out in one place with no dataflow. */
-  public Provenance exactAnswer(String sql, List<CoveredSite> covered) {
-    return inputOf(readers.size(), sql, covered);
+  private static CostTable.Stage once(Integer... reads) {
+    return new CostTable.Stage(true, List.of(reads), Rates.ROWS);
   }
 
-  private static Relation reversal() {
-    Type text = Type.newBuilder().setKind(Type.Kind.TEXT).build();
-    Project.Builder project = Project.newBuilder();
-    project.getInputBuilder().getValuesBuilder().addTypes(text);
-    project
-        .addExpressionsBuilder()
-        .setType(text)
-        .getCallBuilder()
-        .setOperator(Call.Operator.REVERSE)
-        .addArguments(Expression.newBuilder().setType(text).setColumn(0));
-    return Relation.newBuilder().setProject(project).build();
-  }
+  /** What the engine's steps cost in every shape. */
+  static final class Rates {
+    static final double JOB_MILLIS = 1;
+    static final Cost ROWS = new Cost(JOB_MILLIS, 75);
 
-  private Provenance inputOf(int stage, String sql, List<CoveredSite> covered) {
-    Provenance sum = Provenance.NOTHING;
-    for (int exchange : reader(stage).reads()) {
-      int producer = flows.get(exchange).stage();
-      if (producer > 0) {
-        sum = sum.plus(inputOf(producer, sql, covered).through(exchange));
-        continue;
-      }
-      for (CoveredSite site : covered) {
-        sum = sum.plus(Provenance.of(sql, site, exchange));
-      }
-    }
-    return sum;
-  }
+    /** It is so small because a large merge is dealt as it is made. */
+    static final Cost DEALING = new Cost(JOB_MILLIS, 2);
 
-  /** At the median site, on one core. */
-  double scanMillis() {
-    return scanMillis;
-  }
-
-  List<ModelExchange> flows() {
-    return flows;
-  }
-
-  ModelExchange.Reader reader(int stage) {
-    return readers.get(stage - 1);
-  }
-
-  int lastStage() {
-    return readers.size();
+    private Rates() {}
   }
 }

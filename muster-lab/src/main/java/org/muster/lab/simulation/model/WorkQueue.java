@@ -8,7 +8,9 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 
 /** One peer's processor: one job at a time, in the order that the engine's seam lays down. */
-final class WorkQueue {
+final class WorkQueue implements Jobs {
+  private static final double USUAL_JOB_MILLIS = 10;
+
   private record Job(
       long precedence, long key, long number, double millis, Runnable started, Runnable done) {}
 
@@ -30,11 +32,8 @@ final class WorkQueue {
     this.loop = loop;
   }
 
-  Cancellable submit(Query query, double millis, Runnable done) {
-    return submit(query, millis, () -> {}, done);
-  }
-
-  Cancellable submit(Query query, double millis, Runnable started, Runnable done) {
+  @Override
+  public Cancellable submit(Query query, double millis, Runnable started, Runnable done) {
     Job job = new Job(Precedence.of(query), query.getKey(), jobCount++, millis, started, done);
     waiting.add(job);
     waitingMillis += millis;
@@ -42,12 +41,29 @@ final class WorkQueue {
     return () -> cancel(job);
   }
 
-  long backlogMillis() {
+  @Override
+  public long backlogMillis() {
     return Math.round(waitingMillis) + Math.max(0, busyUntil - loop.now());
   }
 
-  int size() {
+  @Override
+  public int size() {
     return waiting.size() + (runningNumber < 0 ? 0 : 1);
+  }
+
+  @Override
+  public long processorWaitMillis() {
+    return site.processorWaitMillis(USUAL_JOB_MILLIS);
+  }
+
+  @Override
+  public int idlePercent() {
+    return site.idlePercent();
+  }
+
+  @Override
+  public int slowdownPercent() {
+    return site.slowdownPercent();
   }
 
   private void cancel(Job job) {

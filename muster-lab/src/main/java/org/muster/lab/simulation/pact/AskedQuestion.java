@@ -1,10 +1,10 @@
 package org.muster.lab.simulation.pact;
 
 import org.muster.core.query.Terms;
-import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.model.ModelQuestion;
 
 /** What a client asked, of whom, and when by the world's clock. */
-public record AskedQuestion(int number, Shape shape, Terms terms, Site asker, long sentAt) {
+public record AskedQuestion(int number, ModelQuestion shape, Terms terms, Site asker, long sentAt) {
   /**
    * Worked out here, so that the checkers do not rest on the code that they check. Simulated sites
    * differ only by name.

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
@@ -23,6 +24,7 @@ import org.muster.protocol.answers.Copies;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.SiteLogs;
 import org.muster.testkit.world.World;
 
@@ -43,6 +45,7 @@ public final class Pact {
   private final LostNotes lostNotes = new LostNotes();
   private Limits rowLimits = Limits.forHeap(2L << 30);
   private int paddedBytes;
+  private @Nullable Deployment deployment;
   private Consumer<String> log = _ -> {};
 
   /** The first sites start within a few seconds of the world's beginning. */
@@ -57,7 +60,7 @@ public final class Pact {
         new SeededPact(
             "simulation",
             profile.enrolment().founders(),
-            Pact::details,
+            this::details,
             profile.enrolment().cellSize());
     world.network().setWeigher(new Ballast());
     world.network().observe(lostNotes);
@@ -94,6 +97,15 @@ public final class Pact {
     paddedBytes = 600;
   }
 
+  void deployOn(Deployment machines) {
+    deployment = machines;
+  }
+
+  /** The machines that the sites share, if their work takes time. */
+  Optional<Deployment> deployment() {
+    return Optional.ofNullable(deployment);
+  }
+
   LostNotes lostNotes() {
     return lostNotes;
   }
@@ -116,6 +128,10 @@ public final class Pact {
 
   public List<Site> founders() {
     return sites().subList(0, profile.enrolment().founders());
+  }
+
+  public boolean hasThinLink(Site site) {
+    return profile.isThin().test(LogDesign.siteNumber(site.name()));
   }
 
   public boolean has(String name) {
@@ -212,7 +228,7 @@ public final class Pact {
     Site site =
         new Site(
             this,
-            world.addHost(name, PactSize.megabits(number)),
+            world.addHost(name, profile.megabits(number)),
             new ModelSite(
                 name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
             admission,
@@ -222,6 +238,7 @@ public final class Pact {
     if (number % OLDER_EVERY == OLDER_EVERY - 1) {
       site.model().runPreviousPlanVersion();
     }
+    deployment().ifPresent(machines -> machines.place(site));
     sites.add(site);
     sitesByName.put(name, site);
     return site;
@@ -234,9 +251,9 @@ public final class Pact {
         .toList();
   }
 
-  private static SiteDetails details(int number) {
+  private SiteDetails details(int number) {
     return SeededPact.plainDetails(number).toBuilder()
-        .setLinkMegabits(PactSize.megabits(number))
+        .setLinkMegabits(profile.megabits(number))
         .build();
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.pact;
 
+import java.util.function.IntPredicate;
 import org.muster.lab.testpact.Enrolment;
 
 /**
@@ -7,12 +8,18 @@ import org.muster.lab.testpact.Enrolment;
  *
  * @param scale of the sites' logs; 1 is the attack load's
  * @param cores that each site has for queries
+ * @param isThin whether the site with a number is on a thin link
  */
-public record PactSize(Enrolment enrolment, double scale, double cores) {
+public record PactSize(Enrolment enrolment, double scale, double cores, IntPredicate isThin) {
   private static final int THIN_MEGABITS = 20;
   private static final int WIDE_MEGABITS = 1000;
 
-  /** A pact with few founders. */
+  /** A pact in which one site in five is on a thin link. */
+  public PactSize(Enrolment enrolment, double scale, double cores) {
+    this(enrolment, scale, cores, number -> number % 5 == 2);
+  }
+
+  /** The same, with few founders. */
   public PactSize(int sites, double scale, double cores) {
     this(Enrolment.withFewFounders(sites), scale, cores);
   }
@@ -21,8 +28,7 @@ public record PactSize(Enrolment enrolment, double scale, double cores) {
     return enrolment.sites();
   }
 
-  /** One site in five is on a thin link. */
-  static int megabits(int number) {
-    return number % 5 == 2 ? THIN_MEGABITS : WIDE_MEGABITS;
+  int megabits(int number) {
+    return isThin.test(number) ? THIN_MEGABITS : WIDE_MEGABITS;
   }
 }

@@ -2,16 +2,23 @@ package org.muster.lab.simulation.pact;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.muster.core.plan.Plan;
+import java.util.stream.Stream;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Terms;
-import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.model.ModelQuestion;
+import org.muster.lab.simulation.model.Passes;
 import org.muster.protocol.answers.AnswerCodec;
-import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.question.ClientQuestion;
 import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.testkit.world.SimulatedLoop;
+import org.muster.testkit.world.TimedProcess;
+import org.muster.testkit.world.Trail;
 import org.muster.testkit.world.World;
 
 /** The analysts. They see what the HTTP interface would show, and show it all to the auditors. */
@@ -21,8 +28,9 @@ public final class SimulatedClients {
   private final World world;
   private final List<Auditor> auditors = new ArrayList<>();
   private final List<String> answerIds = new ArrayList<>();
+  private final Set<AskedQuestion> waiting = new LinkedHashSet<>();
+  private BiConsumer<AskedQuestion, Trail> trails = (_, _) -> {};
   private int asked;
-  private int waiting;
 
   public SimulatedClients(World world) {
     this.world = world;
@@ -33,40 +41,59 @@ public final class SimulatedClients {
   }
 
   /** Asks a question. It calls back exactly once, at the latest a second after the deadline. */
-  public void ask(Site asker, Shape shape, Terms terms, Consumer<Reply> done) {
+  public void ask(Site asker, ModelQuestion shape, Terms terms, Consumer<Reply> done) {
     AskedQuestion question = new AskedQuestion(++asked, shape, terms, asker, world.now());
-    var ending =
-        new Consumer<Reply>() {
-          boolean ended;
-
-          @Override
-          public void accept(Reply reply) {
-            if (!ended) {
-              ended = true;
-              waiting--;
-              audit(question, reply);
-              done.accept(reply);
-            }
+    Consumer<Reply> ending =
+        reply -> {
+          if (waiting.remove(question)) {
+            audit(question, reply);
+            done.accept(reply);
           }
         };
-    waiting++;
+    waiting.add(question);
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
-    Plan plan = shape.plan();
+    asker.compute(_ -> 0, () -> inquire(question, ending));
+  }
+
+  /** From now on, this listener alone is told what each answer on a timed machine waited for. */
+  public void showTrailsTo(BiConsumer<AskedQuestion, Trail> listener) {
+    trails = listener;
+  }
+
+  /** Runs on the asking peer's loop. */
+  private void inquire(AskedQuestion question, Consumer<Reply> ending) {
+    Site asker = question.asker();
+    SimulatedLoop loop = asker.host().loop();
+    Passes passes = question.shape().passes();
+    long millis = question.terms().getDeadlineMillis() - (world.now() - question.sentAt());
     Optional<QueryResult.Overloaded> turnedAway =
-        asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
+        asker.stack().turnAway(millis, LookUps.isLookUp(passes.first().plan()));
     if (turnedAway.isPresent()) {
-      world.schedule(0, () -> ending.accept(read(turnedAway.get())));
+      loop.affectWorld(() -> world.schedule(0, () -> ending.accept(read(turnedAway.get()))));
       return;
     }
-
     asker
         .stack()
-        .ask(
-            new PlannedQuestion(
-                question.sql(), plan, asker.host().loop().wallClock(), terms, "analyst"),
-            terms.getDeadlineMillis(),
-            outcome -> ending.accept(read(outcome)));
+        .inquiry(
+            new ClientQuestion(question.sql(), loop.wallClock(), question.terms(), "analyst", 0),
+            new ModelPlanner(asker, passes),
+            loop.now() + millis,
+            result -> asker.compute(PeerCosts::serving, () -> serve(question, result, ending)))
+        .start();
+  }
+
+  private void serve(AskedQuestion question, QueryResult result, Consumer<Reply> ending) {
+    SimulatedLoop loop = question.asker().host().loop();
+    Reply reply = read(result);
+    Optional<Trail> trail = loop.timed().map(TimedProcess::trail);
+    loop.affectWorld(
+        () -> {
+          if (reply instanceof Reply.Answered && waiting.contains(question)) {
+            trail.ifPresent(waits -> trails.accept(question, waits));
+          }
+          ending.accept(reply);
+        });
   }
 
   /**
@@ -90,7 +117,11 @@ public final class SimulatedClients {
   }
 
   public int waiting() {
-    return waiting;
+    return waiting.size();
+  }
+
+  public Stream<AskedQuestion> unanswered() {
+    return waiting.stream();
   }
 
   /** Every ID that a client has been given, oldest first. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.identity.Notary;
@@ -33,6 +34,7 @@ import org.muster.protocol.recovery.Waiver;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
+import org.muster.testkit.world.TimedProcess;
 
 /** One member: its machine, its logs, and the process that runs there now. */
 public final class Site {
@@ -231,6 +233,15 @@ public final class Site {
     return admission;
   }
 
+  /** Does work of this cost beside the loop, and then runs the task on it. It may take no time. */
+  void compute(ToDoubleFunction<PeerCosts> millis, Runnable done) {
+    pact.deployment()
+        .map(Deployment::costs)
+        .ifPresentOrElse(
+            costs -> host.loop().timed().orElseThrow().compute(millis.applyAsDouble(costs), done),
+            done);
+  }
+
   boolean isAwake() {
     return host.isUp() && !host.isPaused();
   }
@@ -288,6 +299,14 @@ public final class Site {
             ModelNotary.of(directory.get(), name()),
             () -> pact.keys().key(name()),
             new ModelEnvelopes(ModelEnvelopes.keyOf(name(), ++starts)));
+    SitePolicy enforced = policy;
+    if (pact.deployment().isPresent()) {
+      Deployment deployment = pact.deployment().get();
+      TimedProcess timed = host.loop().timed().orElseThrow();
+      deployment.starting(timed);
+      notary = new ChargedNotary(notary, timed, deployment.costs());
+      enforced = new AuditedPolicy(timed, deployment.costs());
+    }
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -303,7 +322,7 @@ public final class Site {
       Transport transport = hostile == null ? host.transport() : hostile;
       var stack =
           new ProtocolStack(
-              host.loop(), transport, directory, notary, EngineParts.of(engine), policy, storage);
+              host.loop(), transport, directory, notary, EngineParts.of(engine), enforced, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
@@ -417,14 +436,18 @@ public final class Site {
 
   private void pollReadiness() {
     if (stack().isReady()) {
-      pact.tell(name() + " is ready");
-      hasUnmendedDisk = false;
-      pact.lostNotes().becameReady(name());
-      firstReadyAt = Math.min(firstReadyAt, pact.world().now());
-      downtime.cancel();
+      host.loop().affectWorld(this::becomeReady);
     } else {
       host.loop().schedule(READY_POLL_MILLIS, this::pollReadiness);
     }
+  }
+
+  private void becomeReady() {
+    pact.tell(name() + " is ready");
+    hasUnmendedDisk = false;
+    pact.lostNotes().becameReady(name());
+    firstReadyAt = Math.min(firstReadyAt, pact.world().now());
+    downtime.cancel();
   }
 
   private Cancellable beginAbsence() {

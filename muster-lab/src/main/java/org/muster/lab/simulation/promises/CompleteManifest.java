@@ -79,7 +79,7 @@ final class CompleteManifest implements Auditor {
     ModelSite logs = pact.site(covered.getSite()).model();
     long sequence = covered.getSequence();
     BrokenPromise.unless(
-        sequence >= logs.sequenceAt(question.sentAt())
+        sequence >= logs.leastSequenceAt(question.sentAt())
             && sequence <= logs.sequenceAt(pact.world().now())
             && covered.getSnapshot().equals(logs.snapshot(sequence).getSnapshot()),
         NAME,

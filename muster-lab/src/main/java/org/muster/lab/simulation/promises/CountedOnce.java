@@ -1,5 +1,7 @@
 package org.muster.lab.simulation.promises;
 
+import java.util.List;
+import org.muster.lab.simulation.model.Provenance;
 import org.muster.lab.simulation.pact.AskedQuestion;
 import org.muster.lab.simulation.pact.Auditor;
 import org.muster.lab.simulation.pact.Reply;
@@ -10,11 +12,17 @@ final class CountedOnce implements Auditor {
   @Override
   public void replied(AskedQuestion question, Reply reply) {
     if (reply instanceof Reply.Answered(SeenAnswer answer)) {
-      long expected = question.shape().exactAnswer(question.sql(), answer.covered()).count();
+      List<Long> expected =
+          question
+              .shape()
+              .passes()
+              .exactAnswers(question.sql(), answer.covered())
+              .map(Provenance::count)
+              .toList();
       BrokenPromise.unless(
-          answer.rows().count() == expected,
+          expected.contains(answer.rows().count()),
           "counted once",
-          "%s counts %d batches, but its %d covered sites sent %d",
+          "%s counts %d batches, but its %d covered sites sent %s",
           question,
           answer.rows().count(),
           answer.covered().size(),

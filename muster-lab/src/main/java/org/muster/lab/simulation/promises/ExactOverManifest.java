@@ -15,7 +15,11 @@ final class ExactOverManifest implements Auditor {
     if (reply instanceof Reply.Answered(SeenAnswer answer)) {
       BrokenPromise.unless(
           answer.sql().equals(question.sql())
-              && answer.rows().equals(question.shape().exactAnswer(answer.sql(), answer.covered())),
+              && question
+                  .shape()
+                  .passes()
+                  .exactAnswers(answer.sql(), answer.covered())
+                  .anyMatch(answer.rows()::equals),
           NAME,
           "%s has rows from other snapshots, or from a mix of attempts",
           question);

@@ -45,8 +45,6 @@ final class Costs {
   }
 
   void report() {
-    watching.cancel();
-    double queries = trial.clients.asked() - askedBefore;
     double millis = (double) trial.world.now() - from;
     LongSummaryStatistics bytes = perSite(site -> bytesOf(site) - startOf(site).bytes());
     LongSummaryStatistics busy =
@@ -57,11 +55,17 @@ final class Costs {
         bytes.getMax() / 125.0 / millis,
         busy.getAverage() / millis,
         busy.getMax() / millis);
+    reportFrames(trial.clients.asked() - askedBefore, "query");
+  }
+
+  /** Divides the traffic by so many queries or answers. */
+  void reportFrames(double queries, String unit) {
+    watching.cancel();
     trial.note(
-        "  for each query: %.0f frames, %.1f MB, %.1f core-seconds",
+        "  for each %s: %.0f frames, %.1f MB",
+        unit,
         sizesByPurpose.values().stream().mapToLong(LongSummaryStatistics::getCount).sum() / queries,
-        bytes.getSum() / 2e6 / queries,
-        busy.getSum() / 1e3 / queries);
+        perSite(site -> bytesOf(site) - startOf(site).bytes()).getSum() / 2e6 / queries);
     List<String> commonest =
         sizesByPurpose.keySet().stream()
             .sorted(

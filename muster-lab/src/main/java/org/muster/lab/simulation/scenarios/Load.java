@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 
@@ -13,7 +14,7 @@ final class Load {
   private static final long PAUSE_AFTER_A_MISS_MILLIS = 1_000;
 
   private final Trial trial;
-  private final List<Shape> deck = new ArrayList<>();
+  private final List<ModelQuestion> deck = new ArrayList<>();
   private int dealt;
 
   Load(Trial trial) {
@@ -23,7 +24,7 @@ final class Load {
     }
   }
 
-  Load(Trial trial, List<Shape> shapes) {
+  Load(Trial trial, List<? extends ModelQuestion> shapes) {
     this.trial = trial;
     deck.addAll(shapes);
   }

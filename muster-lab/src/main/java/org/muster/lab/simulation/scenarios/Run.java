@@ -40,12 +40,18 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
   }
 
   Trial found(PactSize size, Consumer<Pact> preparation) {
-    Trial trial = new Trial(setup.seed(), size, log);
+    Trial trial = prepare(size);
     preparation.accept(trial.pact);
+    trial.awaitReady();
+    return trial;
+  }
+
+  /** A pact whose sites have yet to start. */
+  Trial prepare(PactSize size) {
+    Trial trial = new Trial(setup.seed(), size, log);
     if (narrated) {
       Narrator.attach(trial.pact, trial.clients, log);
     }
-    trial.awaitReady();
     return trial;
   }
 }

@@ -14,6 +14,7 @@ public enum Scenario {
   DURABILITY(Durability::run),
   OVERLOAD(Overload::run),
   ATTACK(Attack::run),
+  HUNT(Hunt::run),
   CORNER(Corner::run),
   CROWD(Crowd::run),
   SLOWEST_SITE(SlowestSite::run),

@@ -3,14 +3,16 @@ package org.muster.lab.simulation.scenarios;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
+import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.AskedQuestion;
 import org.muster.lab.simulation.pact.Auditor;
@@ -26,7 +28,8 @@ final class Tally implements Auditor {
 
   private final Trial trial;
   private final long from;
-  private final Map<Shape, List<Long>> waitsByShape = new EnumMap<>(Shape.class);
+  private final Map<ModelQuestion, List<Long>> waitsByShape =
+      new TreeMap<>(Comparator.comparing(ModelQuestion::name));
   private final List<Long> waits = new ArrayList<>();
   private final Multiset<String> misses = TreeMultiset.create();
   private long until = Long.MAX_VALUE;

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
-import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.pact.Faults;
 import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.PactSize;
@@ -55,7 +55,7 @@ final class Trial {
   }
 
   /** Runs the world until the reply is there. */
-  Reply ask(Site asker, Shape shape) {
+  Reply ask(Site asker, ModelQuestion shape) {
     return world.await(
         2 * TERMS.getDeadlineMillis(), done -> clients.ask(asker, shape, TERMS, done));
   }
@@ -77,6 +77,10 @@ final class Trial {
     faults.repairAll();
     awaitReplies();
     progress.demand();
+    return report();
+  }
+
+  ScenarioReport report() {
     return new ScenarioReport(
         pact.sites().size(),
         clients.asked(),

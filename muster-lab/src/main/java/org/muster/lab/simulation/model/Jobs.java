@@ -1,0 +1,20 @@
+package org.muster.lab.simulation.model;
+
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+
+/** Where a model engine's work waits and runs. The readings are those that an engine reports. */
+interface Jobs {
+  Cancellable submit(Query query, double millis, Runnable started, Runnable done);
+
+  /** How many are running or waiting. */
+  int size();
+
+  long backlogMillis();
+
+  long processorWaitMillis();
+
+  int idlePercent();
+
+  int slowdownPercent();
+}

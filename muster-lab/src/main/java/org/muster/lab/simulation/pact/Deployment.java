@@ -1,0 +1,130 @@
+package org.muster.lab.simulation.pact;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.muster.lab.simulation.model.ModelSite;
+import org.muster.testkit.world.TimedMachine;
+import org.muster.testkit.world.TimedProcess;
+import org.muster.testkit.world.World;
+
+/**
+ * Puts a pact's sites on shared machines like those of the full-size benchmark. They are unequal,
+ * their speed drifts, they freeze now and then, and starting a peer takes a core for a while.
+ */
+public final class Deployment {
+  public static final int CORES_PER_MACHINE = 8;
+
+  /** For so long after its launch, a process is still compiling. */
+  public static final long STARTING_MILLIS = 24_000;
+
+  // Each is the spread of a logarithm. The fastest machine is twice as fast as the slowest.
+  private static final double SPEED_SPREAD = 0.13;
+  private static final double SLOWEST = 0.7;
+  private static final double FASTEST = 1.4;
+  private static final double DRIFT_SPREAD = 0.1;
+  private static final double DRIFT_GAP_MILLIS = 5_000;
+
+  private static final double FREEZE_GAP_MILLIS = 60_000;
+  private static final double MEAN_FREEZE_MILLIS = 250;
+
+  /** The operating system, and the benchmark's own agent. */
+  private static final double HOST_CORES = 0.45;
+
+  /** Starting Java and loading the logs, before the protocol runs. */
+  private static final long LAUNCH_MILLIS = 9_500;
+
+  /** What a start takes beyond the cold code of its loop and its engine. */
+  private static final double STARTING_CORES = 0.9;
+
+  private final Pact pact;
+  private final World world;
+  private final PeerCosts costs;
+  private final Consumer<ModelSite> setUp;
+  private final List<TimedMachine> machines = new ArrayList<>();
+  private final Map<String, TimedMachine> machinesBySite = new HashMap<>();
+  private final RandomGenerator random;
+  private boolean isCharging;
+
+  /**
+   * Call it before the world runs.
+   *
+   * @param setUp is applied to the logs of every site, and of each that joins later
+   */
+  public Deployment(Pact pact, int machineCount, PeerCosts costs, Consumer<ModelSite> setUp) {
+    this.pact = pact;
+    this.costs = costs;
+    this.setUp = setUp;
+    world = pact.world();
+    random = world.newRandom();
+    for (int number = 0; number < machineCount; number++) {
+      machines.add(world.addMachine(CORES_PER_MACHINE));
+    }
+    pact.sites().forEach(this::place);
+    pact.deployOn(this);
+  }
+
+  /** Until this is called, work is free, so that a large pact starts quickly. */
+  public void beginCharging() {
+    isCharging = true;
+    for (TimedMachine machine : machines) {
+      machine.setTariff(costs.tariff());
+      machine.addOtherLoad(
+          HOST_CORES + costs.upkeepCores() * pact.sites().size() / machines.size());
+      double speed = Math.clamp(spread(random, SPEED_SPREAD), SLOWEST, FASTEST);
+      machine.setSpeed(speed);
+      SimulatedChurn.atRandom(
+          world, DRIFT_GAP_MILLIS, draws -> machine.setSpeed(speed * spread(draws, DRIFT_SPREAD)));
+      SimulatedChurn.atRandom(
+          world,
+          FREEZE_GAP_MILLIS,
+          draws -> machine.freezeFor(Math.round(MEAN_FREEZE_MILLIS * draws.nextExponential())));
+    }
+  }
+
+  public List<TimedMachine> machines() {
+    return List.copyOf(machines);
+  }
+
+  /** The number of the site's machine. */
+  public int machineOf(Site site) {
+    return machines.indexOf(machinesBySite.get(site.name()));
+  }
+
+  public PeerCosts costs() {
+    return costs;
+  }
+
+  /** Launches the process of the site with this number, and has its protocol started later. */
+  void launch(int number, Runnable start) {
+    TimedMachine machine = machineFor(number);
+    machine.addOtherLoad(STARTING_CORES);
+    world.schedule(STARTING_MILLIS, () -> machine.addOtherLoad(-STARTING_CORES));
+    world.schedule(LAUNCH_MILLIS, start);
+  }
+
+  void place(Site site) {
+    TimedMachine machine = machineFor(machinesBySite.size());
+    machinesBySite.put(site.name(), machine);
+    site.host().moveTo(machine);
+    setUp.accept(site.model());
+  }
+
+  void starting(TimedProcess process) {
+    if (isCharging) {
+      process.startCold(costs.coldLoop(), costs.coldEngine());
+    }
+  }
+
+  /** Each round of the deal begins one machine later, so that thin links are spread over all. */
+  private TimedMachine machineFor(int site) {
+    return machines.get((site + site / machines.size()) % machines.size());
+  }
+
+  private static double spread(RandomGenerator random, double ofLogarithm) {
+    return StrictMath.exp(ofLogarithm * random.nextGaussian());
+  }
+}

@@ -1,0 +1,133 @@
+package org.muster.lab.simulation.scenarios;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.muster.lab.simulation.pact.AskedQuestion;
+import org.muster.lab.simulation.pact.Auditor;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.ScheduledChurn;
+import org.muster.lab.simulation.pact.SeenAnswer;
+import org.muster.lab.simulation.pact.Site;
+import org.muster.testkit.questions.QuestionClass;
+import org.muster.testkit.synthetic.SiteLogs;
+
+/**
+ * One phase's figures, counted as the benchmark counts them. A miss has waited for the whole
+ * deadline, the rate includes the phase's draining, and health comes from the schedule of faults.
+ */
+final class TargetFigures implements Auditor {
+  private final Trial trial;
+  private final ScheduledChurn churn;
+  private final long from;
+  private final int askedBefore;
+  private final Map<String, List<Long>> waitsByClass = new TreeMap<>();
+  private final Multiset<String> misses = TreeMultiset.create();
+  private int lastAsked = Integer.MAX_VALUE;
+  private int answers;
+  private long lastReplyAt;
+  private long healthySites;
+  private long coveredSites;
+  private double healthyRows;
+  private double coveredRows;
+
+  TargetFigures(Trial trial, ScheduledChurn churn) {
+    this.trial = trial;
+    this.churn = churn;
+    from = trial.world.now();
+    askedBefore = trial.clients.asked();
+    trial.clients.reportTo(this);
+  }
+
+  /** Runs the world until every question has ended whose asking peer is still there. */
+  void close() {
+    lastAsked = trial.clients.asked();
+    while (trial.clients.unanswered().anyMatch(this::counts)) {
+      trial.world.runFor(100);
+    }
+  }
+
+  @Override
+  public void replied(AskedQuestion question, Reply reply) {
+    if (!counts(question)) {
+      return;
+    }
+    lastReplyAt = trial.world.now();
+    long wait = lastReplyAt - question.sentAt();
+    if (reply instanceof Reply.Answered(SeenAnswer answer)) {
+      answers++;
+      countCoverage(question, answer);
+    } else {
+      misses.add(
+          reply instanceof Reply.Overloaded
+              ? (wait > Tally.PROMPT_MILLIS ? "late 429" : "429")
+              : reply.getClass().getSimpleName());
+      wait = Math.max(wait, question.terms().getDeadlineMillis());
+    }
+    waitsByClass.computeIfAbsent(question.shape().label(), _ -> new ArrayList<>()).add(wait);
+  }
+
+  int answers() {
+    return answers;
+  }
+
+  void report(String phase) {
+    List<Long> usual = new ArrayList<>();
+    waitsByClass.forEach(
+        (label, waits) ->
+            usual.addAll(label.equals(QuestionClass.HEAVY.label()) ? List.of() : waits));
+    int asked = answers + misses.size();
+    double seconds = (lastReplyAt - from) / 1e3;
+    trial.note(
+        "%s: p50 %.2f s, p99 %.2f s but for the heavy; %.2f answers/s over %.0f s; missed %d of %d (%.1f%%) %s",
+        phase,
+        Tally.quantile(usual, 0.5) / 1e3,
+        Tally.quantile(usual, 0.99) / 1e3,
+        answers / seconds,
+        seconds,
+        misses.size(),
+        asked,
+        100.0 * misses.size() / asked,
+        misses.isEmpty() ? "" : misses);
+    waitsByClass.forEach(
+        (label, waits) ->
+            trial.note(
+                "  %-10s %5d asked, p50 %5.2f s, p99 %5.2f s",
+                label,
+                waits.size(),
+                Tally.quantile(waits, 0.5) / 1e3,
+                Tally.quantile(waits, 0.99) / 1e3));
+    trial.note(
+        "  healthy sites covered: %.3f%%; their rows: %.3f%%",
+        100.0 * coveredSites / healthySites, 100 * coveredRows / healthyRows);
+  }
+
+  /** A client whose own peer fails asks another, and that is a new question. */
+  private boolean counts(AskedQuestion question) {
+    return question.number() > askedBefore
+        && question.number() <= lastAsked
+        && question.asker().running().wasGood(question.sentAt(), trial.world.now());
+  }
+
+  private void countCoverage(AskedQuestion question, SeenAnswer answer) {
+    Set<String> covered = new HashSet<>();
+    answer.covered().forEach(site -> covered.add(site.getSite()));
+    List<Site> sites = trial.pact.sites();
+    for (int number = 0; number < sites.size(); number++) {
+      if (churn.wasHealthy(number, question.sentAt(), trial.world.now())) {
+        double size = SiteLogs.size(number);
+        healthySites++;
+        healthyRows += size;
+        if (covered.contains(sites.get(number).name())) {
+          coveredSites++;
+          coveredRows += size;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package org.muster.testkit.world;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.testkit.world.Trail.Wait;
+
+/**
+ * A process on a {@link TimedMachine}. Its callbacks wait in a queue. Each runs in an instant, and
+ * the loop then pays for it before it takes the next.
+ */
+public final class TimedProcess {
+  /** After a shorter sleep, most of what the loop needs is still in the caches. */
+  private static final long WARM_MILLIS = 2;
+
+  private static final long HASTE_MILLIS = 30;
+  private static final int SYNCS_PER_WRITE = 2;
+
+  /** The spread of the logarithm of a sync's wait. */
+  private static final double SYNC_SPREAD = 0.8;
+
+  private record Callback(Runnable task, double millis, long readyAt, Trail trail) {}
+
+  private final Host host;
+  private final SimulatedLoop loop;
+  private final TimedMachine machine;
+  private final ArrayDeque<Callback> ready = new ArrayDeque<>();
+  private Trail trail = Trail.NONE;
+  private ColdCode coldLoop = ColdCode.none();
+  private ColdCode coldEngine = ColdCode.none();
+  private boolean hasWork;
+  private double owedMillis;
+  private long wakesAt;
+  private long ranAt;
+  private long coalescesUntil;
+  private long hurriesUntil;
+  private long periodMillis = 1;
+  private double loopMillis;
+  private double engineMillis;
+  private double asideMillis;
+  private long syncs;
+
+  TimedProcess(Host host, SimulatedLoop loop, TimedMachine machine) {
+    this.host = host;
+    this.loop = loop;
+    this.machine = machine;
+  }
+
+  /** What a process has spent so far. The times are those that Linux would count. */
+  public record Usage(double loopMillis, double engineMillis, double asideMillis, long syncs) {}
+
+  public Usage usage() {
+    return new Usage(loopMillis, engineMillis, asideMillis, syncs);
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public TimedMachine machine() {
+    return machine;
+  }
+
+  /** By the world's clock. */
+  public long now() {
+    return machine.now();
+  }
+
+  /** The waits that led to the callback that is running. */
+  public Trail trail() {
+    return trail;
+  }
+
+  public void startCold(ColdCode ofLoop, ColdCode ofEngine) {
+    coldLoop = ofLoop;
+    coldEngine = ofEngine;
+  }
+
+  /** Adds to the cost of the callback that is running. */
+  public void charge(double millis) {
+    owedMillis += coldLoop.cost(millis);
+  }
+
+  /** What a job of the engine costs now, which is more while its code is cold. */
+  public double engineCost(double millis) {
+    return coldEngine.cost(millis);
+  }
+
+  /** Runs work at the engine's priority. The callback runs off the loop, with the time used. */
+  public Cancellable startEngineThread(double millis, DoubleConsumer finished) {
+    return start(millis, true, finished);
+  }
+
+  /** Wakes the loop for a task, as another thread of the process does. */
+  public void execute(Trail cause, Runnable task) {
+    post(cause, 0, true, task);
+  }
+
+  /** Writes and syncs a file that the simulation does not keep. */
+  public void sync(Runnable done) {
+    awaitDisk(trail, now(), 1, done.getClass(), done);
+  }
+
+  /** Computes for so long beside the loop. */
+  public void compute(double millis, Runnable done) {
+    compute(millis, done.getClass(), done);
+  }
+
+  /** Runs a task that touches anything outside this process, once the machines have stopped. */
+  void affectWorld(Runnable effect) {
+    machine.affectWorld(effect);
+  }
+
+  Cancellable schedule(long delayMillis, Runnable task) {
+    Timer timer = new Timer(task);
+    if (delayMillis <= 0) {
+      post(trail, 0, true, timer::fire);
+    } else {
+      machine.after(delayMillis, timer);
+    }
+    return timer;
+  }
+
+  <T> void offload(Supplier<T> work, Consumer<T> done) {
+    Trail cause = trail;
+    long from = now();
+    start(
+        machine.tariff().offload(),
+        false,
+        _ -> {
+          long writes = host.writes();
+          T result = work.get();
+          long count = SYNCS_PER_WRITE * (host.writes() - writes);
+          awaitDisk(cause, from, count, work.getClass(), () -> done.accept(result));
+        });
+  }
+
+  <T> void compute(Supplier<T> work, Consumer<T> done) {
+    Tariff tariff = machine.tariff();
+    double millis = tariff.computing().applyAsDouble(work.getClass().getNestHost());
+    compute(tariff.offload() + millis, work.getClass(), () -> done.accept(work.get()));
+  }
+
+  void coalesceFor(long millis, long period) {
+    coalescesUntil = now() + millis;
+    periodMillis = period;
+  }
+
+  void hurry() {
+    hurriesUntil = now() + HASTE_MILLIS;
+  }
+
+  /**
+   * Queues a callback.
+   *
+   * @param millis what it costs before it begins
+   * @param wakes whether it ends the rest of a loop that coalesces its events
+   */
+  void post(Trail cause, double millis, boolean wakes, Runnable task) {
+    if (loop.isStopped()) {
+      return;
+    }
+    long now = now();
+    ready.add(new Callback(task, millis, now, cause));
+    if (!hasWork) {
+      hasWork = true;
+      boolean rests = now < coalescesUntil && now >= hurriesUntil;
+      wakesAt = rests ? now + Math.floorMod(ranAt - now, periodMillis) : now;
+      machine.add(this);
+    }
+    if (wakes) {
+      wakesAt = Math.min(wakesAt, now);
+    }
+  }
+
+  boolean isRunning() {
+    return !loop.isStopped() && !loop.isPaused();
+  }
+
+  boolean isStopped() {
+    return loop.isStopped();
+  }
+
+  boolean canRun(long now) {
+    return now >= wakesAt && isRunning();
+  }
+
+  /** Runs for at most this share of a millisecond, and returns the share that it used. */
+  double runLoop(long now, double share) {
+    if (!canRun(now)) {
+      return 0;
+    }
+    Tariff tariff = machine.tariff();
+    if (now - ranAt > WARM_MILLIS) {
+      charge(tariff.waking());
+    }
+    ranAt = now;
+    double budget = share * machine.speed();
+    while (owedMillis < budget && !ready.isEmpty()) {
+      Callback next = ready.remove();
+      charge(tariff.callback() + next.millis());
+      long polledAt = Math.max(next.readyAt(), wakesAt);
+      trail =
+          next.trail()
+              .then(Wait.POLL, next.readyAt(), polledAt, host)
+              .then(Wait.LOOP, polledAt, now, host);
+      loop.step(next.task());
+    }
+    trail = Trail.NONE;
+    double paid = Math.min(owedMillis, budget);
+    owedMillis -= paid;
+    loopMillis += paid / machine.speed();
+    return paid / machine.speed();
+  }
+
+  /** Says whether the loop has nothing more to do. If so, the machine must forget it. */
+  boolean fallsAsleep() {
+    hasWork = !loop.isStopped() && (owedMillis > 0 || !ready.isEmpty());
+    return !hasWork;
+  }
+
+  void countThread(double millis, boolean ofEngine) {
+    if (ofEngine) {
+      engineMillis += millis;
+    } else {
+      asideMillis += millis;
+    }
+  }
+
+  private void compute(double millis, Class<?> owner, Runnable done) {
+    Trail cause = trail;
+    long from = now();
+    start(millis, false, _ -> execute(cause.then(Wait.COMPUTING, from, now(), host, owner), done));
+  }
+
+  private void awaitDisk(Trail cause, long from, long count, Class<?> owner, Runnable done) {
+    Runnable finish = () -> execute(cause.then(Wait.DISK, from, now(), host, owner), done);
+    if (count == 0) {
+      finish.run();
+      return;
+    }
+    syncs += count;
+    Tariff tariff = machine.tariff();
+    double wait =
+        count * tariff.syncWait() * StrictMath.exp(SYNC_SPREAD * loop.random().nextGaussian());
+    start(count * tariff.sync(), false, _ -> machine.after(Math.round(wait), finish));
+  }
+
+  private Cancellable start(double millis, boolean nice, DoubleConsumer finished) {
+    TimedThread thread = new TimedThread(this, millis, nice, finished);
+    machine.add(thread);
+    return thread;
+  }
+
+  private final class Timer implements Runnable, Cancellable {
+    private final long setAt = now();
+    private Trail cause = trail;
+    private @Nullable Runnable task;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        post(cause.then(Wait.TIMER, setAt, now(), host, task.getClass()), 0, false, this::fire);
+        cause = Trail.NONE;
+      }
+    }
+
+    /** It may have been cancelled while it waited for the loop. */
+    void fire() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+      cause = Trail.NONE;
+    }
+  }
+}
