@@ -397,6 +397,10 @@ class PostgresServerTest {
           SELECT site FROM muster_manifest('answer-1') ORDER BY sequence DESC LIMIT 1 | c
           SELECT (sum(sequence) / count(*) > 1)::text FROM muster_manifest('answer-1') | true
           SELECT round((1 / 3.0)::numeric, 5) FROM muster_manifest('answer-1') | 0.33333
+          SELECT count(*)::float8 FROM muster_manifest('answer-1') | 3
+          SELECT count(*)::float8 * 600000000 FROM muster_manifest('answer-1') | 1800000000
+          SELECT count(*)::float8 * 5e14 FROM muster_manifest('answer-1') | 1.5e+15
+          SELECT count(*)::float8 / -300000 FROM muster_manifest('answer-1') | -1e-05
           SELECT 2.5::float8::integer + 1e3 FROM muster_manifest('answer-1') | 1002
           SELECT count(*) FROM muster_manifest('answer-1') WHERE substring(reason, -1) = 'late' | 1
           SELECT count(*) FROM muster_manifest('answer-1') WHERE newest_record > '2027-01-04' | 1

@@ -1,11 +1,7 @@
 package org.muster.sql.functions;
 
-import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
 import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.schema.IntervalText;
 import org.muster.sql.syntax.Rejection;
@@ -26,24 +22,6 @@ final class TimeFunctions {
   private static final long YEAR_2000 = 946_684_800;
   private static final Constant FIRST_MONDAY =
       new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
-  private static final Pattern FORMAT_PART =
-      Pattern.compile(
-          "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US"
-              + "|yyyy|hh24|hh12|mm|dd(?!d)|mi|ss(?!s)|ms|us|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
-  private static final Map<String, String> FORMATS =
-      ImmutableMap.<String, String>builder()
-          .put("YYYY", "%Y")
-          .put("MM", "%m")
-          .put("DD", "%d")
-          .put("HH24", "%H")
-          .put("HH12", "%I")
-          .put("MI", "%M")
-          .put("SS", "%S")
-          .put("MS", "%g")
-          .put("US", "%f")
-          .put("Dy", "%a")
-          .put("Mon", "%b")
-          .buildOrThrow();
 
   private TimeFunctions() {}
 
@@ -63,7 +41,8 @@ final class TimeFunctions {
     functions.add("date", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.DATE));
     functions.add("extract", 2, TimeFunctions::extract);
     functions.add("date_part", 2, call -> Terms.cast(extract(call), SqlType.DOUBLE));
-    functions.add("to_timestamp", 1, TimeFunctions::fromEpoch);
+    functions.add(
+        "to_timestamp", 1, 2, call -> call.size() == 1 ? fromEpoch(call) : TimeFormats.read(call));
     functions.add(
         "justify_hours",
         1,
@@ -71,7 +50,10 @@ final class TimeFunctions {
     functions.add(
         "to_char",
         2,
-        call -> call.get(0).type().isNumber() ? NumberFormats.withTemplate(call) : format(call));
+        call ->
+            call.get(0).type().isNumber()
+                ? NumberFormats.withTemplate(call)
+                : TimeFormats.write(call));
     functions.add("age", 1, 2, TimeFunctions::age);
   }
 
@@ -162,27 +144,6 @@ final class TimeFunctions {
       }
       default -> throw new Rejection("the field \"" + field + "\" is not supported");
     };
-  }
-
-  private static Term format(Arguments call) {
-    String written = call.constantText(1, "YYYY");
-    StringBuilder format = new StringBuilder();
-    Matcher part = FORMAT_PART.matcher(written);
-    int end = 0;
-    while (part.find()) {
-      String literal = part.group().replace("\"", "");
-      format.append(
-          FORMATS.getOrDefault(
-              part.group(), FORMATS.getOrDefault(part.group().toUpperCase(Locale.ROOT), literal)));
-      end = part.end();
-    }
-    if (end < written.length()) {
-      throw new Rejection("to_char of a timestamp supports " + String.join(", ", FORMATS.keySet()));
-    }
-    Term time = call.timestamp(0);
-    return written.isEmpty()
-        ? Constant.nullOf(SqlType.TEXT)
-        : Apply.of(Operator.FORMAT_TIME, SqlType.TEXT, time, Constant.text(format.toString()));
   }
 
   private static Term within(Term microseconds, long period, long unit) {
