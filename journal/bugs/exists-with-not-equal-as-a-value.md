@@ -9,7 +9,7 @@ lost. With an equality and a `<>`, a NULL on the outer side matched. It hit subq
 The fuzzer seldom correlated a subquery by more than one condition, and seldom used one as a value.
 
 **Fix.** `DuckDbSettings` turns that optimizer off, in the store and in the workers' databases, and the lab's reference does the same.
-The system property `muster.duckdb.disabled_optimizers` turns off more of them, so that a suspect one can be tested.
+Since [only listed optimizers run](../listed-optimizers.md), it is off by not being listed.
 `Lowering` also writes the `<>` of a mark join as a negated equality, which a peer of an earlier build computes rightly.
 
 **Test.** The cases "A subquery with <> that is used as a value" in `subqueries.test`, which `SqlFilesTest` runs, fail without both parts of the fix.

@@ -16,4 +16,4 @@ No comparison with PostgreSQL had more than one row group, so none could see it.
 
 **Test.** `OlderLogsAgreeTest` holds rankings and joins over four row groups to PostgreSQL. Five of its questions fail without the fix.
 
-**Cost.** A ranking of older records by an integer no longer skips row groups by its bound. That was not timed. One by `ts` still does. Only upgraded sites have the fix, and the plan version is unchanged.
+**Cost.** A ranking of older records by an integer no longer skips row groups by its bound. That was not timed. Since [the listed optimizers](../listed-optimizers.md), no key does. Only upgraded sites have the fix, and the plan version is unchanged.

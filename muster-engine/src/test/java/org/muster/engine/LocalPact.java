@@ -31,6 +31,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.sql.reference.SampleList;
 import org.muster.store.SiteStore;
+import org.muster.store.StoreLimits;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {
@@ -65,13 +66,23 @@ public final class LocalPact implements AutoCloseable {
   }
 
   public LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+    this(directory, sites, memoryBytes, ROWS_PER_SLICE, StoreLimits.DEFAULT);
+  }
+
+  private LocalPact(
+      Path directory,
+      List<SiteProfile> sites,
+      long memoryBytes,
+      long rowsPerSlice,
+      StoreLimits limits)
+      throws IOException {
     profiles = sites;
     // Kept rows and operators may take two thirds of a heap.
     heap = new HeapAccounts(memoryBytes * 3 / 2);
     workers =
         new Workers(
             2,
-            new ScanThreads(2, ROWS_PER_SLICE),
+            new ScanThreads(2, rowsPerSlice),
             directory.resolve("spill"),
             heap,
             new Ticker() {
@@ -82,9 +93,15 @@ public final class LocalPact implements AutoCloseable {
             });
     for (SiteProfile profile : sites) {
       String site = profile.site();
-      stores.add(SiteStore.open(directory.resolve(site), site));
+      stores.add(SiteStore.open(directory.resolve(site), site, limits, List.of()));
       engines.add(new LocalEngine(loops.newLoop(), workers, stores.getLast(), profile));
     }
+  }
+
+  /** DuckDB reads the store for every question, and in slices of a real peer's size. */
+  public static LocalPact withoutRowsInMemory(Path directory, SiteProfile site, StoreLimits limits)
+      throws IOException {
+    return new LocalPact(directory, List.of(site), 0, 4_000_000, limits);
   }
 
   /** Leaves these sites out of later queries, and no others. */

@@ -33,24 +33,19 @@ final class StatementGuardsTest {
   private static final String FENCE = " OFFSET 0)";
 
   @Test
-  void onlyTwelveJoinsAreReordered() {
-    assertThat(render(joins(12))).doesNotContain(FENCE);
-    assertThat(render(joins(13))).containsOnlyOnce(FENCE);
-  }
-
-  @Test
-  void aLongConditionIsHiddenFromTheOptimizer() {
-    assertThat(render(filter(NUMBERS, conditions(10)))).doesNotContain("CASE");
-    assertThat(render(filter(NUMBERS, conditions(1_000)))).contains("WHERE CASE WHEN");
-  }
-
-  @Test
-  void soAreManyShortOnes() {
-    Relation rows = NUMBERS;
-    for (int step = 0; step < 20; step++) {
-      rows = filter(rows, conditions(50));
+  void everyConditionOfAFilterIsHiddenFromTheOptimizer() {
+    for (int count : List.of(2, 1_000)) {
+      assertThat(render(filter(NUMBERS, conditions(count))))
+          .containsSubsequence(FENCE, "WHERE CASE WHEN");
     }
-    assertThat(render(rows)).contains(" AND CASE WHEN");
+  }
+
+  @Test
+  void filtersAboveEachOtherAreKeptApart() {
+    Relation rows = filter(filter(NUMBERS, conditions(2)), conditions(2));
+
+    assertThat(render(rows))
+        .containsSubsequence(FENCE, "WHERE CASE WHEN", FENCE, "WHERE CASE WHEN");
   }
 
   @Test
@@ -61,7 +56,7 @@ final class StatementGuardsTest {
   }
 
   @Test
-  void norIntoSharedRows() {
+  void aConditionIsNotMovedIntoSharedRows() {
     Relation shared = Relation.newBuilder().setShared(0).build();
     assertThat(render(filter(shared, conditions(2)), NUMBERS))
         .containsSubsequence("MATERIALIZED", FENCE, "WHERE");

@@ -78,7 +78,7 @@ final class Database {
     // Otherwise a transaction would begin with its first statement, after it has left the gate.
     settings.setProperty("immediate_transaction_mode", "true");
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");
-    origin = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
+    origin = DuckDbSettings.open(file.toString(), settings);
     writer = origin.duplicate();
     readers = new ConnectionPool(origin);
   }

@@ -14,7 +14,11 @@ import java.lang.foreign.Linker;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Properties;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
 import org.slf4j.LoggerFactory;
 
 /** What every DuckDB in a peer is opened with, whether it holds logs or only computes. */
@@ -28,30 +32,49 @@ public final class DuckDbSettings {
   public static final String FOR_QUESTIONS = "SET enable_caching_operators = false";
 
   /**
-   * A system property that lists further optimizers to turn off, to see whether one is at fault. It
-   * is empty by default, since they make questions faster, by an amount that was not measured. Set
-   * it when rows differ from PostgreSQL's. See journal/agreeing-with-postgres.md.
+   * A system property that replaces {@link #OPTIMIZERS}, for tests and benchmarks. It is unset by
+   * default, since only that list is tested. Set it to nothing, at the cost of much slower scans,
+   * to see whether a pass is to blame for wrong rows. See journal/listed-optimizers.md.
    */
-  public static final String ALSO_DISABLED = "muster.duckdb.disabled_optimizers";
+  public static final String OTHER_OPTIMIZERS = "muster.duckdb.optimizers";
 
   /**
-   * In DuckDB 1.5.6 the first fails internally on some nested filters of row_number(). The second
-   * gives wrong rows for a correlated EXISTS whose conditions include {@code <>}. The third
-   * computes a window's input twice, and loses rows where the two differ in the last bit of a sum.
-   *
-   * <p>Each would only save time. One run showed no gain from the second, and the others were not
-   * measured. Turn one on again when a DuckDB has mended it, and the SQL tests pass with it. See
-   * journal/bugs/exists-with-not-equal-as-a-value.md and
-   * journal/bugs/duckdb-computed-a-windows-input-twice.md.
+   * The passes of DuckDB's optimizer that run. All others are off, including any that a later
+   * DuckDB adds, because several have given wrong rows. Add one only if {@code OptimizerBenchmark}
+   * shows a gain and a long run of {@code LongRunsAgreeTest} passes. The figures for every pass are
+   * in journal/listed-optimizers.md.
    */
-  private static final String FAULTY_OPTIMIZERS =
-      "top_n_window_elimination,deliminator,window_self_join";
+  private static final String OPTIMIZERS =
+      "filter_pushdown,unused_columns,in_clause,top_n,build_side_probe_side";
 
   static {
     announceMemory();
   }
 
   private DuckDbSettings() {}
+
+  /**
+   * Opens a database in which only the listed optimizers run, on this connection and its copies.
+   *
+   * @param file empty for a database in memory
+   */
+  public static DuckDBConnection open(String file, Properties settings) throws SQLException {
+    DuckDBConnection opened =
+        (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
+    try (Statement statement = opened.createStatement()) {
+      // DuckDB only has a setting for the passes that are off, and SET takes no subquery.
+      statement.execute(
+          """
+          SET VARIABLE unlisted = (SELECT string_agg(name, ',') FROM duckdb_optimizers()
+            WHERE NOT list_contains(string_split('%s', ','), name));
+          SET disabled_optimizers = getvariable('unlisted')"""
+              .formatted(System.getProperty(OTHER_OPTIMIZERS, OPTIMIZERS)));
+    } catch (SQLException | RuntimeException | Error e) {
+      opened.close();
+      throw e;
+    }
+    return opened;
+  }
 
   /**
    * The least that a database must be opened with, so that it need not read the system's limits.
@@ -65,8 +88,6 @@ public final class DuckDbSettings {
   public static Properties of(int threads, String memoryLimit) {
     Properties settings = withThreads(threads);
     settings.setProperty("memory_limit", memoryLimit);
-    settings.setProperty(
-        "disabled_optimizers", FAULTY_OPTIMIZERS + "," + System.getProperty(ALSO_DISABLED, ""));
     // Extensions stay off. They would add functions that Muster does not use, so there is no gain
     // to measure, and they load code from outside. Do not turn them on. No journal entry covers it.
     settings.setProperty("autoinstall_known_extensions", "false");

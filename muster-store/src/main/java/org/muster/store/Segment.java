@@ -1,7 +1,5 @@
 package org.muster.store;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.muster.core.plan.Table;
@@ -24,9 +22,8 @@ record Segment(
 
   /** SQL for the rows of a summary that belong to these segments, of which there must be one. */
   static String isAmong(List<Segment> segments) {
-    return segments.stream()
-        .map(each -> Integer.toString(each.number))
-        .collect(joining(", ", isInRangeOf(segments) + " AND segment IN (", ")"));
+    List<Long> numbers = segments.stream().map(each -> (long) each.number).toList();
+    return isInRangeOf(segments) + " AND segment IN " + Sql.numbers(numbers);
   }
 
   /** A cheaper test, which the segments between these pass too. */

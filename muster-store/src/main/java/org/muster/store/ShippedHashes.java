@@ -3,7 +3,6 @@ package org.muster.store;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
@@ -86,7 +85,8 @@ public final class ShippedHashes {
             .toList();
     for (List<Long> some : Lists.partition(rows, ROWS_AT_ONCE)) {
       String sql =
-          "SELECT hashes FROM shipped_hashes WHERE rowid IN (" + Joiner.on(',').join(some) + ")";
+          "SELECT hashes FROM shipped_hashes WHERE rowid BETWEEN %d AND %d AND rowid IN %s"
+              .formatted(Collections.min(some), Collections.max(some), Sql.numbers(some));
       for (byte[] group : Sql.list(connection, sql, row -> row.getBytes(1))) {
         ByteBuffer hashes = ByteBuffer.wrap(group);
         while (hashes.hasRemaining()) {

@@ -18,7 +18,10 @@ final class Sql {
 
   private Sql() {}
 
-  /** A subquery that gives the numbers, of which there may be none or very many. */
+  /**
+   * A subquery that gives the numbers, of which there may be none or very many. DuckDB would
+   * compare each row of a scan with every number of a plain list.
+   */
   static String numbers(Collection<Long> values) {
     return "(SELECT unnest('" + List.copyOf(values) + "'::BIGINT[]))";
   }

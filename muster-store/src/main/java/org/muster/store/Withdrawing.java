@@ -160,8 +160,11 @@ final class Withdrawing {
             StoredTables.timestamp(millis));
   }
 
+  /** A subquery costs a join, and a plain list one comparison for each number and row. */
   private static String in(Collection<Long> batches) {
-    return batches.stream().map(batch -> ", " + batch).collect(joining("", " IN (0", ")"));
+    return batches.size() > 4
+        ? " IN " + Sql.numbers(batches)
+        : batches.stream().map(batch -> ", " + batch).collect(joining("", " IN (0", ")"));
   }
 
   private List<SavedWithdrawal.Batch> identify(Collection<Long> batches) throws SQLException {

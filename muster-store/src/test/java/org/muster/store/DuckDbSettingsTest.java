@@ -3,20 +3,32 @@ package org.muster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DuckDbSettingsTest {
+  @Test
+  void onlyTheListedOptimizersRunOnAnyConnection() throws SQLException {
+    try (DuckDBConnection database = DuckDbSettings.open("", DuckDbSettings.withThreads(1));
+        Connection other = database.duplicate()) {
+      String running =
+          "FROM duckdb_optimizers() WHERE NOT list_contains(string_split(current_setting('disabled_optimizers'), ','), name)";
+
+      assertThat(Sql.list(other, running, row -> row.getString(1)))
+          .containsExactlyInAnyOrder(
+              "filter_pushdown", "unused_columns", "in_clause", "top_n", "build_side_probe_side");
+    }
+  }
+
   /** The plans of earlier builds are written this way. */
   @Test
   void aNullIsUnequalToNothingInACorrelatedExists() throws SQLException {
-    try (Connection database =
-            DriverManager.getConnection("jdbc:duckdb:", DuckDbSettings.of(1, "64MiB"));
+    try (Connection database = DuckDbSettings.open("", DuckDbSettings.of(1, "64MiB"));
         Statement statement = database.createStatement()) {
       statement.execute("CREATE TABLE t AS FROM (VALUES (1, 1), (1, 2), (1, NULL)) v(k, x)");
       try (ResultSet rows =
@@ -38,8 +50,7 @@ final class DuckDbSettingsTest {
         "WITH sums AS (%s) SELECT EXISTS (SELECT 1 FROM range(3) r(i) WHERE i <> total AND i < k) FROM sums"
       })
   void duckDbComputesASubqueryOnce(String query) throws SQLException {
-    try (Connection database =
-            DriverManager.getConnection("jdbc:duckdb:", DuckDbSettings.of(2, "64MiB"));
+    try (Connection database = DuckDbSettings.open("", DuckDbSettings.of(2, "64MiB"));
         Statement statement = database.createStatement()) {
       statement.execute("CREATE TABLE t AS SELECT i % 10 AS k, sqrt(i) AS x FROM range(100) r(i)");
       try (ResultSet plan =

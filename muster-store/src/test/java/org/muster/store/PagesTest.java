@@ -3,7 +3,6 @@ package org.muster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.Collections;
@@ -26,8 +25,7 @@ class PagesTest {
         TableReader.balancedUnion(
             Collections.nCopies(SCANS_FOR_BOTH_SIDES_OF_A_WEEK, Pages.of(segment, wanted)));
 
-    try (Connection connection =
-        DriverManager.getConnection("jdbc:duckdb:", DuckDbSettings.of(1, "64MiB"))) {
+    try (Connection connection = DuckDbSettings.open("", DuckDbSettings.of(1, "64MiB"))) {
       Database.execute(connection, "SET temp_directory = ''");
       Database.execute(
           connection,

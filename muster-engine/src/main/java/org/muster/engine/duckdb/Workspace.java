@@ -20,7 +20,6 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.engine.rows.Fallback;
@@ -259,8 +258,7 @@ public final class Workspace implements AutoCloseable {
       Properties settings = DuckDbSettings.of(1, limitBytes + "B");
       settings.setProperty("temp_directory", clearedSpillDirectory());
 
-      DuckDBConnection opened =
-          (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
+      DuckDBConnection opened = DuckDbSettings.open("", settings);
       try (Statement statement = opened.createStatement()) {
         AddedFunctions.register(opened);
         statement.execute(DuckDbSettings.FOR_QUESTIONS);

@@ -3,11 +3,7 @@ package org.muster.sql.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -172,29 +168,19 @@ final class DifferentialTest {
    */
   @Test
   void theStatementsAgreeWithoutDuckDbsOptimizers() throws Exception {
-    System.setProperty(DuckDbSettings.ALSO_DISABLED, allOptimizers());
+    System.setProperty(DuckDbSettings.OTHER_OPTIMIZERS, "");
     try {
       check(
           FEWER,
           seed -> seed % 4 < 2 ? generator(seed).generate() : generator(seed).subqueryAsValue(),
           (sql, _) -> sql);
     } finally {
-      System.clearProperty(DuckDbSettings.ALSO_DISABLED);
+      System.clearProperty(DuckDbSettings.OTHER_OPTIMIZERS);
     }
   }
 
   private static QueryGenerator generator(int seed) {
     return new QueryGenerator(seed, seed % 2 == 1);
-  }
-
-  private static String allOptimizers() throws SQLException {
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = duckDb.createStatement();
-        ResultSet names =
-            statement.executeQuery("SELECT string_agg(name, ',') FROM duckdb_optimizers()")) {
-      names.next();
-      return names.getString(1);
-    }
   }
 
   /**

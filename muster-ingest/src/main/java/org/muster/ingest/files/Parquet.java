@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
-import org.duckdb.DuckDBDriver;
 import org.muster.store.DuckDbSettings;
 
 /** Turns Parquet into CSV, so that both are held to the same rules. */
@@ -26,7 +25,7 @@ final class Parquet {
     Path to = scratch.resolve("out.csv.zst");
     Files.copy(parquet, from);
     Properties settings = DuckDbSettings.withThreads(Runtime.getRuntime().availableProcessors());
-    try (Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+    try (Connection connection = DuckDbSettings.open("", settings);
         Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'");
       statement.execute(

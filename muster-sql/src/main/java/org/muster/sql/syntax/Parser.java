@@ -10,6 +10,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
@@ -146,7 +147,7 @@ public final class Parser {
     Connection connection = spare == null ? DATABASE.duplicate() : spare.getConnection();
     boolean isKept = false;
     try {
-      PreparedStatement statement = spare == null ? connection.prepareStatement(SERIALIZE) : spare;
+      PreparedStatement statement = spare == null ? prepare(connection) : spare;
       statement.setString(1, sql);
       String tree;
       try (ResultSet result = statement.executeQuery()) {
@@ -162,6 +163,14 @@ public final class Parser {
         connection.close();
       }
     }
+  }
+
+  /** One call of a function needs no optimizer, and none runs where it gains nothing. */
+  private static PreparedStatement prepare(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA disable_optimizer");
+    }
+    return connection.prepareStatement(SERIALIZE);
   }
 
   private static DuckDBConnection open() {

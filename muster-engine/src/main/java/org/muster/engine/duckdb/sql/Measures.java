@@ -100,25 +100,22 @@ final class Measures {
           case COVARIANCE -> "covar_pop";
           case UNRECOGNIZED -> throw invalidPlan("an aggregate that this peer does not know");
         };
-    String filter =
-        measure.hasFilter() ? " FILTER (" + input.column(measure.getFilter()).sql() + ")" : "";
     Type type = measure.getType();
     if (over.isEmpty() && isExtreme(measure) && type.getKind() == Type.Kind.INET) {
       checkPlan(measure.getArgumentsCount() == 1, "an aggregate takes one argument");
       return AddressSql.extreme(
           input.column(measure.getArguments(0)),
-          part -> function + "(" + part + ")" + filter,
+          part -> function + "(" + filtered(measure, input, part) + ")",
           type);
     }
     if (over.isEmpty() && isExtreme(measure) && VARYING.contains(type.getKind())) {
       // DuckDB keeps a list of extremes within its limit.
-      return Value.unpack(
-          "(%s(%s, 1)%s)[1]".formatted(function, operand(measure, input), filter), type);
+      return Value.unpack("(%s(%s, 1))[1]".formatted(function, operand(measure, input)), type);
     }
     if (measure.getFunction() == Measure.Function.STRING_AGG
         && measure.getOrderByCount() > 0
         && (over.isEmpty() || measure.getDistinct())) {
-      return Value.unpack(sortedTexts(measure, input, filter + over), type);
+      return Value.unpack(sortedTexts(measure, input, over), type);
     }
     String distinct = measure.getDistinct() ? "DISTINCT " : "";
     String joining =
@@ -127,8 +124,7 @@ final class Measures {
                 + Literals.quote(measure.getSeparator())
                 + orderBy(measure.getOrderByList(), input::column)
             : "";
-    String call =
-        function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over;
+    String call = function + "(" + distinct + operand(measure, input) + joining + ")" + over;
     // DuckDB gives a frame that ends before it begins a negative count.
     boolean countsFrame = !over.isEmpty() && measure.getArgumentsCount() == 0;
     return Value.unpack(countsFrame ? "greatest(" + call + ", 0)" : call, type);
@@ -140,19 +136,19 @@ final class Measures {
   }
 
   /** Collects the texts with their keys, sorts that list, and joins it. */
-  private static String sortedTexts(Measure measure, Select input, String clauses) {
+  private static String sortedTexts(Measure measure, Select input, String over) {
     List<String> keys = new ArrayList<>();
     for (SortKey key : measure.getOrderByList()) {
       String direction = ", '" + direction(key) + "'";
       input.column(key.getColumn()).parts().forEach(part -> keys.add(part + direction));
     }
+    String entry =
+        "struct_pack(key := create_sort_key(%s), text := %s)"
+            .formatted(String.join(", ", keys), operand(measure, input));
     String entries =
-        "list_sort(list(%sstruct_pack(key := create_sort_key(%s), text := %s))%s)"
+        "list_sort(list(%s%s)%s)"
             .formatted(
-                measure.getDistinct() ? "DISTINCT " : "",
-                String.join(", ", keys),
-                operand(measure, input),
-                clauses);
+                measure.getDistinct() ? "DISTINCT " : "", filtered(measure, input, entry), over);
     return "list_aggr(list_transform(%s, lambda entry: entry.text), 'string_agg', %s)"
         .formatted(entries, Literals.quote(measure.getSeparator()));
   }
@@ -206,19 +202,32 @@ final class Measures {
     List<Value> arguments = input.columns(measure.getArgumentsList());
     if (measure.getFunction() == Measure.Function.COVARIANCE) {
       checkPlan(arguments.size() == 2, "a covariance takes two arguments");
-      return arguments.getFirst().sql() + ", " + arguments.getLast().sql();
+      return filtered(measure, input, arguments.getFirst().sql())
+          + ", "
+          + arguments.getLast().sql();
     }
     boolean counts = measure.getFunction() == Measure.Function.COUNT;
     checkPlan(counts || arguments.size() == 1, "an aggregate takes one argument");
     if (arguments.isEmpty()) {
-      return "*";
+      return measure.hasFilter() ? filtered(measure, input, "true") : "*";
     }
     if (arguments.size() == 1) {
       Value only = arguments.getFirst();
-      return counts && !measure.getDistinct() ? only.part(0) : only.packed();
+      return filtered(
+          measure, input, counts && !measure.getDistinct() ? only.part(0) : only.packed());
     }
     // As in PostgreSQL, a row counts even if it holds NULLs.
-    return "row(" + String.join(", ", Value.partsOf(arguments)) + ")";
+    return filtered(measure, input, "row(" + String.join(", ", Value.partsOf(arguments)) + ")");
+  }
+
+  /**
+   * NULL for a row that the measure leaves out, which every aggregate ignores. DuckDB's own FILTER
+   * keeps a vector of every aggregate's input for each filter, outside its limit on memory.
+   */
+  private static String filtered(Measure measure, Select input, String operand) {
+    return measure.hasFilter()
+        ? "CASE WHEN %s THEN %s END".formatted(input.column(measure.getFilter()).sql(), operand)
+        : operand;
   }
 
   private static String over(WindowCall call, Select input) {

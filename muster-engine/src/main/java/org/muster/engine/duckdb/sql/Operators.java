@@ -19,8 +19,6 @@ import org.muster.engine.rows.QueryException;
 
 /** Renders one call, whose arguments are already rendered. */
 final class Operators {
-  private static final int MOST_PLAIN_ALTERNATIVES = 32;
-
   /** DuckDB makes a hash join of an IN with more. */
   private static final int MOST_UNHASHED_CONSTANTS = 4;
 
@@ -83,7 +81,7 @@ final class Operators {
         .toList();
   }
 
-  /** Such a test reads little of a long text, and without a meter it can narrow a scan. */
+  /** Such a test reads little of a long text, and so needs no meter. */
   private static boolean comparesWithFewShortConstants(Call call) {
     return call.getArgumentsCount() <= 1 + MOST_UNHASHED_CONSTANTS
         && call.getArgumentsList().stream().filter(not(Operators::isShortConstant)).count() <= 1;
@@ -96,7 +94,7 @@ final class Operators {
   private Value render() {
     return switch (call.getOperator()) {
       case AND -> bracketed(joined(" AND "));
-      case OR -> or();
+      case OR -> bracketed(joined(" OR "));
       case NOT -> bracketed("NOT " + sql(0));
       case EQUAL -> bracketed(partwise(argument(0), "=", argument(1)));
       case NOT_EQUAL -> compare("<>");
@@ -158,16 +156,6 @@ final class Operators {
     return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");
   }
 
-  /**
-   * DuckDB's rewriting of a bare OR takes cubic time, and cannot be interrupted. The casts hide it.
-   */
-  private Value or() {
-    String any = "(" + joined(" OR ") + ")";
-    return arguments.size() <= MOST_PLAIN_ALTERNATIVES
-        ? new Value(type, any)
-        : Value.cast("CAST(" + any + " AS TINYINT)", type);
-  }
-
   /** There is a limit on the parts whose length is not known, if there are several. */
   private Value concatenation() {
     List<Expression> parts = call.getArgumentsList();
@@ -199,11 +187,32 @@ final class Operators {
         };
   }
 
+  /**
+   * DuckDB makes a join of a longer IN of constants, and copies the sought expression for each
+   * candidate of any other. A chain of joins costs the square of its length, so a statement gets
+   * only a few, and its other lists are searched from end to end.
+   */
   private Value in() {
-    Value sought = argument(0);
+    String sought = argument(0).packed();
+    List<Expression> listed = call.getArgumentsList().subList(1, arguments.size());
     String candidates =
         arguments.stream().skip(1).map(Value::packed).collect(Collectors.joining(", "));
-    return bracketed(sought.packed() + " IN (" + candidates + ")");
+    boolean areConstants = listed.stream().allMatch(Expression::hasLiteral);
+    if (listed.size() <= MOST_UNHASHED_CONSTANTS
+        || (areConstants && leaves.names().size().tryToAddHashedList())) {
+      return bracketed(sought + " IN (" + candidates + ")");
+    }
+    leaves.names().size().addSearchedList(Value.partsOf(arguments).size());
+    String found = "list_contains([%s], %s)".formatted(candidates, sought);
+    return bracketed(
+        listed.stream().anyMatch(Operators::mayBeNull)
+            ? "%s OR nullif(list_position([%s], NULL) IS NOT NULL, true)"
+                .formatted(found, candidates)
+            : found);
+  }
+
+  private static boolean mayBeNull(Expression value) {
+    return value.getLiteral().getValueCase() == Literal.ValueCase.VALUE_NOT_SET;
   }
 
   /** The bucket of the key that starts at this argument. See {@code BucketFunctions}. */

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.muster.core.plan.Aggregate;
-import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Sort;
@@ -23,6 +22,9 @@ import org.muster.core.runtime.Interruption;
 /** Renders the relations of one statement. */
 final class Relations {
   private static final int MOST_NESTED_GROUPINGS = 3;
+
+  /** For more, DuckDB may sort all the rows. */
+  private static final int MOST_ROWS_OF_A_TOP_N = 5_000;
 
   private final Names names;
   private final Leaves leaves;
@@ -58,12 +60,10 @@ final class Relations {
       }
       case VALUES -> values(relation.getValues());
       case FILTER -> {
-        Expression condition = relation.getFilter().getCondition();
-        Relation source = relation.getFilter().getInput();
-        Select rows = render(source, below);
-        // DuckDB would move a comparison into the join, and could then not be interrupted there.
-        Select input = readsJoin(source) ? names.fenced(rows) : names.plain(rows);
-        yield input.where(Operators.render(condition, input.columns(), leaves).sql());
+        // The planner has moved the condition as far as it may go, so DuckDB must leave it here.
+        Select input = names.fenced(render(relation.getFilter().getInput(), below));
+        Value test = Operators.render(relation.getFilter().getCondition(), input.columns(), leaves);
+        yield input.where(PushedConditions.opaque(List.of(test.sql())));
       }
       case PROJECT -> {
         Select input = names.plain(render(relation.getProject().getInput(), below));
@@ -72,8 +72,8 @@ final class Relations {
       }
       case AGGREGATE -> grouping(() -> aggregate(relation.getAggregate(), below));
       case JOIN -> {
-        Select joined = join(relation.getJoin());
-        yield names.size().addJoin() ? names.fenced(joined) : joined;
+        names.size().addJoin();
+        yield join(relation.getJoin());
       }
       case SORT -> sort(relation.getSort());
       case UNION -> union(relation.getUnion());
@@ -93,18 +93,6 @@ final class Relations {
     Select grouped = renderer.get();
     enclosingGroupings--;
     return apart ? names.share(grouped).get() : grouped;
-  }
-
-  /** Whether a condition on these rows could be moved into a join. */
-  private static boolean readsJoin(Relation relation) {
-    return switch (relation.getKindCase()) {
-      case JOIN -> true;
-      case PROJECT -> readsJoin(relation.getProject().getInput());
-      case AGGREGATE -> readsJoin(relation.getAggregate().getInput());
-      case SORT -> readsJoin(relation.getSort().getInput());
-      case WINDOW -> readsJoin(relation.getWindow().getInput());
-      default -> false;
-    };
   }
 
   private Select values(Values values) {
@@ -192,8 +180,12 @@ final class Relations {
   }
 
   private Select sort(Sort sort) {
-    Select input = names.metered(render(sort.getInput()));
     checkPlan(sort.getOffset() >= 0 && sort.getLimit() >= 0, "a negative limit");
+    Select rows = names.metered(render(sort.getInput()));
+    boolean sortsAll =
+        sort.getKeysCount() > 0
+            && (!sort.hasLimit() || sort.getLimit() > MOST_ROWS_OF_A_TOP_N - sort.getOffset());
+    Select input = sortsAll ? gathered(rows) : rows;
     return names.close(
         input,
         Measures.orderBy(sort.getKeysList(), position -> sortKey(input.column(position)))
@@ -202,14 +194,22 @@ final class Relations {
   }
 
   /**
-   * Hides where an integer comes from. DuckDB 1.5.6 pushes a top-N's bound down to the scan through
-   * casts between integers, reads it there in the wrong type, and skips rows that belong in the
-   * answer. See journal/bugs/largest-flows-wrong-after-a-cast.md.
+   * The same rows from one source, which can spill. A sort cannot start to spill once one branch of
+   * a union has ended, and a compacted log is a union of segments. See
+   * journal/bugs/sort-of-segments-ran-out-of-memory.md.
+   */
+  private Select gathered(Select rows) {
+    return names.share(rows).get();
+  }
+
+  /**
+   * Hides where a key comes from. Otherwise DuckDB pushes a top-N's bound into the scan, past
+   * fences and casts, and has skipped rows that belong in the answer. See
+   * journal/bugs/largest-flows-wrong-after-a-cast.md.
    */
   private static Value sortKey(Value column) {
-    return column.kind() == Type.Kind.INTEGER || column.kind() == Type.Kind.BIGINT
-        ? new Value(column.type(), "greatest(" + column.sql() + ")")
-        : column;
+    return new Value(
+        column.type(), column.parts().stream().map("greatest(%s)"::formatted).toList());
   }
 
   private Select union(Union union) {
@@ -220,7 +220,7 @@ final class Relations {
   private Select window(Window window) {
     Select rows = names.metered(render(window.getInput()));
     List<WindowCall> calls = window.getCallsList().stream().map(WholeFrames::bounded).toList();
-    names.size().addWindows(calls.size());
+    names.size().addWindows(calls, Value.partsOf(rows.columns()).size());
     // An earlier block works out how long each joined text will be.
     List<Value> lengths =
         calls.stream()

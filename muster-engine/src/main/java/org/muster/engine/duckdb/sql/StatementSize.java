@@ -10,6 +10,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
+import org.muster.core.plan.WindowCall;
 import org.muster.engine.rows.QueryException;
 
 /**
@@ -26,18 +27,26 @@ final class StatementSize {
   /** Measured: what an operation takes in the plan and in vectors. A condition has no vector. */
   private static final int OPERATION_BYTES = 24 << 10;
 
+  private static final int VECTOR_BYTES = 16 << 10;
+  private static final int VECTORS_OF_A_SORTED_FIELD = 4;
   private static final int CONDITION_BYTES = 8 << 10;
-  private static final int CONSTANT_BYTES = 1 << 10;
+  private static final int DISTINCT_AGGREGATE_BYTES = 2_200 << 10;
+  private static final int ORDERED_AGGREGATE_BYTES = 3_800 << 10;
+  private static final int CONSTANT_BYTES = 3 << 10;
+
+  /** Its three parts are packed into a struct. */
+  private static final int CONSTANTS_OF_AN_ADDRESS = 4;
 
   /** Much of a guard is constant, and DuckDB computes that while it plans. */
   private static final int GUARDS_OF_AN_OPERATION = 3;
 
   private static final int OPERATIONS_OF_A_TEXT = 4;
   private static final int OPERATIONS_OF_A_TABLE = 50;
+  private static final int OPERATIONS_OF_AN_EXTREME_ADDRESS = 10;
   private static final int FIELDS_OF_AN_OPERATION = 4;
   private static final int LONGEST_UNFENCED_COLUMN = 2_000;
   private static final int LONGEST_OPTIMIZED_CONDITIONS = 8_000;
-  private static final int MOST_REORDERED_JOINS = 12;
+  private static final int MOST_HASHED_LISTS = 8;
   private static final Pattern COLUMN = Pattern.compile("\\bc\\d+\\b");
 
   /** For each column, how long it is when written out in terms of the nearest fence or table. */
@@ -45,7 +54,7 @@ final class StatementSize {
 
   private long operations;
   private long bytes;
-  private int joins;
+  private int hashedLists;
 
   /**
    * Joins the conditions of a filter or a join. DuckDB compares conditions in pairs, so those
@@ -61,7 +70,7 @@ final class StatementSize {
       room -= fits ? condition.length() : 0;
     }
     if (!hidden.isEmpty()) {
-      shown.add("CASE WHEN " + String.join(" AND ", hidden) + " THEN true ELSE false END");
+      shown.add(PushedConditions.opaque(hidden));
     }
     return shown.isEmpty() ? "true" : String.join(" AND ", shown);
   }
@@ -78,7 +87,26 @@ final class StatementSize {
     long each = result.kind() == Type.Kind.BOOLEAN ? CONDITION_BYTES : OPERATION_BYTES;
     add(own, each);
     add(guards, each / GUARDS_OF_AN_OPERATION);
-    bytes += isIn ? (long) CONSTANT_BYTES * arguments.size() : 0;
+    if (isIn) {
+      long constants = call.getArgumentsList().stream().filter(Expression::hasLiteral).count();
+      int parts = arguments.getFirst().isAddress() ? CONSTANTS_OF_AN_ADDRESS : 1;
+      bytes += constants * parts * CONSTANT_BYTES;
+    }
+  }
+
+  /** Each field of each candidate has a vector. */
+  void addSearchedList(int fields) {
+    bytes += (long) fields * VECTOR_BYTES;
+  }
+
+  /** Returns false if the statement has as many as it may. */
+  boolean tryToAddHashedList() {
+    if (hashedLists == MOST_HASHED_LISTS) {
+      return false;
+    }
+    hashedLists++;
+    addJoin();
+    return true;
   }
 
   /** About what the statement's plan and vectors take. */
@@ -86,19 +114,31 @@ final class StatementSize {
     return bytes;
   }
 
-  /** Returns whether the join must be fenced off, so that DuckDB tries few orders of joins. */
-  boolean addJoin() {
+  void addJoin() {
     add(OPERATIONS_OF_A_TABLE);
-    return ++joins > MOST_REORDERED_JOINS;
   }
 
-  void addWindows(int count) {
-    add((long) OPERATIONS_OF_A_TABLE * count);
+  /** Each order of the rows has an operator, with vectors for the input and the results so far. */
+  void addWindows(List<WindowCall> calls, int inputFields) {
+    long orders =
+        calls.stream()
+            .map(call -> List.of(call.getPartitionByList(), call.getOrderByList()))
+            .distinct()
+            .count();
+    add((long) OPERATIONS_OF_A_TABLE * calls.size());
+    bytes += orders * (inputFields + calls.size() / 2) * VECTORS_OF_A_SORTED_FIELD * VECTOR_BYTES;
   }
 
   void addMeasures(List<Measure> measures) {
     for (Measure measure : measures) {
-      add(measure.getDistinct() || measure.getOrderByCount() > 0 ? OPERATIONS_OF_A_TABLE : 1);
+      if (measure.getOrderByCount() > 0) {
+        add(OPERATIONS_OF_A_TABLE, ORDERED_AGGREGATE_BYTES / OPERATIONS_OF_A_TABLE);
+      } else if (measure.getDistinct()) {
+        add(OPERATIONS_OF_A_TABLE, DISTINCT_AGGREGATE_BYTES / OPERATIONS_OF_A_TABLE);
+      } else {
+        add(measure.getType().getKind() == Type.Kind.INET ? OPERATIONS_OF_AN_EXTREME_ADDRESS : 1);
+      }
+      add(measure.hasFilter() ? 1 : 0);
     }
   }
 

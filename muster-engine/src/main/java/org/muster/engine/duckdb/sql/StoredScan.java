@@ -1,6 +1,8 @@
 package org.muster.engine.duckdb.sql;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
@@ -8,6 +10,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -41,6 +44,7 @@ final class StoredScan {
 
   private static final Type BIGINT = Value.typeOf(Type.Kind.BIGINT);
   private static final Type TIMESTAMP = Value.typeOf(Type.Kind.TIMESTAMP);
+  private static final Set<Type.Kind> WHOLE_NUMBERS = Set.of(Type.Kind.INTEGER, Type.Kind.BIGINT);
 
   private final ScanChain chain;
   private final Scan scan;
@@ -161,25 +165,48 @@ final class StoredScan {
     summary.ifPresent(_ -> types.addAll(List.of(BIGINT, BIGINT, TIMESTAMP)));
     Restriction wanted = new Restriction(period, addressTests());
     Select all = leaves.names().alias(leaves.home().logs().rows(table(), summary, wanted), types);
+    Map<Boolean, List<Expression>> byPushed =
+        conditions.stream()
+            .collect(partitioningBy(each -> PushedConditions.allows(each, this::isStoredNumber)));
+    List<Value> atScan = columnsOf(all, unmasked);
+    Select pushed = all;
+    for (Expression condition : requireNonNull(byPushed.get(true))) {
+      pushed = pushed.where(Operators.render(condition, atScan, leaves).sql());
+    }
+    // No other condition gets past this fence, whether it is of this scan or from further up.
+    Select read = leaves.names().fenced(pushed);
+    List<Value> columns = columnsOf(read, unmasked);
+    summary.ifPresent(_ -> columns.addAll(read.columns(List.of(stored + 1, stored + 2))));
+    List<Expression> others = requireNonNull(byPushed.get(false));
+    if (others.isEmpty()) {
+      return read.with(columns);
+    }
+    Select rows = leaves.names().plain(read.with(columns));
+    return rows.where(
+        PushedConditions.opaque(
+            Operators.render(others, rows.columns(), leaves).stream().map(Value::sql).toList()));
+  }
+
+  /** The chain's columns, given those of the store. */
+  private List<Value> columnsOf(Select stored, Set<Integer> unmasked) {
     List<Value> columns = new ArrayList<>();
     for (int position = 0; position < scan.getColumnsCount(); position++) {
       Column column = column(position);
       int number = scan.getColumns(position);
-      Value value = number == 0 ? leaves.siteName() : all.column(number - 1);
+      Value value = number == 0 ? leaves.siteName() : stored.column(number - 1);
       columns.add(unmasked.contains(position) ? value : leaves.shown(column, value));
     }
     for (ScanChain.Search search : chain.searches()) {
       Column address = column(search.address());
-      Value logged = all.column(scan.getColumns(search.address()) - 1);
+      Value logged = stored.column(scan.getColumns(search.address()) - 1);
       columns.add(Searches.mark(search.set(), leaves.shown(address, logged)));
     }
-    summary.ifPresent(_ -> columns.addAll(all.columns(List.of(stored + 1, stored + 2))));
-    Select rows = all.with(columns);
-    for (Expression condition : conditions) {
-      rows = leaves.names().plain(rows);
-      rows = rows.where(Operators.render(condition, rows.columns(), leaves).sql());
-    }
-    return rows;
+    return columns;
+  }
+
+  private boolean isStoredNumber(int position) {
+    return position < scan.getColumnsCount()
+        && WHOLE_NUMBERS.contains(column(position).getType().getKind());
   }
 
   private void add(Expression condition) {

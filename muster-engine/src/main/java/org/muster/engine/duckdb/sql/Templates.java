@@ -41,8 +41,7 @@ final class Templates {
           .put(Operator.LENGTH, "length($1)")
           .put(Operator.TO_HEX, "lower(to_hex($1))")
           .put(Operator.MD5, "md5($1)")
-          // DuckDB rewrites a comparison with a bare date_trunc, and then lets NULLs through.
-          .put(Operator.DATE_TRUNC, "make_timestamp(epoch_us(date_trunc($1, $2)))")
+          .put(Operator.DATE_TRUNC, "date_trunc($1, $2)")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
           .put(Operator.CODE_POINT, "ascii($1)")
           .put(

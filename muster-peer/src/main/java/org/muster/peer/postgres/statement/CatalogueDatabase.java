@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -24,6 +23,7 @@ import org.muster.engine.duckdb.TextFunctions;
 import org.muster.peer.postgres.wire.ArrayLiterals;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.store.DuckDbSettings;
 
 /**
  * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link
@@ -104,7 +104,7 @@ final class CatalogueDatabase {
     limits.setProperty("memory_limit", "64MB");
     limits.setProperty("temp_directory", "");
     limits.setProperty("enable_external_access", "false");
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", limits);
+    try (Connection connection = DuckDbSettings.open("", limits);
         Statement statement = connection.createStatement()) {
       TextFunctions.register(connection);
       return new Execution("", List.of(), List.of())
