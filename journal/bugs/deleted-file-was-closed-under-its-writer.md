@@ -1,6 +1,6 @@
 # A deleted file was closed while its writer still had it
 
-**Partly fixed.** Lost data. An independent model tester of the connectors found it.
+**Fixed.** Lost data. An independent model tester of the connectors found it.
 
 **How it showed.** A quiet log was deleted, or rotated and compressed, and an empty file took its place. Its writer was not signalled. The lines that it wrote after five minutes' rest were never stored, and there was no gap.
 
@@ -12,14 +12,11 @@ A file that was rotated while empty is kept in the same way if it is the oldest 
 
 **Test.** `ChangedFilesTest.aWriterComesBackToADeletedFileAfterALongRest`. It replaces the test that demanded the letting go.
 
-**Cost.** A deleted file keeps its room on the disk until the new one has lines, or the peer is restarted.
+**Cost of that.** A deleted file keeps its room on the disk until the new one has lines, or the peer is restarted.
 A log that is rotated right after each write is seldom seen with lines, so its deleted files gather: 11 were still open after 12 rotations and five minutes' rest, against none before.
 
-**Still open.** Two kinds of deleted file are still closed after five minutes' rest. What is written into them later is lost, with no gap. Both tests are in `ChangedFilesTest`, and are expected to fail.
-
-- That of a pattern's log with no live file. Most such names never come back, and their files would fill the disk: `aWriterComesBackToAPatternsDeletedFileThatHasNoSuccessor`.
-- One that was deleted while empty, unless it is the oldest that is kept: `aWriterComesBackToTheSecondFileThatWasDeletedWhileEmpty`.
-
-A restart closes a deleted file too. If there is no archive of it, the gap comes only once the new file has lines.
+**The rest.** Two kinds of deleted file were still closed after five minutes' rest: that of a pattern's log with no live file, and one that was deleted while empty.
+A file is now closed only when [Linux says that it has no writer](../proving-continuity.md), which replaces the guess from the live file's lines, and so deleted files no longer gather.
+The tests are `aWriterComesBackToAPatternsDeletedFileThatHasNoSuccessor` and `aWriterComesBackToTheSecondFileThatWasDeletedWhileEmpty`. A restart under such a writer is a gap at once.
 
 **Independent attempt.** A model tester showed both open cases on a real peer, and found a third, which is fixed. With `nocreate` and `compress`, late lines waited for the next file, and a crash meanwhile lost 5,010 of them with no gap: `lateLinesAreStoredThoughTheArchiveIsFinishedAndThereIsNoNewFile`. Archives that end in half a line, equal lines, a second rotation and crashes lost and doubled nothing.

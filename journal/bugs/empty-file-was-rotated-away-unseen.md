@@ -1,6 +1,6 @@
 # A file that was still empty lost its first lines at a rotation
 
-**Partly fixed.** Lost data. An independent model tester of the connectors found it.
+**Fixed.** Lost data. An independent model tester of the connectors found it.
 
 **How it showed.** A peer that followed an empty file was stopped. Five lines were written, and logrotate moved the file to its `olddir`. They were missing, with no gap.
 
@@ -29,8 +29,7 @@ Only the last rotation that the log had now counts: `noOtherFilePassesForAnOlder
 A `fw.log.bak` that was newer than the last rotation still hid the loss. Only files that are named as the new rotations are, but for their digits, are deleted in turn, so the last of those now counts:
 `norDoesACopyThatIsNewerThanTheLastRotation` and `aNewerCopyIsNoReasonForAGapWhileTheLastRotationIsLeft`. The gap is needless if the rotations' names change, as to `dateext`, during such a stop.
 
-**Still open.** Two forms lose lines with no gap, if the file was empty when the peer stopped, and the log had never been rotated. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
-or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). The first leaves the same files as one rotation with compression, and the second the same as plain writing.
-A gap for them would also follow those ordinary stops. A log that has been copied far away before does get its gap: `aLogThatIsAlwaysCopiedFarAwayLeavesAGapAfterAStop`.
+**The last two forms.** The file was empty when the peer stopped, and the log had never been rotated. It is rotated out of existence and a later rotation is compressed (`aLaterArchiveIsNotTakenForTheFileThatWasEmpty`),
+or `copytruncate` copies it far away (`aFileThatWasEmptyIsCopiedFarAwayAndTruncated`). Each leaves the same files as an ordinary stop, so both now leave the gap [`unwatched`](../proving-continuity.md), as those stops do.
 
 **Independent attempt.** In 60 histories with logrotate and newer copies, a model tester had all 20 losses reported, and no false report.

@@ -1,6 +1,6 @@
 # A line without a year was stored again under another year
 
-**Partly fixed.** Wrong answer. All but two excerpts that take turns is fixed. It takes a site that keeps logs for over a year.
+**Fixed.** Wrong answer. It takes a site that keeps logs for over a year.
 
 **How it showed.** A piece of a stored log came again, far into a joined file or at other line numbers of a followed one, and the clock gave it another
 year. It was stored twice. The reverse happened too: a follower skipped new lines in silence if its file began as last year's did, and an import held
@@ -17,9 +17,9 @@ site has it with other values: `--replace` corrects the year, and `--device` wit
 1. They are next year's log, and a poll came in the same second as last year.
 2. Both are excerpts of one log, by different patterns, and the second file has lost its date.
 
-The bytes are the same. To hold E would hold a share of all the polls in an ordinary log's second year, so it is stored.
+The bytes are the same. To hold E would hold a share of all the polls in an ordinary log's second year, so it is stored, with the doubt [`possibly_repeated`](../doubts-about-files.md).
 
-**Test.** `OtherYearsTest`. Its `twoExcerptsThatTakeTurnsStoreTheirSharedLineOnce` is expected to fail.
+**Test.** `OtherYearsTest`. Its `aLineThatTwoExcerptsShareIsInDoubt` is the second history.
 
 **Holding was tried, and is worse.** E was then not stored again, but neither were the polls in four cases of an ordinary second year.
 

@@ -1,6 +1,6 @@
 # A pattern's log that was between two files at a stop lost a file with no gap
 
-**Partly fixed.** Lost data, and a regression from 0.2.0. An independent model tester of the connectors found it.
+**Fixed.** Lost data, and a regression from 0.2.0. An independent model tester of the connectors found it.
 
 **How it showed.** `logs/*.log` was rotated with `nocreate` and `rotate 2`. The peer was stopped before the next file was made, and three more were written and rotated. It then had 500 of 600 rows, with no gap and no report.
 
@@ -13,7 +13,7 @@
 **Cost.** As without a pattern, the gap is needless if the stop had exactly as many rotations as are kept.
 It is also needless if all the log's rotations have expired and its next file is rotated before it is seen, or if a folder beside it has later rotations of an unfollowed log of the same name, and no live file.
 
-**Still open.** The check skips a log that has no stored record, so its lost file leaves no gap. `PatternFollowerTest.aLogThatHasHadNoRecordIsBetweenTwoFilesAtAStop` is expected to fail.
-And a file that passes into an `olddir` during a pause gets its gap only once the log has a new file.
+**The rest.** The check skipped a log that had no stored record. It now goes by the last finished file: `PatternFollowerTest.aLogThatHasHadNoRecordIsBetweenTwoFilesAtAStop`.
+A log with no rotation left has no proof, and gets the gap [`unwatched`](../proving-continuity.md). Either gap comes once the log has a new file, since most of a pattern's names never come back.
 
 **Independent attempt.** A model tester showed the open cases and those two needless gaps on a real peer. It also found a regression, which is fixed: the rotations of a followed log of the same name in the next folder gave a false gap at a restart (`theRotationsOfALogInTheNextFolderAreNoLostFiles`). Restarts with `compress`, `delaycompress`, `dateext` and `olddir` lost nothing and left no gap.

@@ -1,6 +1,6 @@
 # A followed file was stored again after its first lines had been removed
 
-**Partly fixed.** Wrong answer. It was found by attacking [the fix for replaced files](followed-file-stored-again.md).
+**Fixed.** Wrong answer. It was found by attacking [the fix for replaced files](followed-file-stored-again.md).
 
 **The limit.** Shortened files are now known by their [record hashes](../record-hashes.md). What is left has two histories:
 
@@ -23,12 +23,9 @@ The tests had hidden the first, since they were given a clock that stood still a
 **Its cost.** A true retry of over 300 different lines in their order is held. So is a shorter one if a relay stalls for two seconds at the very rotation, or if the peer was down and the live file's birth is not its start,
 as on a file system that keeps no births.
 
-**Still open.** A copy of up to 300 lines is stored again if it is made within those two seconds. So is one that is made while the peer is down, if it is made in place or is rotated in its turn, and any copy of one line, or of a flood.
-`norIsOneThatIsCopiedWithinThatSecond` is expected to fail. It has the very files and times of `theEndOfABurstIsRetriedAfterARotation`.
-
-The same holds for an imported excerpt, as `grep` makes one, that shares only some lines of a file's last or first second, and otherwise lies beyond
-that file. It is, byte for byte, the neighbouring rotation with a retried packet
-(`OverlappingImportsTest.anExcerptsOneLineOfAFilesLastSecondIsNotStoredAgain`).
+**The end of it.** A copy that is made within those two seconds or while the peer is down, or a copy of one line or of a flood, has the very files and times of `theEndOfABurstIsRetriedAfterARotation`.
+Both are now stored with the doubt [`possibly_repeated`](../doubts-about-files.md), and the bound of 300 is gone (`aLastSecondThatIsCopiedAtOnceIntoTheNextFileIsInDoubt`).
+So is an imported excerpt, as `grep` makes one, that shares only some lines of a file's last or first second (`OverlappingImportsTest.anExcerptsOneLineOfAFilesLastSecondIsInDoubt`).
 
 **Holding was tried, and is worse.** `Judgement` held a new file's beginning if it was, in order, just the kept file's last lines, with two or more different ones, and they did not all recur within one file.
 That held every such copy in `ChangedFilesTest`. But it also kept true retries out of answers in 6 of the 8 seeds of `OrdinaryRotationsTest`, where only logrotate touches the files. So it was not kept.

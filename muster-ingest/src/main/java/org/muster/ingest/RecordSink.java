@@ -62,6 +62,9 @@ public interface RecordSink {
     return false;
   }
 
+  /** Tells of each message that an exporter has numbered, with how many numbers it takes. */
+  default void numbered(long exporter, int number, int count, long sentMillis) {}
+
   /** Follows the messages of a file that does not name their sender. */
   default void span(FileSpan span) {}
 

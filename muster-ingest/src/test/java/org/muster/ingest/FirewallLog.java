@@ -4,9 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
 import org.muster.store.HeldSelection;
+import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -34,6 +37,21 @@ public final class FirewallLog {
       return SampleRows.select(snapshot, "src_port", Table.FIREWALL).stream()
           .map(Integer::valueOf)
           .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the causes of the gaps that a question about one second's lines is told of. */
+  public static List<String> gapsAt(SiteStore store, int second) throws Exception {
+    return gapsAt(store, Instant.ofEpochSecond(1_799_000_000L + second));
+  }
+
+  public static List<String> gapsAt(SiteStore store, Instant second) throws Exception {
+    long micros = 1_000 * second.toEpochMilli();
+    Period period = new Period(micros, micros + 1_000_000);
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.covered(() -> Map.of(Table.FIREWALL, period)).getGapsList().stream()
+          .map(CoveredSite.Gap::getCause)
           .toList();
     }
   }

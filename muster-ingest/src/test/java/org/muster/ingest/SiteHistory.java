@@ -29,7 +29,7 @@ import org.muster.store.Snapshot;
 /**
  * The one test for every way of getting logs in. A seeded history says what {@link #happened} on
  * the network, and delivers it to the site in any way that it likes. Then the stored rows must
- * equal the true ones, or a gap must cover each difference. See journal/stating-what-is-assumed.md.
+ * equal the true ones, or a gap must cover each difference. See journal/one-test-for-ingest.md.
  */
 public final class SiteHistory implements Closeable {
   /** Only these gaps excuse a stored row that never happened. Any gap excuses a missing one. */

@@ -21,6 +21,9 @@ public record Bookmark(String source, String position, @Nullable String replaces
   /** Ends the position of a blocklist, some of whose lines could not be read. */
   public static final String INCOMPLETE_LIST = " incomplete";
 
+  /** Ends that of one whose last address may have lost a digit, and which lacks nothing else. */
+  public static final String POSSIBLY_CUT_LIST = " possibly cut";
+
   static final String INTACT = "intact ";
 
   /** Returns the name under which a store gives a source's position before any withdrawn batch. */

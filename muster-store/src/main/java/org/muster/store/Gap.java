@@ -18,6 +18,7 @@ public record Gap(
   public static final Duration LONGEST_LAG = Duration.ofHours(1);
 
   static final long FILLED = -1;
+  static final long FILLED_UNCOUNTED = -2;
 
   /** The ends come from senders' clocks, which may run backwards or lie outside all calendars. */
   public Gap {
@@ -41,13 +42,16 @@ public record Gap(
     return new Gap(table, fromMillis, toMillis + millis, cause, records);
   }
 
-  /** Takes back a stored gap of one record with this span, for the snapshots from now on. */
+  /**
+   * Takes back a stored gap with this span, of one record or of an unknown number, for the
+   * snapshots from now on.
+   */
   public Gap filled() {
-    return new Gap(table, fromMillis, toMillis, cause, FILLED);
+    return new Gap(table, fromMillis, toMillis, cause, records == null ? FILLED_UNCOUNTED : FILLED);
   }
 
   boolean isFilling() {
-    return records != null && records == FILLED;
+    return records != null && records < 0;
   }
 
   /** A gap of this one's table and cause that spans both. */

@@ -129,9 +129,9 @@ final class Gaps implements SideTable {
   static String endingFrom(long millis, Head snapshot) {
     return """
         (SELECT table_name, from_millis, to_millis, cause, records FROM gaps
-          WHERE batch <= %1$d AND to_millis >= %3$d AND records IS DISTINCT FROM %2$d
-        EXCEPT ALL SELECT table_name, from_millis, to_millis, cause, 1 FROM gaps
-          WHERE batch <= %1$d AND to_millis >= %3$d AND records = %2$d)"""
+          WHERE batch <= %1$d AND to_millis >= %3$d AND coalesce(records, 0) >= 0
+        EXCEPT ALL SELECT table_name, from_millis, to_millis, cause, if(records = %2$d, 1, NULL) FROM gaps
+          WHERE batch <= %1$d AND to_millis >= %3$d AND records < 0)"""
         .formatted(snapshot.sequence(), Gap.FILLED, millis);
   }
 }

@@ -42,6 +42,10 @@ final class IncompleteLists {
         return List.of(
             new Gap(Table.BLOCKLIST, line.millis(), line.millis(), GapCause.MALFORMED, null));
       }
+      if (line.position().endsWith(Bookmark.POSSIBLY_CUT_LIST)) {
+        return List.of(
+            new Gap(Table.BLOCKLIST, line.millis(), line.millis(), GapCause.POSSIBLY_CUT, null));
+      }
     }
     return List.of();
   }

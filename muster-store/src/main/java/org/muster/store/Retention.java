@@ -130,9 +130,13 @@ public final class Retention {
     }
     Head head = store.head();
     long present = Math.max(System.currentTimeMillis(), head.times().newestMillis());
+    // Lines are remembered by their second. If one were split, an import would skip its dropped
+    // part.
     long before =
         Longs.min(
-            cutoff.getAsLong(), present - ALWAYS_KEPT_MILLIS, head.times().newestMillis() + 1);
+            cutoff.getAsLong(),
+            Math.floorDiv(present - ALWAYS_KEPT_MILLIS, 1_000) * 1_000,
+            Math.floorDiv(head.times().newestMillis(), 1_000) * 1_000 + 1_000);
     if (head.oldestRecord().filter(oldest -> oldest < before).isPresent()) {
       store.withdraw(new Withdrawal.Before(before));
       store.reorganiser().deleteHiddenRecords();

@@ -207,6 +207,11 @@ public final class Transaction {
     records.forEach(record -> releasedMarks.add(record.mark()));
   }
 
+  /** A source's bookmark as the earlier transactions have left it; empty if it has none. */
+  public String position(String source) throws SQLException {
+    return open.ledger().positions(List.of(source)).getOrDefault(source, "");
+  }
+
   /** Adds the gaps that their source has not reported before, as when a file is imported again. */
   public void appendNewGaps(List<Gap> gaps, Origin origin) throws SQLException, StoreException {
     List<Gap> fresh = new ArrayList<>(gaps);

@@ -26,6 +26,7 @@ import org.muster.ingest.lines.ImportedTimes;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
+import org.muster.ingest.progress.CaptureRuns;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.ImportedRecords;
@@ -67,6 +68,7 @@ public final class Importer implements RecordSink {
   private final Lookahead lookahead;
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
+  private final ImportedCaptures captures = new ImportedCaptures();
   private final DifferingBatches differing = new DifferingBatches();
   private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
   private @Nullable Replacement replacement;
@@ -241,6 +243,14 @@ public final class Importer implements RecordSink {
     lateRecords.finish(false);
     doubtfulCopies += log.doubtfulCopies() + supplements.doubtfulCopies();
     totals.flush();
+    for (CaptureRuns runs : captures.endFile()) {
+      site.send(
+          about
+              .clone()
+              .setLog(UUID.randomUUID().getLeastSignificantBits())
+              .setCaptures(runs)
+              .build());
+    }
     // A file that gives no row has not been imported, as its operator is told. A list's bad
     // rows are a gap of that list alone, which goes with it.
     if (format != LogFormat.BLOCKLIST
@@ -402,6 +412,13 @@ public final class Importer implements RecordSink {
   @Override
   public void runningTotal(RunningTotal total) {
     totals.add(total);
+  }
+
+  @Override
+  public void numbered(long exporter, int number, int count, long sentMillis) {
+    if (!about.getDryRun()) {
+      captures.add(exporter, number, count, sentMillis);
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.muster.ingest.lines.PfParser;
 import org.muster.ingest.lines.ProxmoxParser;
 import org.muster.ingest.lines.SuricataParser;
 import org.muster.ingest.lines.ZeekParser;
+import org.muster.ingest.progress.Offer;
 
 /** The formats of logs that a site can feed in. */
 public enum LogFormat {
@@ -86,7 +87,7 @@ public enum LogFormat {
    * share a file, and are different logs. A table is one log, whichever format reads it.
    */
   public String kindOfLog() {
-    return isLineLog() ? toString() : "records";
+    return isLineLog() ? toString() : Offer.TABLES;
   }
 
   /** Names the fields that give a record its time; empty if no other reading could take others. */

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
 
 /**
@@ -22,6 +24,9 @@ public final class ImportedTimes {
   private enum Hour {
     FIRST,
     SECOND,
+    /** Only the edge of the file speaks for these. */
+    LIKELY_FIRST,
+    LIKELY_SECOND,
     AS_THE_ORDER_SAYS,
     UNKNOWN
   }
@@ -115,6 +120,13 @@ public final class ImportedTimes {
     return switch (hour) {
       case FIRST -> earlier;
       case SECOND -> later;
+      case LIKELY_FIRST, LIKELY_SECOND -> {
+        Run run = whole.get(runs.size() - 1);
+        long from = Math.min(earlier, run.first);
+        long to = Math.max(later, run.last + run.shift);
+        parsed.assume(new Gap(null, from, to, GapCause.ASSUMED_TIME, null), null);
+        yield hour == Hour.LIKELY_FIRST ? earlier : later;
+      }
       case AS_THE_ORDER_SAYS -> byOrder;
       case UNKNOWN -> {
         parsed.doubt(HoldCause.REPEATED_HOUR, "");
@@ -147,7 +159,7 @@ public final class ImportedTimes {
   /**
    * A log that goes through the night without a step back was silent for an hour, either before the
    * run or after it. At a file's edge, a run goes with the side from which no such silence parts
-   * it.
+   * it, and is in doubt unless the file's last change bears that out.
    */
   private Hour hourOfLines(Run run) {
     long laterEnd = run.last + run.shift;
@@ -167,7 +179,10 @@ public final class ImportedTimes {
     if (first == second || (run.isEnclosed() && !areNear(run.before, run.after))) {
       return Hour.UNKNOWN;
     }
-    return first ? Hour.FIRST : Hour.SECOND;
+    if (run.isEnclosed() || (second && run.after == 0)) {
+      return first ? Hour.FIRST : Hour.SECOND;
+    }
+    return first ? Hour.LIKELY_FIRST : Hour.LIKELY_SECOND;
   }
 
   /** A table's order counts only if it is in order throughout, and passes through both hours. */

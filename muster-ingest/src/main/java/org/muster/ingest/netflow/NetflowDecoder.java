@@ -499,6 +499,9 @@ public final class NetflowDecoder {
       announcements.voidBoot(header.sender());
     }
     MessageStream stream = numbering.add(header, count, now);
+    int numbers = MessageStream.next(header, count) - header.sequence();
+    sink.numbered(
+        header.exporter().fingerprint(), header.sequence(), numbers, header.exportMillis());
     FileSpan file = null;
     if (header.exporter().sender().isEmpty()) {
       FileSpan.Builder span =

@@ -1,10 +1,12 @@
 package org.muster.ingest.progress;
 
+import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -24,8 +26,26 @@ final class BatchPart {
     rows.addAll(record.rows());
     boolean hashFollows = record.rows().isEmpty() && !record.cut();
     for (Remark remark : record.remarks()) {
+      // Each line of a repeated hour has the doubt of all.
+      if (remark instanceof Gap gap
+          && gap.records() == null
+          && gap.equals(Iterables.getLast(remarks, null))) {
+        continue;
+      }
       remarks.add(
           hashFollows && remark instanceof HeldRecord held ? held.asLine(record.number()) : remark);
+    }
+  }
+
+  /** The doubts of one second's records take one gap. */
+  void add(Gap doubt) {
+    if (!remarks.isEmpty()
+        && remarks.getLast() instanceof Gap last
+        && last.cause() == doubt.cause()
+        && last.fromMillis() == doubt.fromMillis()) {
+      remarks.set(remarks.size() - 1, last.and(doubt));
+    } else {
+      remarks.add(doubt);
     }
   }
 

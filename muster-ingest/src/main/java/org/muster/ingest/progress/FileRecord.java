@@ -14,6 +14,7 @@ import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Remark;
@@ -29,6 +30,9 @@ public record FileRecord(
   /** A line's first time, and then a word that is neither a program's tag nor Proxmox's zone. */
   private static final Pattern HOST =
       Pattern.compile("(?>.{0,60}?\\d:\\d\\d:\\d\\d)\\S*+ ++(?![-+]\\d{4} )(\\S++)(?<!:) ");
+
+  /** The end of a number, a time or an address, or the place of an empty value. */
+  private static final Pattern OPEN_VALUE = Pattern.compile("(?:[\\d.:,]|:\\p{XDigit}{1,3})$");
 
   /** Hashes are stored, so this must never change. */
   public static long hash(String text) {
@@ -81,6 +85,21 @@ public record FileRecord(
       }
     }
     return all;
+  }
+
+  /** A word of the schema, such as an action, is no longer one if it is cut. */
+  boolean endsInAnOpenValue() {
+    return !rows.isEmpty()
+        && (OPEN_VALUE.matcher(text).find()
+            || (rows.getFirst() instanceof FirewallEvent event
+                && event.rule() != null
+                && text.endsWith(event.rule())));
+  }
+
+  /** A doubt about this record, for the second that it is dated in. */
+  Gap doubt(GapCause cause) {
+    long second = Math.floorDiv(timeMillis(), 1_000) * 1_000;
+    return new Gap(null, second, second + 999, cause, 1L);
   }
 
   FileRecord heldAs(HoldCause cause, String subject) {

@@ -31,6 +31,7 @@ public record ImportedRecords(
     TotalsBatch totals,
     List<Gap> gaps,
     @Nullable String sampledExporter,
+    CaptureRuns captures,
     boolean isDryRun,
     boolean replaces,
     boolean hasFormerLog,
@@ -78,7 +79,7 @@ public record ImportedRecords(
                 batch.getRecordsCount() > 0,
                 !totals.isEmpty(),
                 !gaps.isEmpty(),
-                batch.hasSampledExporter())
+                batch.hasSampledExporter() || batch.hasCaptures())
             == 1,
         "it needs either records, totals, gaps or an exporter");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
@@ -121,6 +122,7 @@ public record ImportedRecords(
         batch.hasSampledExporter()
             ? markOfSampled(batch.getDevice(), batch.getSampledExporter())
             : null,
+        batch.getCaptures(),
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog(),
@@ -156,6 +158,7 @@ public record ImportedRecords(
         totals,
         gaps,
         sampledExporter,
+        captures,
         false,
         true,
         hasFormerLog,

@@ -33,7 +33,7 @@ import org.muster.store.RecordHashes;
  *   <li>So are the records in which two logs agree line for line, for as long as both last, if they
  *       begin together or retried packets cannot explain it.
  *   <li>A repeat of the second in which one file ends and the next begins is new, unless it looks
- *       like a copy.
+ *       like a copy. It is stored with a doubt, since some copies look the same.
  *   <li>Any other repeat is held.
  * </ol>
  *
@@ -50,6 +50,7 @@ final class Judgement {
   private final Matches matches;
   private final List<RecordHash> earlier = new ArrayList<>();
   private final BitSet copies = new BitSet();
+  private final BitSet retries = new BitSet();
   private final BitSet doubts = new BitSet();
   private final Map<Long, RecordHash> outgrownBatches = new HashMap<>();
   private final Set<Long> batchesWithOtherHashes = new HashSet<>();
@@ -109,6 +110,11 @@ final class Judgement {
   /** The offer's records, with their fates. */
   List<RecordHash> records() {
     return records;
+  }
+
+  /** Returns whether a record counts as new though a copy of a stored one would look the same. */
+  boolean isPossiblyRepeated(int index) {
+    return retries.get(index) || matches.hasAnniversary(records.get(index).hash());
   }
 
   /** The batch that has a named device's line under no device's name. */
@@ -269,6 +275,7 @@ final class Judgement {
     for (int i = 0; i < records.size(); i++) {
       if (records.get(i).fate() == Fate.HELD && !doubts.get(i)) {
         decide(i, Fate.NEW);
+        retries.set(i);
       }
     }
   }

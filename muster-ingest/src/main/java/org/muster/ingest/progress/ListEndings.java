@@ -34,6 +34,7 @@ public final class ListEndings {
   private final Set<String> marks = new TreeSet<>();
   private final List<Remark> held = new ArrayList<>();
   private boolean mayLackEntries;
+  private boolean mayBeCut;
 
   /**
    * @param last what {@link #marks} gave for the last list
@@ -120,6 +121,7 @@ public final class ListEndings {
       held.addAll(inDoubt);
     } else if (!inDoubt.isEmpty() && inDoubt.getLast() instanceof HeldRecord entry) {
       entry.rows().forEach(sink::row);
+      mayBeCut = true;
       sink.malformed(
           file.toString(),
           new MalformedException(
@@ -133,6 +135,7 @@ public final class ListEndings {
 
   /** Names the files that have ended in a newline, and the doubtful texts, in one line. */
   public String marks() {
-    return String.join(" ", marks) + (mayLackEntries ? Bookmark.INCOMPLETE_LIST : "");
+    String doubt = mayBeCut ? Bookmark.POSSIBLY_CUT_LIST : "";
+    return String.join(" ", marks) + (mayLackEntries ? Bookmark.INCOMPLETE_LIST : doubt);
   }
 }

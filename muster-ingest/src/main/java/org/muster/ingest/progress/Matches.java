@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,7 @@ final class Matches {
   private final ImmutableListMultimap<Long, RecordHash> byLog;
   private final Multiset<Long> stored = HashMultiset.create();
   private final Multiset<Long> held = HashMultiset.create();
+  private final Set<Long> anniversaries = new HashSet<>();
   private final Multiset<Long> claimed = HashMultiset.create();
 
   Matches(Offer offer, List<RecordHash> offered, RecordHashes site) throws SQLException {
@@ -71,7 +73,10 @@ final class Matches {
       found.removeIf(theirs -> renaming == 0 && isAnotherDevices(offer, theirs));
       Predicate<RecordHash> ofAnotherYear = theirs -> mayBeOfAnotherYear(offer, theirs);
       if (found.stream().anyMatch(ofAnotherYear)) {
-        found.removeAll(new Anniversaries(offered, renaming, site).among(found, ofAnotherYear));
+        Set<RecordHash> byChance =
+            new Anniversaries(offered, renaming, site).among(found, ofAnotherYear);
+        found.removeAll(byChance);
+        byChance.forEach(theirs -> anniversaries.add(theirs.hash()));
       }
       found.forEach(theirs -> (theirs.fate() == Fate.NEW ? stored : held).add(theirs.hash()));
       site.repeats(indexesByHash.keySet(), offer.log(), periods).stream()
@@ -90,6 +95,11 @@ final class Matches {
   /** Returns where the offer has a record, in order. */
   List<Integer> indexesOf(long hash) {
     return indexesByHash.get(hash);
+  }
+
+  /** Returns whether the site has an equal line that was taken for an event of another year. */
+  boolean hasAnniversary(long hash) {
+    return anniversaries.contains(hash);
   }
 
   boolean mayBeOfAnotherYear(Offer offer, RecordHash theirs) {

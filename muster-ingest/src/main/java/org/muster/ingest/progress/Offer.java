@@ -24,6 +24,9 @@ public record Offer(
     TimeSettings timeSettings,
     List<FileRecord> records,
     boolean ends) {
+  /** The kind of every log that is a table, whichever format reads it. */
+  public static final String TABLES = "records";
+
   /** Enough to compare the rows of two records that lie side by side, in a quarter of the room. */
   private static final long SHORT_DIGEST = 0xffff;
 
@@ -82,6 +85,14 @@ public record Offer(
     return cut.cutLength() > 0
         && cut.cutLength() < text.length()
         && cut.hash() == (scope() ^ FileRecord.hash(text.substring(0, cut.cutLength())));
+  }
+
+  /**
+   * Returns whether a record would be as sound if it had been cut inside its last value. A log's
+   * parser refuses such a line, but a whole table may well end without a newline.
+   */
+  boolean mayLackItsEnd(FileRecord record) {
+    return kind.equals(TABLES) && record.endsInAnOpenValue();
   }
 
   Offer asNewSinceUpgrade(boolean mayHaveOtherTimes) {

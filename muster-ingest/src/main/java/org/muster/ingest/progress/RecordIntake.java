@@ -20,6 +20,8 @@ import org.muster.ingest.progress.BarredLines.Verdict;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
 import org.muster.store.ErasedRows;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Receipt;
@@ -98,6 +100,8 @@ public final class RecordIntake {
     long unknown = request.replaces() ? transaction.heldAs(HoldCause.BEFORE_UPGRADE) : 0;
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
+    } else if (request.captures().getRunsCount() > 0) {
+      CaptureSeries.add(request.captures(), request.offer(), transaction);
     } else if (request.sampledExporter() != null) {
       transaction.append(
           LogBatch.of(Table.FLOWS, List.of())
@@ -153,6 +157,16 @@ public final class RecordIntake {
         outcome);
     for (Map.Entry<Long, RecordHash> outgrown : judgement.outgrownBatches().entrySet()) {
       new CutLines(transaction).outgrow(outgrown.getKey(), outgrown.getValue());
+    }
+    List<Gap> settled =
+        judgement.originals().entrySet().stream()
+            .filter(copy -> copy.getKey().cutLength() > 0)
+            .map(copy -> offer.records().get(copy.getValue()))
+            .filter(line -> !line.cut() && offer.mayLackItsEnd(line))
+            .map(whole -> whole.doubt(GapCause.POSSIBLY_CUT).filled())
+            .toList();
+    if (!settled.isEmpty()) {
+      transaction.appendNewGaps(settled, offer.origin());
     }
   }
 
@@ -240,6 +254,12 @@ public final class RecordIntake {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
       } else {
         part.add(record);
+        if (judgement.isPossiblyRepeated(i)) {
+          part.add(record.doubt(GapCause.POSSIBLY_REPEATED));
+        }
+        if (record.cut() && offer.mayLackItsEnd(record)) {
+          part.add(record.doubt(GapCause.POSSIBLY_CUT));
+        }
       }
       if (!(record.cut() && hash.fate() == Fate.SKIPPED)) {
         part.hashes.add(hash);

@@ -27,21 +27,18 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
   /** A syslog daemon may write a second's last line after the next second's first. */
   private static final long DISORDER_SECONDS = 1;
 
-  /** If more different lines than this come again at once and in order, they may be a copy. */
-  private static final int LONGEST_RETRIED_BURST = 300;
-
   /** For a log that the follower saw being rotated away. No retry follows a pause. */
   boolean followsKeptLog(boolean afterAPause) throws SQLException {
     return all((span, seconds) -> seconds >= span.lastSeconds() - DISORDER_SECONDS)
         && !hasOlderRepeats()
-        && !beginsWithAnExcerpt(afterAPause ? 1 : LONGEST_RETRIED_BURST);
+        && !(afterAPause && beginsWithAnExcerpt());
   }
 
   /**
    * One line has no order. The rounds of a flood come in one order too, but the kept log has each
    * of their lines often.
    */
-  private boolean beginsWithAnExcerpt(int longerThan) {
+  private boolean beginsWithAnExcerpt() {
     List<Long> leading = leading(file).stream().map(RecordHash::hash).distinct().toList();
     ListMultimap<Long, RecordHash> theirs = Multimaps.index(other.matches(), RecordHash::hash);
     List<List<RecordHash>> found =
@@ -51,8 +48,7 @@ record RotationSeam(List<RecordHash> file, List<RecordHash> shared, OtherLog oth
             .filter(equal -> equal.size() == 1)
             .map(equal -> equal.getFirst().number())
             .toList();
-    return leading.size() > longerThan
-        && places.size() > 1
+    return places.size() > 1
         && 2 * places.size() > found.size()
         && Comparators.isInStrictOrder(places, Long::compare);
   }

@@ -3,6 +3,7 @@ package org.muster.ingest.sflow;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -160,6 +161,11 @@ public final class SflowDecoder {
     if (isCopy) {
       return;
     }
+    long name =
+        Hashing.farmHashFingerprint64()
+            .hashBytes(agent.id().concat(ByteString.copyFromUtf8(agent.sender())).toByteArray())
+            .asLong();
+    sink.numbered(name, datagram.first(), 1, datagram.timeMillis());
     SequenceGaps numbers = agents.get(agent);
     if (numbers != null && !numbers.isRestart(datagram)) {
       numbers.add(datagram, datagram.timeMillis());

@@ -1,12 +1,12 @@
 package org.muster.ingest.sources;
 
-import com.google.common.collect.Sets;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +27,7 @@ import org.muster.store.SiteStore;
  *
  * @param isOfPattern its name may go for good, which is no trouble
  * @param wasAway the live file has gone unwatched, so that files may have come and gone
+ * @param emptyWentUnwatched that was since the live file was last seen empty
  * @param losses hears why lines may have been missed
  */
 record FileChooser(
@@ -39,13 +40,17 @@ record FileChooser(
     OtherSources others,
     boolean isOfPattern,
     boolean wasAway,
+    boolean emptyWentUnwatched,
     Consumer<Loss> losses) {
 
   /** A reason why lines may be missing. */
   enum Loss {
     GONE("an earlier file was gone before its end had been seen"),
     STRAYED("it was rotated to an unknown name or folder, and later files there are not read"),
-    OVERTAKEN("files were rotated and deleted faster than they were read, so some may be missing");
+    OVERTAKEN("files were rotated and deleted faster than they were read, so some may be missing"),
+
+    /** Nothing proves that no line was lost. That may be needless, so it raises no problem. */
+    UNWATCHED("");
 
     final String text;
 
@@ -69,6 +74,7 @@ record FileChooser(
         others,
         isOfPattern,
         wasAway,
+        emptyWentUnwatched,
         losses);
   }
 
@@ -81,8 +87,7 @@ record FileChooser(
       if (found.isPresent() || history.position().hasFile()) {
         return found;
       }
-    } else if (isOfPattern
-        && wasAway
+    } else if (wasAway
         && !history.position().hasEmpty()
         && history.position().getWithoutRows().getLength() == 0) {
       seekFilesBetween(liveStart);
@@ -126,38 +131,46 @@ record FileChooser(
     FileStart start = liveStart.orElseThrow(this::noFile);
     if (start.bytes().isEmpty()) {
       history.watch(ifEmpty);
+      history.noteLive(ifEmpty.getInode());
       return Optional.empty();
     }
     return Optional.of(open(live, start));
   }
 
   /**
-   * A pattern finishes a file though none follows it yet. If later ones have come unseen, then only
+   * A file may be finished though none follows it yet. If later ones have come unseen, then only
    * that file, or a rotation after it, shows that none of them is missing.
    */
   private void seekFilesBetween(Optional<FileStart> liveStart) throws IOException {
     List<Rotated> rotated = rotations.list();
     Optional<FileStart> next =
         rotated.stream().filter(this::isNew).map(Rotated::start).findFirst().or(() -> liveStart);
-    if (next.isEmpty() || history.position().getNamedCount() == 0) {
+    Optional<NamedFile> before = history.lastFile();
+    if (next.isEmpty() || before.isEmpty()) {
       return;
     }
-    NamedFile last = history.position().getNamedList().getLast();
-    if (others.haveTakenOver(last.getFile(), latest(), opener)) {
-      return;
-    }
+    NamedFile last = before.get();
     long since = Math.max(history.lastRotationMillis(), latest().getNewestMillis());
-    if (Rotations.startingWith(last.getFile(), strays()).isEmpty()
-        && mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated)) {
-      losses.accept(Loss.GONE);
-      history.watch(next.get().fingerprint());
-    } else if (!last.getReplaced()) {
-      for (Rotated file : strays()) {
+    boolean hasDroppedOut =
+        mayHaveDroppedOut(EmptyFile.newBuilder().setSinceMillis(since).build(), rotated);
+    boolean lacksProof =
+        rotated.isEmpty()
+            && Rotations.startingWith(last.getFile(), rotations.unfollowed(left.paths().stream()))
+                .isEmpty();
+    if ((hasDroppedOut || lacksProof) && straysStartingWith(last.getFile()).isEmpty()) {
+      if (!others.haveTakenOver(last.getFile(), latest(), opener)) {
+        losses.accept(hasDroppedOut && history.hasHadRotations() ? Loss.GONE : Loss.UNWATCHED);
+        history.watch(next.get().fingerprint());
+      }
+    }
+    if (!hasDroppedOut && !last.getReplaced()) {
+      for (Rotated file : nearby()) {
         if (!rotated.contains(file)
             && file.modifiedMillis() > since
             && isNew(file)
             && rotations.isArchived(file)
-            && !isOfANamesake(file)) {
+            && !isOfANamesake(file)
+            && !others.haveTakenOver(last.getFile(), latest(), opener)) {
           losses.accept(Loss.STRAYED);
         }
       }
@@ -179,7 +192,9 @@ record FileChooser(
    * with lines, which wait for their turn.
    */
   boolean watchFromBehind() throws IOException {
-    return history.position().getEmpty().getInode() != liveAsEmpty().getInode()
+    EmptyFile empty = history.position().getEmpty();
+    EmptyFile now = liveAsEmpty();
+    return (empty.getInode() != now.getInode() || wasEmptiedAgain(empty, now))
         && watchEmpty().isPresent();
   }
 
@@ -201,6 +216,12 @@ record FileChooser(
     return stray;
   }
 
+  private boolean wasEmptiedAgain(EmptyFile empty, EmptyFile now) {
+    return empty.getInode() == now.getInode()
+        && empty.getSinceMillis() != now.getSinceMillis()
+        && live.toFile().length() == 0;
+  }
+
   private EmptyFile liveAsEmpty() throws IOException {
     return Files.exists(live)
         ? EmptyFile.newBuilder()
@@ -217,9 +238,14 @@ record FileChooser(
     }
     List<Rotated> rotated = rotations.list();
     boolean hasLeft = empty.getInode() != 0 && empty.getInode() != now.getInode();
-    boolean isGone = hasLeft && wasAway && !others.haveTakenOver(empty.getInode());
+    boolean isGone = hasLeft && wasAway;
     Rotated found = null;
-    for (Rotated file : Sets.union(Set.copyOf(rotated), Set.copyOf(withLeft(rotations.strays())))) {
+    Set<Rotated> files = new HashSet<>(rotated);
+    files.addAll(withLeft(rotations.nearby()));
+    if (hasLeft && files.stream().noneMatch(it -> OpenLog.hasInode(it.path(), empty.getInode()))) {
+      files.addAll(rotations.withInode(empty.getInode()));
+    }
+    for (Rotated file : files) {
       boolean hasLines = !file.start().bytes().isEmpty();
       if (file.modifiedMillis() < empty.getSinceMillis()) {
         continue;
@@ -247,10 +273,25 @@ record FileChooser(
         }
       }
     }
-    if (isGone || (wasAway && mayHaveDroppedOut(empty, rotated))) {
+    boolean hasDroppedOut = wasAway && mayHaveDroppedOut(empty, rotated);
+    if ((isGone && !others.haveTakenOver(empty.getInode()))
+        || (hasDroppedOut && history.hasHadRotations())) {
       losses.accept(Loss.GONE);
+    } else if (empty.getInode() != 0
+        && ((emptyWentUnwatched && (hasDroppedOut || !provesItself(hasLeft)))
+            || wasEmptiedAgain(empty, now))) {
+      losses.accept(Loss.UNWATCHED);
     }
     return Optional.ofNullable(found);
+  }
+
+  /**
+   * Returns whether finding the empty file's inode shows that it has all its lines. If it has
+   * stayed in place, it may have been filled and truncated. Without birth times, another file may
+   * have got its number.
+   */
+  private boolean provesItself(boolean hasLeft) throws IOException {
+    return hasLeft && LinuxFiles.hasBirthTime(live.resolveSibling("."));
   }
 
   /**
@@ -264,8 +305,7 @@ record FileChooser(
             file.start().bytes().isEmpty()
                 ? file.modifiedMillis() > empty.getSinceMillis()
                 : isNew(file);
-    return history.hasHadRotations()
-        && rotated.stream().anyMatch(isNew)
+    return rotated.stream().anyMatch(isNew)
         && rotated.stream().noneMatch(file -> OpenLog.hasInode(file.path(), empty.getInode()))
         && !isLastRotationLeft(rotated, isNew);
   }
@@ -310,11 +350,20 @@ record FileChooser(
     Fingerprint its = file.start().fingerprint();
     return isNew(file)
         && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
-            || !Rotations.startingWith(its, rotations.strays()).isEmpty());
+            || !rotations.straysStartingWith(its).isEmpty());
   }
 
-  List<Rotated> strays() {
+  private List<Rotated> nearby() {
+    return rotations.withStray(rotations.nearby(), history.stray());
+  }
+
+  private List<Rotated> strays() {
     return rotations.withStray(rotations.strays(), history.stray());
+  }
+
+  List<Rotated> straysStartingWith(Fingerprint wanted) {
+    List<Rotated> found = Rotations.startingWith(wanted, nearby());
+    return found.isEmpty() ? Rotations.startingWith(wanted, strays()) : found;
   }
 
   /**
@@ -399,9 +448,12 @@ record FileChooser(
           && !hasContent(liveStart.orElseThrow(this::noFile))) {
         return Optional.empty();
       }
-      if (!wasShortened(last.progress(), liveStart)) {
-        losses.accept(Loss.GONE);
-      }
+    }
+    // The file has been edited or is gone. Only its last stored line shows that none follow unread.
+    if (!isLeftByAnEdit(last.progress().getLastHash(), liveStart)) {
+      boolean isEdited =
+          !candidates.isEmpty() || isLeftByAnEdit(last.progress().getFirstHash(), liveStart);
+      losses.accept(isEdited ? Loss.UNWATCHED : Loss.GONE);
     }
     history.leave(false);
     return liveMatches || candidates.isEmpty()
@@ -474,7 +526,9 @@ record FileChooser(
         break;
       }
       Fingerprint its = older.start().fingerprint();
+      // An archive may be that of the deleted file itself.
       if (its.getLength() > 0
+          && !(LeftFiles.isDeleted(file) && Rotations.isPacked(older))
           && older.start().firstLine().equals(start.firstLine())
           && opener.hasLastLine(older.path(), its, log)
           && opener.mayBeRetriedWhole(older.path(), its)) {
@@ -492,17 +546,16 @@ record FileChooser(
         : new Resumable(log, log.progress());
   }
 
-  /** Returns whether a file that is yet to be read is what an edit has left of a log. */
-  private boolean wasShortened(FileProgress log, Optional<FileStart> liveStart) throws IOException {
+  /** Returns whether a file that is yet to be read has the line with this hash. */
+  private boolean isLeftByAnEdit(long line, Optional<FileStart> liveStart) throws IOException {
     for (Rotated file : rotations.list()) {
-      if (history.isUnread(file)
-          && opener.hasAnEndOf(file.path(), file.start().fingerprint(), log)) {
+      if (history.isUnread(file) && opener.hasLine(file.path(), file.start().fingerprint(), line)) {
         return true;
       }
     }
     return liveStart.isPresent()
         && !liveStart.get().bytes().isEmpty()
-        && opener.hasAnEndOf(live, liveStart.get().fingerprint(), log);
+        && opener.hasLine(live, liveStart.get().fingerprint(), line);
   }
 
   /**
@@ -533,7 +586,7 @@ record FileChooser(
       }
     }
     if (copies.isEmpty()) {
-      copies = Rotations.startingWith(wanted, strays());
+      copies = straysStartingWith(wanted);
       if (haveSuccessors(copies)) {
         losses.accept(Loss.STRAYED);
       }
@@ -544,17 +597,15 @@ record FileChooser(
   /** Returns whether the log may have had later files than these strays, which are out of reach. */
   boolean haveSuccessors(List<Rotated> strays) throws IOException {
     for (Rotated stray : strays) {
-      List<Rotated> unread = unreadStrays();
+      List<Rotated> unread =
+          (rotations.isInOwnFolder(stray) ? strays() : nearby())
+              .stream().filter(file -> history.logsOf(file.start()).isEmpty()).toList();
       if (rotations.hasSuccessors(stray, unread, opener)
           || (wasAway && rotations.hasLaterFolder(stray, unread))) {
         return true;
       }
     }
     return false;
-  }
-
-  private List<Rotated> unreadStrays() {
-    return strays().stream().filter(file -> history.logsOf(file.start()).isEmpty()).toList();
   }
 
   private boolean hasContent(FileStart start) throws IOException {

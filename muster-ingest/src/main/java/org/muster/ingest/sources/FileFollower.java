@@ -10,14 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -31,6 +32,7 @@ import org.muster.ingest.progress.Offer;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.sources.FileChooser.Loss;
+import org.muster.ingest.sources.LinuxFiles.Writers;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
 import org.muster.store.Gap;
@@ -64,6 +66,7 @@ final class FileFollower implements Closeable {
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
+  private final LongSupplier nanos;
   private final LeftFiles left;
   private final RotationPause pause = new RotationPause();
   private final Positions positions;
@@ -91,10 +94,17 @@ final class FileFollower implements Closeable {
   /** That of a last line without its newline, which cannot be stored as it is. */
   private volatile List<Gap> gapOfLastLine = List.of();
 
+  /** That of the lines which may be going into a file that is out of reach. */
+  private volatile List<Gap> gapOutOfReach = List.of();
+
+  /** The position's writer of a deleted file is one whose file this follower has open. */
+  private boolean readsDeletedFile;
+
   /** Null until the first look at the live file. */
   private @Nullable Long watchedAtNanos;
 
   private boolean wasAway;
+  private boolean emptyWentUnwatched;
   private boolean strayWaits;
   private boolean rotationsAreDue = true;
   private long rotationsSeenNanos;
@@ -110,26 +120,14 @@ final class FileFollower implements Closeable {
    */
   FileFollower(
       Path live,
-      Collection<Path> followed,
+      SourceIndex followed,
       LogFormat format,
       LineOptions options,
       SiteStore store,
       SourceStatus status,
       Duration quietTime) {
-    this(
-        live, followed, format, options, store, status, quietTime, new LeftFiles(System::nanoTime));
-  }
-
-  FileFollower(
-      Path live,
-      Collection<Path> followed,
-      LogFormat format,
-      LineOptions options,
-      SiteStore store,
-      SourceStatus status,
-      Duration quietTime,
-      LeftFiles left) {
-    this.left = left;
+    nanos = followed.nanos;
+    left = new LeftFiles(nanos, followed.leftFiles);
     this.live = live;
     this.store = store;
     this.status = status;
@@ -173,6 +171,12 @@ final class FileFollower implements Closeable {
     mayBeGone = wasFinished;
   }
 
+  /** Says that a pattern's listings have watched the live file, if it was empty, until then. */
+  synchronized void noteWatchedAt(long thenNanos) {
+    wasAway = true;
+    watchedAtNanos = thenNanos;
+  }
+
   /** For a pattern's log, whose folder is listed for it. */
   synchronized void noteListing(boolean rotationsHaveChanged) throws IOException {
     long stamp =
@@ -187,18 +191,23 @@ final class FileFollower implements Closeable {
     noteLook();
   }
 
-  /** Returns whether the files that it has left are yet to be looked at. */
+  /** Returns whether the files that it has left are yet to be looked at, or to be found. */
   synchronized boolean mayHaveLateLines() {
-    return rotationsAreDue;
+    return rotationsAreDue || !gapOutOfReach.isEmpty();
   }
 
   synchronized boolean hasOpenFile() {
     return current != null;
   }
 
+  /** Returns whether it has any file open to which a writer may yet add. */
+  synchronized boolean keepsAFile() {
+    return current != null || !left.isEmpty();
+  }
+
   /** Returns whether a writer may yet add to a file that only this follower can read. */
-  synchronized boolean keepsDeletedFile() throws IOException {
-    return left.paths().stream().anyMatch(LeftFiles::isDeleted);
+  synchronized boolean keepsDeletedFile() {
+    return left.includeDeleted() || (current != null && LeftFiles.isDeleted(movedTo));
   }
 
   /** Returns whether it reads an earlier file than the live one. */
@@ -223,7 +232,7 @@ final class FileFollower implements Closeable {
 
   /** Returns at once. */
   List<Gap> unstoredGaps() {
-    return gapOfLastLine;
+    return Stream.concat(gapOfLastLine.stream(), gapOutOfReach.stream()).toList();
   }
 
   /**
@@ -305,18 +314,25 @@ final class FileFollower implements Closeable {
         history = new FileHistory(committed);
       }
       noteLook();
+      watchDeletedFiles();
       if (current == null) {
         try {
           open();
         } catch (FileNotFoundException noLiveFile) {
+          if (Files.notExists(live)) {
+            showWhatIsOutOfReach();
+          }
           if (keepsDeletedFile() && readLateLines()) {
             return true;
           }
           throw noLiveFile;
         }
       }
+      showWhatIsOutOfReach();
       FollowedFile file = current;
-      if (file == null ? !history.position().hasFile() : file.log().isStillAt(live)) {
+      if (file == null
+          ? !history.position().hasFile() && Files.exists(live)
+          : file.log().isStillAt(live)) {
         wasAway = false;
       }
       return (file != null && read(file)) || readLateLines();
@@ -349,6 +365,7 @@ final class FileFollower implements Closeable {
     FollowedFile last = current;
     current = null;
     committed = null;
+    movedTo = Path.of("");
     if (last != null) {
       last.close();
     }
@@ -356,24 +373,84 @@ final class FileFollower implements Closeable {
 
   private void noteLook() throws IOException {
     long empty = history.position().getEmpty().getInode();
-    if (OpenLog.hasInode(live, empty)) {
-      left.keep(empty, live);
+    boolean isInPlace = OpenLog.hasInode(live, empty);
+    if (isInPlace) {
+      left.keep(empty, live, false);
+    } else if (current == null && Files.exists(live) && !hasLiveLines()) {
+      left.keep(OpenLog.inodeOf(live), live, false);
     }
     rotationsAreDue |= left.haveChanged();
-    // One of a pattern's names may never get another file.
-    left.closeRested(
-        !rotationsAreDue,
-        () -> live.toFile().length() > 0 || (isOfPattern && Files.notExists(live)));
-    long now = System.nanoTime();
-    wasAway |=
+    left.closeRested(!rotationsAreDue);
+    long now = nanos.getAsLong();
+    boolean hasMissedLooks =
         watchedAtNanos == null
             || now - watchedAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_MOMENT;
+    wasAway |= hasMissedLooks;
+    emptyWentUnwatched =
+        (emptyWentUnwatched || hasMissedLooks) && empty != 0 && !(isInPlace && !hasLiveLines());
     watchedAtNanos = now;
+  }
+
+  /**
+   * A deleted file cannot be opened again. So the position says whether one has a writer, and if
+   * the file is closed meanwhile, a gap lasts until the live file has lines.
+   */
+  private void watchDeletedFiles() throws IOException {
+    if (hasLostAWriter()) {
+      if (!hasLiveLines() && !(isOfPattern && Files.notExists(live))) {
+        return;
+      }
+      history.noteWriterOfDeleted(false);
+      commitWith(List.of(unwatched(lastSeenMillis(), opener.options().clock().millis())));
+    }
+    boolean hasWriter =
+        Stream.concat(left.paths().stream(), Stream.of(movedTo))
+            .anyMatch(
+                file -> LeftFiles.isDeleted(file) && LinuxFiles.writersOf(file) == Writers.SOME);
+    history.noteWriterOfDeleted(hasWriter || left.haveExcess());
+    commitHistory();
+    readsDeletedFile = hasWriter && !left.haveExcess();
+    left.closeExcess();
+  }
+
+  private boolean hasLostAWriter() {
+    return history.position().getDeletedFileHasWriter() && !readsDeletedFile;
+  }
+
+  /** The file that was being read may yet come back, so its gap is shown before it is stored. */
+  private void showWhatIsOutOfReach() throws IOException {
+    gapOutOfReach =
+        (current == null && history.position().hasFile()) || hasLostAWriter()
+            ? List.of(unwatched(lastSeenMillis(), opener.options().clock().millis()))
+            : List.of();
+  }
+
+  /** Any lines that the site lacks were written after this time. */
+  private long lastSeenMillis() throws IOException {
+    long newest = chooser(_ -> {}).latest().getNewestMillis();
+    return newest != 0
+        ? newest
+        : Math.max(history.position().getEmpty().getSinceMillis(), history.lastRotationMillis());
+  }
+
+  private static Gap unwatched(long fromMillis, long toMillis) {
+    return new Gap(null, fromMillis, toMillis, GapCause.UNWATCHED, null)
+        .reachingBack(Gap.LONGEST_LAG.toMillis());
   }
 
   private FileChooser chooser(Consumer<Loss> losses) {
     return new FileChooser(
-        live, rotations, left, history, opener, store, sources, isOfPattern, wasAway, losses);
+        live,
+        rotations,
+        left,
+        history,
+        opener,
+        store,
+        sources,
+        isOfPattern,
+        wasAway,
+        emptyWentUnwatched,
+        losses);
   }
 
   private void open() throws IOException {
@@ -384,6 +461,7 @@ final class FileFollower implements Closeable {
     current = chooser.afterTheLatest().next().orElse(null);
     if (current != null) {
       current.log().check();
+      commitTruncation(current.log());
     }
     othersHash = 0;
     hasSoughtPassedOver = false;
@@ -391,7 +469,19 @@ final class FileFollower implements Closeable {
     commitDamage(chooser);
     commitHistory();
     mayRepeat = true;
-    busyAtNanos = System.nanoTime();
+    busyAtNanos = nanos.getAsLong();
+  }
+
+  /**
+   * If the log goes on in another file though its own is still in place, that was copied and then
+   * truncated. Nothing shows whether lines were written in between.
+   */
+  private void commitTruncation(OpenLog copy) throws IOException {
+    if (!copy.isStillAt(live) && OpenLog.hasInode(live, history.liveInode())) {
+      // An archive may have been made long after the copy.
+      long copied = copy.isCompressed() ? lastSeenMillis() : copy.modifiedMillis();
+      positions.commit(null, List.of(unwatched(copied, live.toFile().lastModified() + 1_000)));
+    }
   }
 
   private boolean read(FollowedFile file) throws IOException {
@@ -409,7 +499,9 @@ final class FileFollower implements Closeable {
         commitLoss(Loss.STRAYED, file.progress());
       }
     }
-    if (!isLive) {
+    if (isLive) {
+      history.noteLive(log.inode());
+    } else {
       locate(log);
     }
     strayWaits = !isLive && watchFromBehind();
@@ -421,7 +513,7 @@ final class FileFollower implements Closeable {
       return true;
     }
     if (log.offset() != offset || isLive) {
-      busyAtNanos = System.nanoTime();
+      busyAtNanos = nanos.getAsLong();
     }
     if (log.offset() != offset) {
       pause.noteGrowth();
@@ -461,7 +553,7 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     if (!movedTo.equals(last)
         && !LeftFiles.isDeleted(movedTo)
-        && Rotations.startingWith(own, rotations.strays()).isEmpty()) {
+        && rotations.straysStartingWith(own).isEmpty()) {
       history.noteStray(movedTo);
     }
     return movedTo;
@@ -482,11 +574,11 @@ final class FileFollower implements Closeable {
    */
   private boolean readLateLines() throws IOException {
     rotationsAreDue |=
-        !isOfPattern && System.nanoTime() - rotationsSeenNanos >= quietTime.toNanos();
+        !isOfPattern && nanos.getAsLong() - rotationsSeenNanos >= quietTime.toNanos();
     if (!rotationsAreDue) {
       return false;
     }
-    rotationsSeenNanos = System.nanoTime();
+    rotationsSeenNanos = nanos.getAsLong();
     FileChooser chooser = chooser(_ -> {});
     Rotated grown = chooser.grownBeside(current == null ? null : current.log()).orElse(null);
     if (grown == null) {
@@ -526,8 +618,12 @@ final class FileFollower implements Closeable {
   private void store(FollowedFile file, List<FileRecord> records, boolean finished)
       throws IOException {
     memory.flush();
+    if (hasLostAWriter()) {
+      // Its gap begins at the newest record, which is about to change.
+      positions.commit(null, List.copyOf(gapOutOfReach));
+    }
     String name = file.known().name();
-    int followedNow = Objects.hash(List.copyOf(sources.followed()), name);
+    int followedNow = Objects.hash(sources.followed().version(), name);
     if (followedNow != othersHash) {
       otherSources = sources.apartFrom(file.log());
       othersHash = followedNow;
@@ -572,7 +668,7 @@ final class FileFollower implements Closeable {
                 mapping.judge(records, file.mappingMatches(), store),
                 finished),
             bookmarks);
-    committed = history.position();
+    noteCommit();
     if (!isLate) {
       newestStoredMillis = file.progress().getNewestMillis();
       mayRepeat = outcome.getEndsInARepeat();
@@ -596,12 +692,14 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = Rotations.startingWith(own, rotated);
-    boolean isTakenOver = copies.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
+    List<Rotated> strays = copies.isEmpty() ? chooser(_ -> {}).straysStartingWith(own) : List.of();
+    boolean isTakenOver =
+        copies.isEmpty() && strays.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
     if (!isTakenOver) {
       keep(log, rotated);
     }
     if (copies.isEmpty() && !isTakenOver) {
-      copies = Rotations.startingWith(own, chooser(_ -> {}).strays());
+      copies = strays;
       if (chooser(_ -> {}).haveSuccessors(copies)) {
         commitLoss(Loss.STRAYED, file.progress());
       } else if (copies.isEmpty() && history.hasUnreadRotation(rotated, own)) {
@@ -624,7 +722,7 @@ final class FileFollower implements Closeable {
   /** Sees that a finished file is found again, should a writer add to it. */
   private void keep(OpenLog log, List<Rotated> rotated) throws IOException {
     Optional<Path> path =
-        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.path());
+        log.isCompressed() ? Optional.of(log.path()) : left.keep(log.inode(), log.path(), true);
     if (Rotations.startingWith(log.start().fingerprint(), rotated).isEmpty()) {
       path.filter(name -> !LeftFiles.isDeleted(name)).ifPresent(history::noteStray);
     }
@@ -644,7 +742,7 @@ final class FileFollower implements Closeable {
    * leaves this one alone.
    */
   private boolean isLeftBehind(OpenLog log) throws IOException {
-    boolean quiet = System.nanoTime() - busyAtNanos >= quietTime.toNanos();
+    boolean quiet = nanos.getAsLong() - busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
     boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
     return (quiet || old) && (hasLaterLines(log) || hasEnded(log));
@@ -664,9 +762,9 @@ final class FileFollower implements Closeable {
     return isOfPattern
         && Files.notExists(live)
         && (log.isCompressed()
-            || System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
+            || nanos.getAsLong() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
             || !Rotations.startingWith(own, rotations.list()).isEmpty()
-            || Rotations.startingWith(own, rotations.strays()).isEmpty());
+            || rotations.straysStartingWith(own).isEmpty());
   }
 
   /** Files that begin alike, as after a hole of zeros, are told apart by their times. */
@@ -695,13 +793,16 @@ final class FileFollower implements Closeable {
     if (mayBeGone) {
       losses.remove(Loss.GONE);
     }
+    FileProgress before = losses.isEmpty() ? FileProgress.getDefaultInstance() : chooser.latest();
+    if (before.getNewestMillis() == 0) {
+      before = before.toBuilder().setNewestMillis(empty.getSinceMillis()).build();
+    }
+    if (losses.remove(Loss.UNWATCHED) && losses.isEmpty()) {
+      long from = Math.max(before.getNewestMillis(), empty.getSinceMillis());
+      commitWith(List.of(unwatched(from, opener.options().clock().millis())));
+    }
     for (Loss loss : losses) {
-      FileProgress before = chooser.latest();
-      commitLoss(
-          loss,
-          before.getNewestMillis() == 0
-              ? before.toBuilder().setNewestMillis(empty.getSinceMillis()).build()
-              : before);
+      commitLoss(loss, before);
     }
   }
 
@@ -736,7 +837,12 @@ final class FileFollower implements Closeable {
 
   private void commitWith(List<Gap> gaps) throws IOException {
     positions.commit(positions.bookmark(history.position()), List.copyOf(gaps));
+    noteCommit();
+  }
+
+  private void noteCommit() {
     committed = history.position();
+    sources.followed().noteCommit(positions.sourceName(), committed);
   }
 
   /** Says why lines may be missing, if they may. */

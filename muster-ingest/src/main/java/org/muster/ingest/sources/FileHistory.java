@@ -47,6 +47,15 @@ final class FileHistory {
         .toList();
   }
 
+  /** The last file that gave records, or else the last that was finished. */
+  Optional<NamedFile> lastFile() {
+    return position.getNamedCount() > 0
+        ? Optional.of(position.getNamedList().getLast())
+        : position.getFinishedList().reversed().stream()
+            .map(last -> NamedFile.newBuilder().setFile(last.getFile()).build())
+            .findFirst();
+  }
+
   long lastRotationMillis() {
     return position.getFinishedList().stream()
         .mapToLong(FinishedFile::getModifiedMillis)
@@ -130,6 +139,24 @@ final class FileHistory {
 
   void watch(EmptyFile file) {
     position = position.toBuilder().setEmpty(file).build();
+  }
+
+  /** Notes the file that has the log's name, once no earlier one is being read. */
+  void noteLive(long inode) {
+    if (inode != position.getLiveInode()) {
+      position = position.toBuilder().setLiveInode(inode).build();
+    }
+  }
+
+  /** Bookmarks of release 0.3.0 have it only as that of the last file that was read. */
+  long liveInode() {
+    return position.getLiveInode() != 0 || position.getNamedCount() == 0
+        ? position.getLiveInode()
+        : position.getNamedList().getLast().getInode();
+  }
+
+  void noteWriterOfDeleted(boolean exists) {
+    position = position.toBuilder().setDeletedFileHasWriter(exists).build();
   }
 
   void forgetEmpty() {

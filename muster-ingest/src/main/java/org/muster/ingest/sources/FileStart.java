@@ -47,7 +47,7 @@ record FileStart(ByteString bytes) {
     return bytes.substring(0, Math.max(0, end)).toStringUtf8().stripTrailing();
   }
 
-  private Fingerprint fingerprint(int length) {
+  Fingerprint fingerprint(int length) {
     long hash = Hashing.sha256().hashBytes(bytes.toByteArray(), 0, length).asLong();
     return Fingerprint.newBuilder().setLength(length).setHash(hash).build();
   }

@@ -2,10 +2,8 @@ package org.muster.ingest.sources;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.muster.store.SiteStore;
 
 /** What the followers of a site share: each must know the others' files. Thread-safe. */
@@ -15,16 +13,19 @@ final class FollowedLogs {
   private final SenderMemories memories;
   private final Duration quietTime;
   private long patternsSinceMillis = Long.MAX_VALUE;
-
-  /** By the names of their bookmarks. */
-  private final Map<String, Path> files = new ConcurrentHashMap<>();
+  private final SourceIndex index;
 
   /**
    * @param shown the statuses of all the site's sources
    * @param quietTime see {@link FileFollower}
    */
   FollowedLogs(
-      SiteStore store, List<SourceStatus> shown, SenderMemories memories, Duration quietTime) {
+      SiteStore store,
+      List<SourceStatus> shown,
+      SenderMemories memories,
+      Duration quietTime,
+      LongSupplier nanos) {
+    index = new SourceIndex(nanos);
     this.store = store;
     this.shown = shown;
     this.memories = memories;
@@ -48,29 +49,24 @@ final class FollowedLogs {
     return shown;
   }
 
-  Collection<Path> files() {
-    return files.values();
+  SourceIndex index() {
+    return index;
   }
 
   /** Returns false if another source follows the file in this format. */
   boolean claim(FollowedPath log) {
-    return files.putIfAbsent(nameOf(log), log.path().toAbsolutePath().normalize()) == null;
+    return index.claim(log.format(), log.path());
   }
 
   void release(FollowedPath log) {
-    files.remove(nameOf(log));
+    index.release(log.format(), log.path());
   }
 
   FileFollower newFollower(FollowedPath source, Path file, SourceStatus status) {
     FileFollower follower =
-        new FileFollower(
-            file, files(), source.format(), source.options(), store, status, quietTime);
+        new FileFollower(file, index, source.format(), source.options(), store, status, quietTime);
     follower.nameDevice(source.device());
     follower.remember(memories.of(source.name()), () -> memories.saveNow(source.name()));
     return follower;
-  }
-
-  private static String nameOf(FollowedPath log) {
-    return Positions.sourceName(log.format(), log.path());
   }
 }

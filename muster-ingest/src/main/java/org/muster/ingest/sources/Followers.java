@@ -43,7 +43,7 @@ final class Followers implements Closeable {
    * @param shown the statuses of all the site's sources, in which this keeps its own
    */
   Followers(SiteStore store, List<SourceStatus> shown, SenderMemories memories) {
-    logs = new FollowedLogs(store, shown, memories, QUIET_TIME);
+    logs = new FollowedLogs(store, shown, memories, QUIET_TIME, System::nanoTime);
   }
 
   /** A source that has not changed goes on undisturbed, with all that its parsers have learned. */

@@ -12,49 +12,84 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import org.muster.ingest.sources.LinuxFiles.Writers;
 
 /**
- * Keeps open the files that a follower does not read, but a writer may still have open. Linux then
- * gives each a path, wherever it is moved, and even if it is deleted.
+ * Keeps open the files that a follower does not read, for as long as a writer may have them open.
+ * Linux then gives each a path, wherever it is moved, and even if it is deleted.
  */
 final class LeftFiles implements Closeable {
-  /** A deleted file keeps its room on the disk at least until it has rested for this long. */
+  /**
+   * A writer may open a file again by its new name, so each is kept until it has rested so long.
+   */
   static final Duration KEPT_FOR = Duration.ofMinutes(5);
 
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
 
+  /** Bounds a whole site's files that have rested, and may still have a writer. Thread-safe. */
+  static final class Bound {
+    static final int MOST_FILES = 64;
+    static final long MOST_BYTES = 1 << 30;
+
+    /** With the room that closing each would free, and with the oldest first. */
+    private final SequencedMap<Kept, Long> files = new LinkedHashMap<>();
+
+    /** Counts a file, and returns whether it fits beside those that are newer. */
+    private synchronized boolean admits(Kept file, long bytes) {
+      files.put(file, bytes);
+      int count = 0;
+      long total = 0;
+      for (Map.Entry<Kept, Long> each : files.reversed().entrySet()) {
+        total += each.getValue();
+        if (++count > MOST_FILES || each.getKey().equals(file)) {
+          break;
+        }
+      }
+      return count <= MOST_FILES && (bytes == 0 || total <= MOST_BYTES);
+    }
+
+    private synchronized void forget(Kept file) {
+      files.remove(file);
+    }
+  }
+
   private static final class Kept {
+    final long inode;
     final FileChannel channel;
     Path path;
     long size;
     long storedSize;
     long busyAtNanos;
 
-    Kept(Path path) throws IOException {
+    Kept(long inode, Path path) throws IOException {
+      this.inode = inode;
       this.path = path;
       channel = FileChannel.open(path);
     }
   }
 
   private final Map<Long, Kept> byInode = new LinkedHashMap<>();
+  private final List<Kept> excess = new ArrayList<>();
   private final LongSupplier nanos;
+  private final Bound bound;
 
-  LeftFiles(LongSupplier nanos) {
+  LeftFiles(LongSupplier nanos, Bound bound) {
     this.nanos = nanos;
+    this.bound = bound;
   }
 
   /** Keeps a file that is open, or is still at that path. Returns the path that it has now. */
-  Optional<Path> keep(long inode, Path last) throws IOException {
+  Optional<Path> keep(long inode, Path last, boolean isStored) throws IOException {
     Optional<Path> path = find(inode, last);
     if (path.isPresent()) {
       Kept file = byInode.get(inode);
       if (file == null) {
-        file = new Kept(path.get());
+        file = new Kept(inode, path.get());
         byInode.put(inode, file);
       }
-      file.storedSize = file.channel.size();
+      file.storedSize = isStored ? file.channel.size() : 0;
       file.busyAtNanos = nanos.getAsLong();
     }
     return path;
@@ -72,6 +107,7 @@ final class LeftFiles implements Closeable {
       if (size != file.size) {
         file.size = size;
         file.busyAtNanos = nanos.getAsLong();
+        bound.forget(file);
         changed = true;
       }
     }
@@ -80,38 +116,78 @@ final class LeftFiles implements Closeable {
 
   List<Path> paths() throws IOException {
     List<Path> paths = new ArrayList<>();
-    for (Map.Entry<Long, Kept> each : byInode.entrySet()) {
-      Kept file = each.getValue();
-      Optional<Path> now = find(each.getKey(), file.path);
-      file.path = now.orElse(file.path);
-      now.ifPresent(paths::add);
+    for (Kept file : byInode.values()) {
+      locate(file).ifPresent(paths::add);
     }
     return paths;
   }
 
+  boolean isEmpty() {
+    return byInode.isEmpty();
+  }
+
+  /** As of the last {@link #closeRested}. */
+  boolean includeDeleted() {
+    return byInode.values().stream().anyMatch(file -> isDeleted(file.path));
+  }
+
   /**
-   * Unless all their lines are stored, it leaves those that have grown since they were kept. Until
-   * the writer has moved on, it closes only the empty files that came after the first.
+   * Closes the files that have rested and have no writer. Beyond the bound, it also closes those
+   * that can still be read by their names.
+   *
+   * @param areStored if not, the files that have grown since they were kept stay open
    */
-  void closeRested(boolean areStored, BooleanSupplier writerHasMovedOn) throws IOException {
-    List<Kept> files = List.copyOf(byInode.values());
-    for (Kept file : files) {
-      if ((areStored || file.size == file.storedSize)
-          && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()
-          && ((file.size == 0 && !file.equals(files.getFirst()))
-              || writerHasMovedOn.getAsBoolean())) {
-        byInode.values().remove(file);
-        file.channel.close();
+  void closeRested(boolean areStored) throws IOException {
+    excess.clear();
+    for (Kept file : List.copyOf(byInode.values())) {
+      if (locate(file).isPresent()
+          && (areStored || file.size == file.storedSize)
+          && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
+        Writers writers = LinuxFiles.writersOf(file.path);
+        boolean isDeleted = isDeleted(file.path);
+        long room = isDeleted && writers == Writers.UNKNOWN ? file.size : 0;
+        if (file.channel.size() != file.size
+            || (writers != Writers.NONE && bound.admits(file, room))) {
+          continue;
+        }
+        if (isDeleted && writers != Writers.NONE) {
+          excess.add(file);
+        } else {
+          close(file);
+        }
       }
+    }
+  }
+
+  /** Returns whether deleted files are beyond the bound. Closing them takes a gap. */
+  boolean haveExcess() {
+    return !excess.isEmpty();
+  }
+
+  void closeExcess() throws IOException {
+    while (haveExcess()) {
+      close(excess.removeLast());
     }
   }
 
   @Override
   public void close() throws IOException {
-    for (Kept file : byInode.values()) {
-      file.channel.close();
+    excess.clear();
+    for (Kept file : List.copyOf(byInode.values())) {
+      close(file);
     }
-    byInode.clear();
+  }
+
+  private void close(Kept file) throws IOException {
+    byInode.remove(file.inode);
+    bound.forget(file);
+    file.channel.close();
+  }
+
+  private static Optional<Path> locate(Kept file) throws IOException {
+    Optional<Path> now = find(file.inode, file.path);
+    file.path = now.orElse(file.path);
+    return now;
   }
 
   static Optional<Path> find(long inode, Path last) throws IOException {

@@ -66,12 +66,11 @@ final class LogReading implements Closeable {
       }
     }
 
-    /** Returns whether a file has a log's first or last line anywhere. */
-    boolean hasAnEndOf(Path file, Fingerprint expected, FileProgress log) throws IOException {
-      List<Long> ends = List.of(log.getFirstHash(), log.getLastHash());
+    /** Returns whether a file has a line with this hash anywhere. */
+    boolean hasLine(Path file, Fingerprint expected, long hash) throws IOException {
       try (LogReading reading = open(file, expected)) {
         String line = reading.log.nextLine();
-        while (line != null && !ends.contains(FileRecord.hash(line))) {
+        while (line != null && FileRecord.hash(line) != hash) {
           line = reading.log.nextLine();
         }
         return line != null;

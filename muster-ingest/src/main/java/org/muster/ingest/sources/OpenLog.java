@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.commons.compress.compressors.CompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.Compression;
@@ -24,6 +26,7 @@ import org.muster.ingest.progress.FileRecord;
 final class OpenLog implements Closeable {
   private final Path path;
   private final BasicFileAttributes attributes;
+  private final Optional<FileTime> birth;
   private final FileChannel channel;
   private final InputStream content;
   private final boolean compressed;
@@ -37,6 +40,7 @@ final class OpenLog implements Closeable {
   OpenLog(Path path, long offset) throws IOException {
     this.path = path;
     attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    birth = birthOf(path, attributes);
     channel = FileChannel.open(path);
     try {
       if (!isStillAt(path)) {
@@ -117,13 +121,16 @@ final class OpenLog implements Closeable {
     return start;
   }
 
-  /** Names the file itself. The number of an inode is used again, so its birth goes with it. */
+  /**
+   * Names the file itself. The number of an inode is used again, so any birth time goes with it.
+   */
   long inode() {
-    return inodeOf(attributes);
+    return inodeOf(attributes, birth);
   }
 
   static long inodeOf(Path file) throws IOException {
-    return inodeOf(Files.readAttributes(file, BasicFileAttributes.class));
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    return inodeOf(attributes, birthOf(file, attributes));
   }
 
   static boolean hasInode(Path file, long inode) {
@@ -134,13 +141,21 @@ final class OpenLog implements Closeable {
     }
   }
 
-  private static long inodeOf(BasicFileAttributes attributes) {
-    return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
+  private static long inodeOf(BasicFileAttributes attributes, Optional<FileTime> birth) {
+    return FileRecord.hash(attributes.fileKey() + " " + birth.map(String::valueOf).orElse(""));
   }
 
-  /** It is 0 for a file that was written before its birth, and so is a copy. */
+  private static Optional<FileTime> birthOf(Path file, BasicFileAttributes attributes)
+      throws IOException {
+    FileTime time = attributes.creationTime();
+    return !time.equals(attributes.lastModifiedTime()) || LinuxFiles.hasBirthTime(file)
+        ? Optional.of(time)
+        : Optional.empty();
+  }
+
+  /** It is 0 if it is not known, and for a file that was written before it, and so is a copy. */
   long bornMillis() {
-    long born = attributes.creationTime().toMillis();
+    long born = birth.map(FileTime::toMillis).orElse(0L);
     return born > modifiedMillis() ? 0 : born;
   }
 

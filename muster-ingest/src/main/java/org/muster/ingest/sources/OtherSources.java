@@ -1,10 +1,10 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,7 @@ import org.muster.ingest.sources.LogReading.Opener;
 record OtherSources(
     Path live,
     LogFormat format,
-    Collection<Path> followed,
+    SourceIndex followed,
     Predicate<Path> isSibling,
     KnownLog.Finder site) {
 
@@ -37,22 +37,31 @@ record OtherSources(
 
   /** Leaves out the sources that reach this very file by a link, or had it before it was moved. */
   Set<Long> apartFrom(OpenLog file) throws IOException {
-    Set<Long> names = new HashSet<>();
-    for (Map.Entry<Path, Position> other : positions().entrySet()) {
+    Set<Path> former = new HashSet<>();
+    for (Map.Entry<Path, Position> other : positionsWith(file.start()).entrySet()) {
       Path path = other.getKey();
-      if (!(Files.exists(path) && Files.exists(live) && Files.isSameFile(path, live))
-          && logsOf(file.path(), file.start(), file.inode(), path, other.getValue()).isEmpty()) {
-        names.add(nameOf(path));
+      if (!logsOf(file.path(), file.start(), file.inode(), path, other.getValue()).isEmpty()) {
+        former.add(path);
       }
     }
-    return names;
+    // A view, so that only the sources that have equal records are looked at.
+    return Maps.filterValues(followed.byHash(), log -> !former.contains(log) && !isLive(log))
+        .keySet();
+  }
+
+  private boolean isLive(Path log) {
+    try {
+      return Files.isSameFile(log, live.toAbsolutePath().normalize());
+    } catch (IOException missing) {
+      return false;
+    }
   }
 
   /** Returns the logs as which other sources have read a file, before it got its present name. */
   List<NamedFile> formerLogsOf(Path file, FileStart start) throws IOException {
     long inode = OpenLog.inodeOf(file);
     List<NamedFile> logs = new ArrayList<>();
-    for (Map.Entry<Path, Position> other : positions().entrySet()) {
+    for (Map.Entry<Path, Position> other : positionsWith(start).entrySet()) {
       logs.addAll(logsOf(file, start, inode, other.getKey(), other.getValue()));
     }
     return logs;
@@ -74,13 +83,8 @@ record OtherSources(
   }
 
   /** The same for a file that is known only by its inode. */
-  boolean haveTakenOver(long inode) throws IOException {
-    for (Path other : others()) {
-      if (Files.exists(other) && OpenLog.inodeOf(other) == inode) {
-        return true;
-      }
-    }
-    return false;
+  boolean haveTakenOver(long inode) {
+    return others().stream().anyMatch(other -> OpenLog.hasInode(other, inode));
   }
 
   private List<NamedFile> logsOf(
@@ -107,9 +111,13 @@ record OtherSources(
         && Rotations.startingWith(file, new Rotations(source, followed).list()).isEmpty();
   }
 
-  private Map<Path, Position> positions() throws IOException {
-    Map<String, Path> others = new HashMap<>();
-    others().forEach(other -> others.put(Positions.sourceName(format, other), other));
+  /** Those of the other sources of this format that have read a file which began so. */
+  private Map<Path, Position> positionsWith(FileStart start) throws IOException {
+    Map<String, Path> others = followed.readersOf(start, site);
+    others.remove(Positions.sourceName(format, live));
+    others
+        .entrySet()
+        .removeIf(each -> !each.getKey().equals(Positions.sourceName(format, each.getValue())));
     Map<String, String> saved = others.isEmpty() ? Map.of() : site.positions(others.keySet());
     Map<Path, Position> positions = new HashMap<>();
     for (Map.Entry<String, Path> other : others.entrySet()) {
@@ -119,7 +127,7 @@ record OtherSources(
   }
 
   private List<Path> others() {
-    long own = nameOf(live);
-    return followed.stream().filter(other -> nameOf(other) != own).toList();
+    Path own = live.toAbsolutePath().normalize();
+    return followed.all().stream().filter(other -> !other.equals(own)).toList();
   }
 }

@@ -17,7 +17,7 @@ record PassedOverLogs(Rotations rotations, OtherSources sources, Opener opener, 
 
   /** Returns whether there is one that is later than this log, and than that time. */
   boolean existAfter(OpenLog moved, long sinceMillis) throws IOException {
-    for (Rotated copy : Rotations.startingWith(moved.start().fingerprint(), rotations.strays())) {
+    for (Rotated copy : rotations.straysStartingWith(moved.start().fingerprint())) {
       for (Rotated file : rotations.archivedAfter(copy, sinceMillis)) {
         if (isUnread(file) && Rotations.mayHaveRecords(file, opener)) {
           return true;

@@ -71,9 +71,14 @@ final class PatternFollower implements Closeable {
     // A log that has ended may yet have to tell a new one how far their file was read.
     boolean mayDrop = listing != null && round.isEmpty();
     long now = System.currentTimeMillis();
+    boolean sawAll = now - listedAtMillis < A_MOMENT.toMillis();
+    OptionalLong nanos =
+        listing != null && sawAll
+            ? OptionalLong.of(site.index().nanos.getAsLong())
+            : OptionalLong.empty();
     FolderListing found;
     try {
-      found = new FolderListing(pattern.folder(), fits, site.files(), sinceMillis);
+      found = new FolderListing(pattern.folder(), fits, site.index().all(), sinceMillis);
     } catch (IOException e) {
       if (Arrears.isAbsence(e, pattern.folder())) {
         arrears.caughtUp(System.nanoTime());
@@ -85,7 +90,7 @@ final class PatternFollower implements Closeable {
       mayDrop &= !add(log, 0);
     }
     for (PatternLog log : logs.values()) {
-      log.update(found, now - listedAtMillis < A_MOMENT.toMillis());
+      log.update(found, sawAll, nanos);
       if (mayDrop && log.hasEnded()) {
         drop(log);
       }
@@ -145,7 +150,7 @@ final class PatternFollower implements Closeable {
         }
       }
     }
-    if (!staysOpen) {
+    if (!staysOpen && !log.keepsDeletedFile()) {
       log.rest();
     }
   }

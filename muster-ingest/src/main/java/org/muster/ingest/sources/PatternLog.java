@@ -29,6 +29,9 @@ final class PatternLog implements Closeable {
   /** The stamp that its files had before they were last read to their end; 0 if they were not. */
   private long readStamp;
 
+  /** The time of the last listing, if the log had been read up to one a moment before that. */
+  private OptionalLong watchedAtNanos = OptionalLong.empty();
+
   private boolean isGone;
   private boolean wentWhenRead;
   private boolean endsMalformed;
@@ -48,10 +51,12 @@ final class PatternLog implements Closeable {
 
   /**
    * @param sawAll the last listing was a moment ago, so what has gone since had no time to grow
+   * @param nanos the time of this listing, if it has closely followed another of this run
    */
-  void update(FolderListing listing, boolean sawAll) throws IOException {
+  void update(FolderListing listing, boolean sawAll, OptionalLong nanos) throws IOException {
     isGone = !listing.logs().contains(file);
     wentWhenRead = isGone && (wentWhenRead || (sawAll && isRead()));
+    watchedAtNanos = isRead() ? nanos : OptionalLong.empty();
     stamp = listing.stampOf(file);
     long ofRotations = listing.stampOfRotations(file);
     if (follower != null) {
@@ -74,12 +79,12 @@ final class PatternLog implements Closeable {
   }
 
   /** Returns whether it has no file left, and nothing to report. */
-  boolean hasEnded() throws IOException {
-    return isGone
-        && isRead()
-        && !isOpen()
-        && !hasTrouble()
-        && (follower == null || !follower.keepsDeletedFile());
+  boolean hasEnded() {
+    return isGone && isRead() && !hasTrouble() && (follower == null || !follower.keepsAFile());
+  }
+
+  boolean keepsDeletedFile() {
+    return follower != null && follower.keepsDeletedFile();
   }
 
   /** A later run must look at the log again if it has anything to report or to retry. */
@@ -103,6 +108,7 @@ final class PatternLog implements Closeable {
    */
   boolean step(boolean staysOpen) {
     if (isRead()
+        && !keepsDeletedFile()
         && (follower == null
             ? !staysOpen
             : staysOpen && !isOpen() && !follower.mayHaveLateLines())) {
@@ -115,6 +121,7 @@ final class PatternLog implements Closeable {
     SourceStatus own = status;
     if (follower == null) {
       follower = followers.apply(own);
+      watchedAtNanos.ifPresent(follower::noteWatchedAt);
     }
     FileFollower reader = follower;
     readStamp = 0;

@@ -113,8 +113,8 @@ final class Positions {
     return new Bookmark(sourceName(), Base64.getEncoder().encodeToString(position.toByteArray()));
   }
 
-  /** Commits a bookmark that goes with no rows. */
-  void commit(Bookmark bookmark, List<Remark> remarks) throws IOException {
+  /** Commits a bookmark or gaps that go with no rows. */
+  void commit(@Nullable Bookmark bookmark, List<Remark> remarks) throws IOException {
     store.append(
         LogBatch.of(Table.FLOWS, List.of())
             .withBookmark(bookmark)
@@ -169,7 +169,7 @@ final class Positions {
     return Position.parseFrom(Base64.getDecoder().decode(text));
   }
 
-  private String sourceName() {
+  String sourceName() {
     return sourceName(format, live);
   }
 

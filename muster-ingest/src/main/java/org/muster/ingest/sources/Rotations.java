@@ -1,7 +1,6 @@
 package org.muster.ingest.sources;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,13 +24,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.Compression;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.sources.FolderCache.Version;
 import org.muster.ingest.sources.LogReading.Opener;
 
 /**
@@ -50,39 +48,33 @@ final class Rotations {
   private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d[^.]*");
   private static final Pattern PACKED = Pattern.compile("\\.(gz|bz2|xz|zst)$");
   private static final int DATED_FOLDERS_READ = 31;
-  private static final int STARTS_CACHED = 4_096;
+  private static final int SUPERSEDED_CACHED = 4_096;
 
   record Rotated(Path path, long modifiedMillis, FileStart start) {}
-
-  private record Version(Path path, @Nullable Object inode, long size, FileTime modified) {
-    Version(Path path, BasicFileAttributes now) {
-      this(path, now.fileKey(), now.size(), now.lastModifiedTime());
-    }
-  }
 
   private final Path live;
   private final Path folder;
   private final Pattern names;
-  private final Collection<Path> followed;
+  private final SourceIndex followed;
+  private final FolderCache folders;
   private Predicate<Path> fitsPattern = _ -> false;
 
-  private final Cache<Version, FileStart> starts =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
   private final Cache<Version, BrokenArchiveException> broken =
       CacheBuilder.newBuilder().concurrencyLevel(1).expireAfterWrite(BROKEN_FILES_REST).build();
   private final Cache<Rotated, Boolean> superseded =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(SUPERSEDED_CACHED).build();
   private @Nullable Path unreadable;
   private long unreadableMillis;
 
   /**
    * @param followed the files of all the site's sources, which may change
    */
-  Rotations(Path log, Collection<Path> followed) {
+  Rotations(Path log, SourceIndex followed) {
     live = log.toAbsolutePath().normalize();
     folder = live.resolveSibling(".").normalize();
     names = rotatedNames(live);
     this.followed = followed;
+    folders = followed.folders;
   }
 
   /** Names the files that the log's pattern will follow, as soon as it has seen them. */
@@ -90,10 +82,9 @@ final class Rotations {
     fitsPattern = fits;
   }
 
-  private Stream<Path> otherLogs() {
-    return followed.stream()
-        .map(other -> other.toAbsolutePath().normalize())
-        .filter(other -> !other.equals(live));
+  private boolean isOfAnotherLog(Path file) {
+    return followed.withStemOf(file).stream()
+        .anyMatch(log -> !log.equals(live) && isRotationOf(log, file));
   }
 
   /**
@@ -122,20 +113,22 @@ final class Rotations {
         stray.stream()
             .flatMap(
                 last ->
-                    entries(last.resolveSibling("."))
+                    Stream.concat(
+                            namedIn(last.resolveSibling(".")),
+                            entries(last.resolveSibling("."), unpackedName(last)))
                         .filter(file -> isRotation(file) || isSameFile(file, last)));
     return Stream.concat(rotated.stream(), unfollowed(beside).stream()).distinct().toList();
   }
 
   /** A name that vanishes before its inode is read gets a value that equals no other. */
   private Map<Path, Object> inodes() throws IOException {
-    List<Path> files = new ArrayList<>(MoreFiles.listFiles(folder));
-    entries(folder.resolveSibling("."))
+    List<Path> files = new ArrayList<>(folders.list(folder).startingWith(stemOf(live)).toList());
+    entries(folder.resolveSibling("."), "20")
         .filter(sibling -> DATED_FOLDER.matcher(nameOf(sibling)).matches())
         .filter(sibling -> !sibling.normalize().equals(folder))
         .sorted(Comparator.reverseOrder())
         .limit(DATED_FOLDERS_READ)
-        .flatMap(Rotations::entries)
+        .flatMap(this::namedIn)
         .forEach(files::add);
     Map<Path, Object> inodes = new HashMap<>();
     for (Path file : files.stream().filter(this::isRotation).toList()) {
@@ -178,18 +171,37 @@ final class Rotations {
         .filter(file -> unreadableMillis >= sinceMillis && Files.exists(file));
   }
 
+  /** Returns the files with the log's names in the folders below and beside its own. */
+  List<Rotated> nearby() {
+    return unfollowed(
+        Stream.of(folder, folder.resolveSibling("."))
+            .flatMap(each -> folders.listIfAllowed(each.normalize()).folders.get().stream())
+            .flatMap(this::namedIn)
+            .filter(file -> isRotation(file) || nameOf(file).equals(nameOf(live))));
+  }
+
   /**
-   * Returns the other files that the log could have become: any in its folder, and those with its
-   * names in the folders below and beside. They may as well be another log's.
+   * Returns the other files that the log could have become: those nearby, and any in its folder.
+   * They may as well be another log's. This looks at every file, so try {@link #nearby} first.
    */
   List<Rotated> strays() {
-    Predicate<Path> named = file -> isRotation(file) || nameOf(file).equals(nameOf(live));
-    Stream<Path> nearby =
-        Stream.concat(entries(folder), entries(folder.resolveSibling(".")))
-            .filter(Files::isDirectory)
-            .flatMap(Rotations::entries)
-            .filter(named);
-    return unfollowed(Stream.concat(entries(folder), nearby));
+    return Stream.concat(unfollowed(entries(folder, "")).stream(), nearby().stream())
+        .distinct()
+        .toList();
+  }
+
+  List<Rotated> straysStartingWith(Fingerprint wanted) {
+    List<Rotated> found = startingWith(wanted, nearby());
+    return found.isEmpty() ? startingWith(wanted, strays()) : found;
+  }
+
+  /** Finds a file in the log's folder, whatever its name. */
+  List<Rotated> withInode(long inode) {
+    return unfollowed(Stream.ofNullable(folders.listIfAllowed(folder).byInode.get().get(inode)));
+  }
+
+  boolean isInOwnFolder(Rotated file) {
+    return folder.equals(file.path().getParent());
   }
 
   /**
@@ -199,26 +211,25 @@ final class Rotations {
   List<Rotated> archivedAfter(Rotated stray, long sinceMillis) {
     Path archive = stray.path().resolveSibling(".").normalize();
     Predicate<Path> isDated = each -> DATED_FOLDER.matcher(nameOf(each)).matches();
-    Stream<Path> folders =
+    Stream<Path> archives =
         isDated.test(archive)
-            ? entries(archive.resolveSibling(".")).filter(isDated)
+            ? entries(archive.resolveSibling("."), "").filter(isDated)
             : Stream.of(archive);
     long after = Math.max(stray.modifiedMillis(), sinceMillis);
     return archive.equals(folder)
         ? List.of()
         : unfollowed(
-            folders
-                .flatMap(Rotations::entries)
+            archives
+                .flatMap(each -> entries(each, ""))
                 .filter(file -> file.toFile().lastModified() > after));
   }
 
   /** Describes those of the files that are no source's, and can be read. */
   List<Rotated> unfollowed(Stream<Path> files) {
-    Set<Path> otherLogs = otherLogs().collect(toSet());
     List<Rotated> found = new ArrayList<>();
     for (Path file : files.distinct().toList()) {
       try {
-        if (!isLive(file) && !otherLogs.contains(file)) {
+        if (!followed.contains(file) && !isLive(file)) {
           describe(file).ifPresent(found::add);
         }
       } catch (IOException notOursToRead) {
@@ -321,7 +332,7 @@ final class Rotations {
         .filter(other -> !other.start().equals(stray.start()))
         .filter(other -> other.modifiedMillis() > stray.modifiedMillis())
         .filter(other -> !fitsPattern.test(other.path()))
-        .filter(other -> otherLogs().noneMatch(log -> isRotationOf(log, other.path())))
+        .filter(other -> !isOfAnotherLog(other.path()))
         .anyMatch(
             other ->
                 nameOf(other.path()).contains(stem)
@@ -342,7 +353,7 @@ final class Rotations {
           && !other.start().bytes().isEmpty()
           && !other.start().equals(stray.start())
           && !other.path().resolveSibling(nameOf(live)).equals(live)
-          && otherLogs().noneMatch(log -> isRotationOf(log, other.path()))
+          && !isOfAnotherLog(other.path())
           && !isCopyOfLive(other)) {
         long born = bornMillis(other.path());
         if (born >= stray.modifiedMillis()
@@ -371,7 +382,7 @@ final class Rotations {
     String extension = Pattern.quote(nameOf(live).substring(stem.length()));
     String ending =
         "(%s)?(\\.\\d+(%s)?|[-._]20\\d\\d-?\\d\\d-?\\d\\d.*)".formatted(extension, extension);
-    return PACKED.matcher(nameOf(file)).replaceFirst("").matches(Pattern.quote(stem) + ending);
+    return unpackedName(file).matches(Pattern.quote(stem) + ending);
   }
 
   boolean fitsPattern(Path file) {
@@ -407,7 +418,11 @@ final class Rotations {
 
   /** Is equal for the names that one rule of rotation gives, as fw.log.1 and fw.log.12.gz. */
   static String seriesOf(Rotated file) {
-    return PACKED.matcher(nameOf(file.path())).replaceFirst("").replaceAll("\\d{1,3}", "#");
+    return unpackedName(file.path()).replaceAll("\\d{1,3}", "#");
+  }
+
+  private static String unpackedName(Path file) {
+    return PACKED.matcher(nameOf(file)).replaceFirst("");
   }
 
   static boolean isPacked(Rotated file) {
@@ -433,12 +448,10 @@ final class Rotations {
   boolean isRotation(Path file) {
     String name = nameOf(file);
     return (names.matcher(name).matches() || isOfAnotherDay(file))
-        && otherLogs()
-            .noneMatch(
-                other ->
-                    other.equals(file)
-                        || (nameOf(other).length() > nameOf(live).length()
-                            && isRotationOf(other, folder.resolve(name))));
+        && (file.equals(live) || !followed.contains(file))
+        && followed.withStemOf(folder.resolve(name)).stream()
+            .filter(other -> nameOf(other).length() > nameOf(live).length())
+            .noneMatch(other -> isRotationOf(other, folder.resolve(name)));
   }
 
   /** The log's own folder may be a link to today's, where each day's file has the same name. */
@@ -467,12 +480,8 @@ final class Rotations {
     if (failure != null) {
       throw failure;
     }
-    FileStart start = starts.getIfPresent(version);
-    if (start == null) {
-      start = FileStart.of(file);
-      starts.put(version, start);
-    }
-    return Optional.of(new Rotated(file, now.lastModifiedTime().toMillis(), start));
+    return Optional.of(
+        new Rotated(file, now.lastModifiedTime().toMillis(), folders.startOf(version)));
   }
 
   /** Between the stem and the extension, only a date, an hour or a small count is a rotation's. */
@@ -495,13 +504,13 @@ final class Rotations {
         : MoreFiles.getNameWithoutExtension(log);
   }
 
-  /** A folder that cannot be listed has none. */
-  private static Stream<Path> entries(Path folder) {
-    try {
-      return MoreFiles.listFiles(folder).stream().map(Path::normalize);
-    } catch (IOException notOursToList) {
-      return Stream.empty();
-    }
+  private Stream<Path> entries(Path of, String prefix) {
+    return folders.listIfAllowed(of.normalize()).startingWith(prefix);
+  }
+
+  /** Every name of the log's files begins with its stem. */
+  private Stream<Path> namedIn(Path of) {
+    return entries(of, stemOf(live));
   }
 
   static String nameOf(Path file) {

@@ -271,8 +271,8 @@ class ImportedFlowsTest {
     byte[][] files = minutesOnInterfaces(1, lastInput, lastInput);
     List<Long> batches = new ArrayList<>();
     for (byte[] file : files) {
+      batches.add(store.head().sequence() + 1);
       load(file);
-      batches.add(store.head().sequence());
     }
     store.withdraw(Withdrawal.ofBatches(List.of(batches.get(undone))));
     assertThat(bytes()).isEqualTo(2_000);

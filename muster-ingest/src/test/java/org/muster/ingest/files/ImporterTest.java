@@ -41,8 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.ZeekLog;
@@ -281,13 +281,33 @@ class ImporterTest {
     assertThatCode(() -> importWithHalfANumber(4_000)).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest(name = "it ends in {0}, and then in {1}")
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "src_ip,proto,action,dst_ip,dst_port | 6,drop,::2,12 | 3",
+        "src_ip,proto,action,dst_ip,dst_port | 6,drop,::2,12 | ''",
+        "src_ip,proto,action,dst_ip,dst_port | 6,drop,::2, | 22",
+        "src_ip,proto,action,dst_ip | 6,drop,2001:db8::a | b",
+        "src_ip,proto,action,dst_ip,rule | 6,drop,::2,ssh | -in"
+      })
+  void aTablesLastValueIsInDoubtUntilItsLineIsWhole(String header, String values, String rest)
+      throws Exception {
+    Instant time = Instant.parse("2027-01-01T00:00:00Z");
+    String cut = "ts,%s\n%s,::1,%s".formatted(header, time, values);
+    load(LogFormat.CSV, file(cut));
+    assertThat(FirewallLog.gapsAt(store, time)).containsExactly("possibly_cut");
+    load(LogFormat.CSV, file(cut + rest + "\n"));
+    assertThat(FirewallLog.gapsAt(store, time)).isEmpty();
+    assertThat(count(store, Table.FIREWALL)).isOne();
+  }
+
   @Test
-  @ExpectedFailure("cut-last-value-stored-as-whole")
-  void aTablesLastNumberThatMayBeCutIsNotStored() throws Exception {
-    load(
-        LogFormat.CSV,
-        file("ts,src_ip,dst_ip,proto,packets,bytes\n2027-01-01T00:00:00Z,::1,::2,6,1,123"));
-    assertThat(count(store, Table.FLOWS)).isZero();
+  void aTableThatEndsInAWordOfTheSchemaNeedsNoNewline() throws Exception {
+    Instant time = Instant.parse("2027-01-01T00:00:00Z");
+    load(LogFormat.CSV, file("ts,src_ip,dst_ip,proto,action\n" + time + ",::1,::2,6,drop"));
+    assertThat(FirewallLog.gapsAt(store, time)).isEmpty();
+    assertThat(count(store, Table.FIREWALL)).isOne();
   }
 
   private void importWithHalfANumber(int length) throws Exception {

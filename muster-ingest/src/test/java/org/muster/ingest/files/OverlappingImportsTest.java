@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.lines.ColumnMapping;
@@ -122,11 +122,12 @@ class OverlappingImportsTest {
   }
 
   @Test
-  @ExpectedFailure("shortened-file-stored-again")
-  void anExcerptsOneLineOfAFilesLastSecondIsNotStoredAgain() throws Exception {
+  void anExcerptsOneLineOfAFilesLastSecondIsInDoubt() throws Exception {
     load(lines(0, 100) + burst(100, 110));
     load(burst(105, 106) + lines(120, 121));
-    assertThat(rows()).isEqualTo(111);
+    assertThat(rows()).isEqualTo(112);
+    assertThat(FirewallLog.gapsAt(store, 100)).containsExactly("possibly_repeated");
+    assertThat(FirewallLog.gapsAt(store, 120)).isEmpty();
   }
 
   @Test

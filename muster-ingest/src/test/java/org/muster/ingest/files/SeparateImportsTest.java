@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
+import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.SampleRows;
@@ -162,6 +165,28 @@ class SeparateImportsTest {
   private byte[] rate(int number, int rate) {
     return message(
         number, isIpfix ? optionSets(Map.of(34, rate)) : version9OptionSets(Map.of(34, rate)));
+  }
+
+  @ParameterizedTest(name = "in IPFIX: {0}")
+  @ValueSource(booleans = {false, true})
+  void aHoleBetweenTwoCapturesIsAGapUntilTheirImportsFillIt(boolean inIpfix) throws Exception {
+    isIpfix = inIpfix;
+    load(flow(0), flow(1));
+    load(flow(2));
+    assertThat(gapsAtFlow(2)).isEmpty();
+    load(flow(7), flow(8));
+    load(flow(7), flow(8));
+    assertThat(gapsAtFlow(3)).containsExactly("sequence_gap");
+    assertThat(gapsAtFlow(8)).isEmpty();
+    load(flow(5), flow(6));
+    assertThat(gapsAtFlow(4)).containsExactly("sequence_gap");
+    assertThat(gapsAtFlow(6)).isEmpty();
+    load(flow(3), flow(4));
+    assertThat(gapsAtFlow(4)).isEmpty();
+  }
+
+  private List<String> gapsAtFlow(int number) throws Exception {
+    return FirewallLog.gapsAt(store, Instant.ofEpochSecond(NOON + 60L * number));
   }
 
   private byte[] flow(int number) {

@@ -8,7 +8,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
+import static org.muster.ingest.FirewallLog.gapsAt;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 
@@ -47,7 +49,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.testing.ExpectedFailure;
+import org.muster.core.query.CoveredSite;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
@@ -67,7 +69,8 @@ import org.muster.store.Withdrawal;
 @Timeout(120)
 class ChangedFilesTest {
   @TempDir Path top;
-  private final List<Path> followed = new ArrayList<>();
+  private final AtomicLong nanos = new AtomicLong();
+  private final SourceIndex followed = new SourceIndex(() -> System.nanoTime() + nanos.get());
   private SourceStatus status = new SourceStatus("test");
   private LineOptions options = Findings.OPTIONS;
   private String host = "gate";
@@ -264,41 +267,40 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"1, false", "3, false", "300, true"})
+  @CsvSource({"1, false", "3, false", "300, true", "900, true"})
   void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
     shortenABurst(lines, true, down);
     assertStored(
         IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
             .sorted());
     assertThat(held(store)).isZero();
+    assertThat(gapsAt(store, 0)).containsExactly("possibly_repeated");
+    assertThat(gapsAt(store, 1)).isEmpty();
   }
 
   @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
-  @CsvSource({"301, false", "900, true", "1999, false"})
-  void aLastSecondThatIsCopiedIntoTheNextFileIsNotStoredAgain(int lines, boolean down)
+  @CsvSource({"3, true", "301, false", "1999, false"})
+  void aLastSecondThatIsCopiedAtOnceIntoTheNextFileIsInDoubt(int lines, boolean down)
       throws Exception {
     shortenABurst(lines, true, down);
-    assertStored(IntStream.range(0, written));
-    assertThat(held(store)).isEqualTo(lines);
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written + lines);
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList())
+          .extracting(CoveredSite.Gap::getCause, CoveredSite.Gap::getRecords)
+          .containsExactly(tuple("possibly_repeated", (long) lines));
+    }
   }
 
   @ParameterizedTest(name = "it lacks a line: {0}")
   @ValueSource(booleans = {false, true})
-  void norIsOneThatEndsInARetry(boolean lacksALine) throws Exception {
+  void aCopiedSecondThatEndsInARetryIsInDoubt(boolean lacksALine) throws Exception {
     Files.writeString(live, burst(0, 500) + burst(450, 451));
     drain();
     rotate("fw.log.1");
     Files.writeString(live, burst(100, 497) + burst(lacksALine ? 498 : 497, 500) + burst(450, 451));
     drain();
-    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(501);
-    assertThat(held(store)).isEqualTo(lacksALine ? 400 : 401);
-  }
-
-  @Test
-  @ExpectedFailure("shortened-file-stored-again")
-  void norIsOneThatIsCopiedWithinThatSecond() throws Exception {
-    shortenABurst(3, true, true);
-    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written);
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(lacksALine ? 901 : 902);
+    assertThat(gapsAt(store, 0)).containsExactly("possibly_repeated");
   }
 
   @ParameterizedTest(name = "{0} lines after {1} ms, in place: {2}, the peer is down: {3}")
@@ -307,9 +309,9 @@ class ChangedFilesTest {
     "3, 2100, false, true",
     "300, 2100, false, true",
     "100, 2100, true, false",
-    "900, 0, true, true"
+    "900, 2100, false, true"
   })
-  void norIsOneThatIsLateOrLongWhateverTheDevicesClock(
+  void aSecondThatIsCopiedAfterAPauseIsHeldWhateverTheDevicesClock(
       int lines, int millis, boolean inPlace, boolean down) throws Exception {
     options = new LineOptions(Clock.offset(options.clock(), Duration.ofHours(-18)), "drop");
     restart();
@@ -1211,11 +1213,11 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("empty-file-was-rotated-away-unseen")
   void aLaterArchiveIsNotTakenForTheFileThatWasEmpty() throws Exception {
     compress(loseAnEmptyFileByTwoRotations());
     drain();
-    assertThat(status.trouble()).isPresent();
+    assertStored(IntStream.range(5, 15));
+    assertThat(gapsAt(store, 0)).containsExactly("unwatched");
   }
 
   private Path loseAnEmptyFileByTwoRotations() throws IOException {
@@ -1232,12 +1234,13 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("empty-file-was-rotated-away-unseen")
   void aFileThatWasEmptyIsCopiedFarAwayAndTruncated() throws Exception {
-    assertATruncationDuringAStopIsReported();
+    truncateAnEmptyFileDuringAStop();
+    assertStored(IntStream.range(5, 10));
+    assertThat(gapsAt(store, 0)).containsExactly("unwatched");
   }
 
-  private void assertATruncationDuringAStopIsReported() throws IOException {
+  private void truncateAnEmptyFileDuringAStop() throws IOException {
     write(0);
     drain();
     restart();
@@ -1245,7 +1248,6 @@ class ChangedFilesTest {
     Files.writeString(live, "");
     write(5);
     drain();
-    assertThat(status.trouble()).isPresent();
   }
 
   @ParameterizedTest
@@ -1334,7 +1336,8 @@ class ChangedFilesTest {
     write(5);
     drain();
     Files.writeString(live, "");
-    assertATruncationDuringAStopIsReported();
+    truncateAnEmptyFileDuringAStop();
+    assertThat(status.trouble()).isPresent();
   }
 
   @Test
@@ -1441,7 +1444,6 @@ class ChangedFilesTest {
   })
   void aWriterComesBackToADeletedFileAfterALongRest(
       int lines, String how, boolean create, boolean restarts) throws Exception {
-    AtomicLong nanos = followByOwnClock();
     write(lines);
     drain();
     write(lines);
@@ -1500,27 +1502,22 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("deleted-file-was-closed-under-its-writer")
   void aWriterComesBackToAPatternsDeletedFileThatHasNoSuccessor() throws Exception {
-    AtomicLong nanos = followByOwnClock();
     follower.joinPattern(live::equals, Long.MAX_VALUE);
     write(5);
-    assertLinesAreStoredAfterCompressionAndALongRest(nanos, false);
+    assertLinesAreStoredAfterCompressionAndALongRest(false);
   }
 
   @Test
-  @ExpectedFailure("deleted-file-was-closed-under-its-writer")
   void aWriterComesBackToTheSecondFileThatWasDeletedWhileEmpty() throws Exception {
-    AtomicLong nanos = followByOwnClock();
     write(0);
     drain();
     compress(rotate("fw.log.2"));
     write(0);
-    assertLinesAreStoredAfterCompressionAndALongRest(nanos, true);
+    assertLinesAreStoredAfterCompressionAndALongRest(true);
   }
 
-  private void assertLinesAreStoredAfterCompressionAndALongRest(AtomicLong nanos, boolean create)
-      throws Exception {
+  private void assertLinesAreStoredAfterCompressionAndALongRest(boolean create) throws Exception {
     drain();
     try (OutputStream writer = Files.newOutputStream(live, APPEND)) {
       compress(rotate("fw.log.1"));
@@ -1536,17 +1533,6 @@ class ChangedFilesTest {
     write(5);
     drain();
     assertStored(IntStream.range(0, written));
-  }
-
-  /** Returns the clock by which the files that the follower has left come to rest. */
-  private AtomicLong followByOwnClock() throws IOException {
-    AtomicLong nanos = new AtomicLong();
-    LeftFiles left = new LeftFiles(nanos::get);
-    follower.close();
-    follower =
-        new FileFollower(
-            live, followed, LogFormat.NETFILTER, options, store, status, Duration.ZERO, left);
-    return nanos;
   }
 
   @ParameterizedTest(name = "the new file is {0}")
@@ -1679,7 +1665,9 @@ class ChangedFilesTest {
   void anotherDevicesFilesAreLeftAlone(String own, String other, boolean isSource)
       throws Exception {
     live = live.resolveSibling(own);
-    followed.addAll(isSource ? List.of(live, live.resolveSibling(other)) : List.of());
+    if (isSource) {
+      followBoth(live, live.resolveSibling(other));
+    }
     restart();
     write(20);
     assertEachLineOnce();
@@ -1705,7 +1693,7 @@ class ChangedFilesTest {
 
   private void beginTwoSourcesAlike(int shared, boolean readAtOnce) throws Exception {
     Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
-    followed.addAll(List.of(live, other));
+    followBoth(live, other);
     restart();
     write(shared);
     Files.copy(live, other);
@@ -1734,12 +1722,12 @@ class ChangedFilesTest {
   void twoSourcesWithTheSameLinesAreRotatedWhileThePeerIsDown(boolean compressed) throws Exception {
     host = "";
     Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
-    followed.addAll(List.of(Files.createFile(live), Files.createFile(other)));
+    followBoth(Files.createFile(live), Files.createFile(other));
     restart();
     try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
       drain();
       drain(second);
-      for (Path file : followed) {
+      for (Path file : List.of(live, other)) {
         Path old = dated(Files.writeString(file.resolveSibling("fw.log.1"), lines(0, 100)));
         if (compressed) {
           compress(old);
@@ -1765,7 +1753,7 @@ class ChangedFilesTest {
     host = header;
     Path other = top.resolve(name);
     Files.createDirectories(other.getParent());
-    followed.addAll(List.of(live, other));
+    followBoth(live, other);
     restart();
     try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
       for (int turn = 1; turn < 12; turn++) {
@@ -1789,7 +1777,7 @@ class ChangedFilesTest {
   void aFilePassesFromOneSourceToAnother(String name) throws Exception {
     host = name;
     Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
-    followed.addAll(List.of(live, other));
+    followBoth(live, other);
     restart();
     write(20);
     drain();
@@ -2180,6 +2168,11 @@ class ChangedFilesTest {
 
   private FileFollower follower(Path file, LogFormat format) {
     return new FileFollower(file, followed, format, options, store, status, Duration.ZERO);
+  }
+
+  private void followBoth(Path one, Path other) {
+    followed.claim(LogFormat.NETFILTER, one);
+    followed.claim(LogFormat.NETFILTER, other);
   }
 
   private void restart() throws IOException {

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
@@ -45,7 +44,13 @@ class FileFollowerTest {
     store = SiteStore.open(folder.resolve("store"), "site");
     follower =
         new FileFollower(
-            live, List.of(), LogFormat.ZEEK, Findings.OPTIONS, store, status, Duration.ZERO);
+            live,
+            new SourceIndex(System::nanoTime),
+            LogFormat.ZEEK,
+            Findings.OPTIONS,
+            store,
+            status,
+            Duration.ZERO);
   }
 
   @AfterEach

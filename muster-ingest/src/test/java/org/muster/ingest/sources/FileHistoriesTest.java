@@ -42,7 +42,7 @@ import org.muster.store.Withdrawal;
 /**
  * Two firewalls with different clocks write to one log, with retried packets, while its files are
  * rotated, copied, cut, joined and imported, and the peer crashes. -Dhistories.seeds runs more, of
- * which about one in forty meets the limit in journal/bugs/shortened-file-stored-again.md.
+ * which about one in forty meets the doubt in journal/bugs/shortened-file-stored-again.md.
  */
 @Timeout(120)
 class FileHistoriesTest {
@@ -281,7 +281,7 @@ class FileHistoriesTest {
     follower =
         new FileFollower(
             live,
-            List.of(live),
+            new SourceIndex(System::nanoTime),
             LogFormat.NETFILTER,
             Findings.OPTIONS,
             store,

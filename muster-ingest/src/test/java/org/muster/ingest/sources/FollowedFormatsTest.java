@@ -49,7 +49,13 @@ class FollowedFormatsTest {
   private static void follow(Path live, LogFormat format, SiteStore store) throws IOException {
     try (FileFollower follower =
         new FileFollower(
-            live, List.of(), format, OPTIONS, store, new SourceStatus("test"), Duration.ZERO)) {
+            live,
+            new SourceIndex(System::nanoTime),
+            format,
+            OPTIONS,
+            store,
+            new SourceStatus("test"),
+            Duration.ZERO)) {
       for (boolean more = true; more; ) {
         more = follower.step();
       }

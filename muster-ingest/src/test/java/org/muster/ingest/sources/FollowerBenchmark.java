@@ -11,7 +11,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
@@ -44,7 +43,7 @@ class FollowerBenchmark {
         FileFollower follower =
             new FileFollower(
                 live,
-                List.of(live),
+                new SourceIndex(System::nanoTime),
                 LogFormat.NETFILTER,
                 Findings.OPTIONS,
                 store,

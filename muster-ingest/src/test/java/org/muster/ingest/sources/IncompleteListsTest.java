@@ -112,6 +112,14 @@ class IncompleteListsTest {
   }
 
   @Test
+  void aLastAddressThatCouldTakeAnotherDigitIsInDoubtUntilTheNextList() throws Exception {
+    assertThat(loaded(TWO + "1.1.3.1")).containsExactly("possibly_cut");
+    assertThat(loaded(TWO + "1.1.3.12\n")).isEmpty();
+    assertThat(imported(LogFormat.BLOCKLIST, TWO + "1.1.3.1")).containsExactly("possibly_cut");
+    assertThat(imported(LogFormat.BLOCKLIST, TWO + "1.1.3.123")).isEmpty();
+  }
+
+  @Test
   void aLineThatIsTooLong() throws Exception {
     assertGapOnlyWith("1.1.1.1 ".repeat(200_000) + "\n");
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,16 +131,20 @@ class LossesTest {
   }
 
   @Test
-  void aHoleWithinACaptureIsAGapOfBothLogsAndOneBetweenTwoIsNone() throws Exception {
+  void aHoleWithinACaptureOrBetweenTwoIsAGapOfBothLogs() throws Exception {
     Path later = folder.resolve("later");
     for (int number : List.of(0, 1, 2, 5, 6, 10, 11)) {
       byte[] message = Exports.version5((int) START_SECONDS + number, 0, 0, 10);
       ByteBuffer.wrap(message).putInt(16, 10 * number);
       Files.write(number < 10 ? log : later, message, CREATE, APPEND);
     }
-    importAll(LogFormat.NETFLOW, log, later);
-    importAll(LogFormat.NETFLOW, log, later);
+    importAll(LogFormat.NETFLOW, log);
+    importAll(LogFormat.NETFLOW, log);
     assertThat(missingRecords()).isEqualTo(20);
+    Instant between = Instant.ofEpochSecond(START_SECONDS + 8);
+    assertThat(FirewallLog.gapsAt(store, between)).isEmpty();
+    importAll(LogFormat.NETFLOW, log, later);
+    assertThat(FirewallLog.gapsAt(store, between)).containsExactly("sequence_gap");
   }
 
   @Test
@@ -181,7 +186,7 @@ class LossesTest {
     try (FileFollower follower =
         new FileFollower(
             log,
-            List.of(),
+            new SourceIndex(System::nanoTime),
             LogFormat.NETFILTER,
             OPTIONS,
             store,

@@ -168,7 +168,13 @@ class OrdinaryRotationsTest {
 
   private FileFollower follower(SiteStore store) {
     return new FileFollower(
-        live, List.of(live), LogFormat.NETFILTER, Findings.OPTIONS, store, status, Duration.ZERO);
+        live,
+        new SourceIndex(System::nanoTime),
+        LogFormat.NETFILTER,
+        Findings.OPTIONS,
+        store,
+        status,
+        Duration.ZERO);
   }
 
   private static void drain(FileFollower follower) throws IOException {

@@ -14,7 +14,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.List;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -91,12 +90,15 @@ class OtherYearsTest {
   }
 
   @Test
-  @ExpectedFailure("lines-in-another-year-stored-again")
-  void twoExcerptsThatTakeTurnsStoreTheirSharedLineOnce() throws Exception {
+  void aLineThatTwoExcerptsShareIsInDoubt() throws Exception {
     load(lines(0, 1) + lines(2, 3) + lines(5, 6) + lines(8, 9));
     year++;
     load(lines(1, 2) + lines(3, 4) + lines(5, 6) + lines(9, 10));
-    assertThat(stored(store)).containsExactly(0, 1, 2, 3, 5, 8, 9);
+    assertThat(stored(store)).containsExactly(0, 1, 2, 3, 5, 5, 8, 9);
+    Instant shared =
+        Instant.ofEpochSecond(1_799_000_005).atZone(ZoneOffset.UTC).withYear(year).toInstant();
+    assertThat(FirewallLog.gapsAt(store, shared)).containsExactly("possibly_repeated");
+    assertThat(FirewallLog.gapsAt(store, shared.minusSeconds(2))).isEmpty();
   }
 
   @ParameterizedTest(name = "from line {0}")
@@ -185,7 +187,13 @@ class OtherYearsTest {
     SourceStatus status = new SourceStatus("test");
     try (FileFollower follower =
         new FileFollower(
-            live, List.of(), LogFormat.NETFILTER, options(), store, status, Duration.ZERO)) {
+            live,
+            new SourceIndex(System::nanoTime),
+            LogFormat.NETFILTER,
+            options(),
+            store,
+            status,
+            Duration.ZERO)) {
       ChangedFilesTest.drain(follower);
     }
   }

@@ -32,7 +32,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -76,7 +75,8 @@ class PatternFollowerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"*.log", "*"})
-  void noHistoryWithoutADeletionLosesALineOrLeavesAGap(String glob) throws Exception {
+  void noHistoryWithoutADeletionLosesALineAndOnlyATruncationLeavesAGap(String glob)
+      throws Exception {
     pattern = glob;
     for (int seed = 0; seed < Integer.getInteger("histories", 30); seed++) {
       Random random = new Random(7_919L * seed);
@@ -95,8 +95,16 @@ class PatternFollowerTest {
       assertThat(FirewallLog.stored(store))
           .as("%s", history)
           .isEqualTo(IntStream.range(0, written).boxed().toList());
-      assertThat(gaps()).as("%s", history).isEmpty();
+      boolean wasTruncated = history.stream().anyMatch(step -> step.startsWith("copy"));
+      assertThat(gaps())
+          .as("%s", history)
+          .isSubsetOf(wasTruncated ? List.of("unwatched") : List.of());
       stop();
+      if (wasTruncated) {
+        store.close();
+        store = SiteStore.open(top.resolve(seed + "/store"), "site");
+        written = 0;
+      }
     }
   }
 
@@ -162,7 +170,6 @@ class PatternFollowerTest {
   }
 
   @Test
-  @ExpectedFailure("pattern-between-two-files-left-no-gap")
   void aLogThatHasHadNoRecordIsBetweenTwoFilesAtAStop() throws Exception {
     write("other.log");
     append("fw.log", "2027-01-04T13:00:00Z fw kernel: eth0: link up\n");
@@ -207,7 +214,11 @@ class PatternFollowerTest {
     Files.delete(folder.resolve("fw.log.1"));
     assertComplete();
     write("fw.log");
-    assertComplete();
+    run();
+    assertThat(FirewallLog.stored(store)).hasSize(written);
+    // A file that was made and rotated out of existence during the stop would leave the same.
+    assertThat(gaps()).containsExactly("unwatched");
+    assertThat(shown).allMatch(status -> status.trouble().isEmpty());
   }
 
   private void rotateKeepingTwo(String name) throws IOException {
@@ -394,10 +405,12 @@ class PatternFollowerTest {
   @Test
   void theBookmarksOfTheLastReleaseAreTakenOver() throws Exception {
     List<Path> files = List.of(write("same.log"), write("rotated.log"), write("deleted.log"));
+    SourceIndex index = new SourceIndex(System::nanoTime);
+    files.forEach(file -> index.claim(format, file));
     for (Path file : files) {
       try (FileFollower former =
           new FileFollower(
-              file, files, format, OPTIONS, store, new SourceStatus("old"), Duration.ZERO)) {
+              file, index, format, OPTIONS, store, new SourceStatus("old"), Duration.ZERO)) {
         former.step();
       }
     }
@@ -695,7 +708,7 @@ class PatternFollowerTest {
       follower =
           new PatternFollower(
               new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
-              new FollowedLogs(store, shown, memories, quietTime));
+              new FollowedLogs(store, shown, memories, quietTime, System::nanoTime));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
       if (!follower.isAmidRound()) {

@@ -96,7 +96,7 @@ class RemovalHistoriesTest {
   private Path folder;
   private Path backup;
   private SiteStore store;
-  private List<Path> followed = List.of();
+  private final SourceIndex followed = new SourceIndex(System::nanoTime);
   private LineOptions options = Findings.OPTIONS;
   private int lines;
   private String device = "";
@@ -285,7 +285,9 @@ class RemovalHistoriesTest {
   @ValueSource(booleans = {true, false})
   void butAnotherDevicesEqualLinesAreNotLost(boolean isFirstStillFollowed) throws Exception {
     take(Step.WITHDRAW);
-    followed = isFirstStillFollowed ? List.of(live) : List.of();
+    if (isFirstStillFollowed) {
+      followed.claim(LogFormat.NETFILTER, live);
+    }
     Path west = Files.writeString(top.resolve("west.log"), FirewallLog.lines("west", 0, 6));
     live = Files.write(west, Files.readAllLines(live).subList(6, 12), APPEND);
     device = "west";

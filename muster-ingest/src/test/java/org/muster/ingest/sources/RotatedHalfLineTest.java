@@ -38,7 +38,8 @@ class RotatedHalfLineTest {
         PatternFollower follower =
             new PatternFollower(
                 new FollowedPath(log.resolveSibling("*.log"), LogFormat.NETFILTER, options, ""),
-                new FollowedLogs(store, new CopyOnWriteArrayList<>(), memories, QUIET_TIME))) {
+                new FollowedLogs(
+                    store, new CopyOnWriteArrayList<>(), memories, QUIET_TIME, System::nanoTime))) {
       var _ = store.unstoredGaps().show(follower::unstoredGaps);
       assertThat(gapsAfterReading(follower, store)).as("before").contains("malformed");
       Files.move(log, log.resolveSibling("fw.log.1"));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
@@ -20,7 +19,8 @@ class RotationsTest {
 
   @Test
   void aListHasEveryFileThoughTheyAreBeingRenumbered() throws Exception {
-    Rotations rotations = new Rotations(folder.resolve("fw.log"), List.of());
+    Rotations rotations =
+        new Rotations(folder.resolve("fw.log"), new SourceIndex(System::nanoTime));
     for (int number = 1; number <= 20; number++) {
       Files.writeString(rotation(number), "old " + number + "\n");
     }

@@ -106,7 +106,7 @@ class SingleLogTest {
     follower =
         new FileFollower(
             file,
-            List.of(file),
+            new SourceIndex(System::nanoTime),
             LogFormat.NETFILTER,
             new LineOptions(Clock.systemUTC(), null),
             store,

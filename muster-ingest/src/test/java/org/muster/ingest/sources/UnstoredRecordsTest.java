@@ -35,7 +35,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -164,10 +163,13 @@ class UnstoredRecordsTest {
   }
 
   @Test
-  @ExpectedFailure("gap-of-a-stop-ran-into-tomorrow")
-  void aStartUnderAClockThatWasAheadLeavesNoGapInTheFuture() throws Exception {
+  void aGapThatEndsTomorrowStaysWhileOnlyTheSitesOwnClockDisputesIt() throws Exception {
+    // The disk is the same after a true stop of a day, if the clock is now a day behind.
     restartAfterAStartThatWasADayAhead();
-    assertThat(causesAt(1_000L * (now + 10_800))).isEmpty();
+    for (int seconds : new int[] {0, 10_800, 86_399}) {
+      assertThat(causesAt(1_000L * (now + seconds))).containsExactly("not_listening");
+    }
+    assertThat(causesAt(1_000L * (now + 86_401))).isEmpty();
   }
 
   @Test

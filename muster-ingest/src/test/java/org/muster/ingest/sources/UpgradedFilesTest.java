@@ -256,7 +256,7 @@ class UpgradedFilesTest {
     try (FileFollower follower =
         new FileFollower(
             file(name),
-            List.of(),
+            new SourceIndex(System::nanoTime),
             LogFormat.NETFILTER,
             Findings.OPTIONS,
             store,
