@@ -28,4 +28,4 @@ security.md gives the bound, and the setting with which an ordinary site gets be
 
 **What would close it** is roles that neither the asker nor the root can choose, so that an accomplice sees its 32nd of a budget, together with plans that send less from flooded sites.
 
-**What it cost.** One asking site can have ten questions of the largest size in an hour, where it could have 85.
+**What it cost.** One asking site can have ten questions of the largest size in an hour, where it could have 85. Neither the hunt nor `checks/policy` was run again at full size under the new limit.
