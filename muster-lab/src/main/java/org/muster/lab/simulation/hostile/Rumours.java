@@ -52,7 +52,9 @@ record Rumours(Overlay overlay, Transport transport) {
   }
 
   private void sendAs(String origin, String site) {
-    ByteString frame = FLOODED.toByteString();
+    // A relayed frame without a key is dropped, whoever sent it.
+    ByteString key = overlay.notary().newEnvelopes().publicKey();
+    ByteString frame = FLOODED.toBuilder().setExchangeKey(key).build().toByteString();
     var proof =
         OriginProof.newBuilder()
             .setRun(overlay.loop().random().nextLong())
