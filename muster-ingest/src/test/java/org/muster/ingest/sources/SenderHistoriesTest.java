@@ -74,7 +74,18 @@ class SenderHistoriesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void anExportersFlowsAreExactOrCovered(long seed) throws Exception {
+  void withoutSettingsAnExportersFlowsAreCovered(long seed) throws Exception {
+    export(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withSettingsAnExportersFlowsAreExact(long seed) throws Exception {
+    export(seed, true);
+  }
+
+  /** It sends for over an hour, so that the wait for its first options may end. */
+  private void export(long seed, boolean isStated) throws Exception {
     try (SiteHistory site = new SiteHistory(top, seed)) {
       Random random = site.random();
       Integer rate = random.nextBoolean() ? 10 : null;
@@ -82,7 +93,6 @@ class SenderHistoriesTest {
       boolean hasUptimes = random.nextBoolean();
       boolean tellsItsBoot = hasUptimes && random.nextBoolean();
       String outCounters = List.of("reply", "repeat", "same_flow").get(random.nextInt(3));
-      boolean isStated = random.nextBoolean();
       ExporterSettings settings =
           isStated
               ? ExporterSettings.parse(
@@ -100,7 +110,7 @@ class SenderHistoriesTest {
       int[] sequences = {0, 0, 5_000};
       int flows = 12;
       for (int i = 1; i <= flows; i++) {
-        int sent = START + 240 * i;
+        int sent = START + 400 * i;
         // An exporter without a boot time sends each flow as it ends, as the setting says.
         int end = sent - (hasUptimes && !tellsItsBoot ? 0 : random.nextInt(100));
         int bytes = 100 + i;
