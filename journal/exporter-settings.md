@@ -44,6 +44,8 @@ The row is stored as before, with the doubt `assumed_direction`. The cure is the
 - A FortiGate's site adds one line, or has held records and then a gap.
 - Without `exact_starts`, a retry within a second is held at exporters of running totals. Nine cases of `RunningTotalsTest` needed the setting.
 - Of the real captures in `SamplesTest`, three now need an option: two name a sampler without its options, and one has uptimes without a boot time.
+- Decoding version 5 took 437, 347 and 290 ns a record before, and 414, 353 and 372 after, in alternate runs on a busy machine. That cannot tell the two apart.
+- With the rules for zones, silences and held text, ingest and the store grew by 870 lines, where 300 were planned. The inferences that a setting could replace have stayed, since ordinary exporters would all need one.
 - An exporter's first import with a rate makes one more batch, for its bookmark.
 
 ## What stays

@@ -252,7 +252,7 @@ final class ExporterOptions {
 
   /** IPFIX has no uptime, so two of its ports look the same whether they are one device or two. */
   private boolean surelySpeaksFor(Sender announcer, Header header) {
-    return header.exporter().isIpfix() && settingsOf(header).oneDevice() == null
+    return (header.exporter().isIpfix() && settingsOf(header).oneDevice() == null)
         ? isOneSocketOrStream(announcer, header.sender())
         : speaksFor(announcer, header);
   }

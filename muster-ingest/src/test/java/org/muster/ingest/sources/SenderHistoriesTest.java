@@ -65,7 +65,11 @@ class SenderHistoriesTest {
       List.of(ZoneOffset.UTC, ZoneOffset.ofHours(-5), ZoneOffset.ofHoursMinutes(5, 45));
 
   @TempDir Path top;
+
+  @SuppressWarnings("NullAway.Init") // Each history opens its own listener.
   private RowQueue queue;
+
+  @SuppressWarnings("NullAway.Init") // Only the histories of exporters have one.
   private DatagramReceiver.Handler collector;
 
   static LongStream seeds() {

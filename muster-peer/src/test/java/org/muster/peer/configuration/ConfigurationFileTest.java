@@ -1,5 +1,6 @@
 package org.muster.peer.configuration;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -124,7 +125,8 @@ class ConfigurationFileTest {
         out_counters = "repeat"
         """;
     SiteConfiguration configuration = read(SMALLEST + source);
-    assertThat(configuration.sources().getFirst().senders().of("2001:db8:0:0:0:0:0:1"))
+    assertThat(
+            requireNonNull(configuration.sources()).getFirst().senders().of("2001:db8:0:0:0:0:0:1"))
         .isEqualTo(ExporterSettings.parse("repeat", "1000", null, null, null));
     Path copy = folder.resolve("copy.toml");
     ConfigurationFile.write(copy, configuration);
