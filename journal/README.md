@@ -124,6 +124,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [joins-by-ranges.md](joins-by-ranges.md): joins in fixed memory
 - [leaving-duckdb.md](leaving-duckdb.md): sorts, windows, doubles and texts without DuckDB
 - [optimising-the-kernels.md](optimising-the-kernels.md): the optimising compiler, for the kernels alone
+- [listed-optimizers.md](listed-optimizers.md): only listed optimizers of DuckDB run
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
@@ -165,6 +166,20 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [shippers.md](shippers.md): taking batches from log shippers
 - [watching-exporters.md](watching-exporters.md): watching each exporter
 - [reloading.md](reloading.md): reloading without a restart
+- [a-reboot-may-be-an-image.md](a-reboot-may-be-an-image.md): a rebooted machine may be an old one
+- [appending-withdrawals.md](appending-withdrawals.md): the journal of withdrawals is appended to
+- [gaps-in-memory.md](gaps-in-memory.md): gaps are read once for each change
+- [one-test-for-ingest.md](one-test-for-ingest.md): one test for all ingest
+- [proving-continuity.md](proving-continuity.md): a follower proves continuity, or records a gap
+- [doubts-about-files.md](doubts-about-files.md): doubts about files: copies, cut values, the repeated hour and missing captures
+- [exporter-settings.md](exporter-settings.md): the operator states what an exporter does not
+- [text-with-two-meanings.md](text-with-two-meanings.md): three lines with two meanings are held
+- [unknown-zones-and-silent-senders.md](unknown-zones-and-silent-senders.md): a sender in another zone, a dead sender, and a stranger
+- [hosts-files.md](hosts-files.md): a hosts file is no blocklist
+- [own-networks-by-default.md](own-networks-by-default.md): a site must name its networks, and never exports them to a firewall
+- [two-colluding-members.md](two-colluding-members.md): what two colluding members can take
+- [repeating-an-instant.md](repeating-an-instant.md): a question that repeats an earlier instant reads no later record
+- [follow-ups-keep-to-the-form.md](follow-ups-keep-to-the-form.md): the console's follow-ups, saved scopes and sign-outs
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)

@@ -142,6 +142,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A standing question posted one alarm as new in two events](standing-alarm-was-posted-twice.md)
+- [An `OR` with `IS NOT TRUE` lost rows, and a null-safe equality gave false for NULL](or-with-a-test-for-null-lost-rows.md)
 - [A waiver of lost withdrawals covered a backup that turned up later](waiver-covered-a-later-backup.md)
 - [An erasure did not keep out the records that had been dropped before it](erasure-missed-dropped-records.md)
 - [Once its witnesses had been slow, a site told quick members too late](quick-members-were-told-too-late.md)
@@ -392,6 +394,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [One question of many filtered aggregates took a peer past its memory](filtered-aggregates-escaped-the-memory-limit.md)
 - [Imports' batches that waited for the store ended the peer](waiting-imports-ended-the-peer.md)
 - [A reload just after a start ended the peer](early-reload-ended-the-peer.md)
 - [One grouping with many measures ended every site](wide-grouping-ended-every-site.md)
@@ -520,6 +523,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [The latest 10,000 rows could not be had once the logs were compacted](sort-of-segments-ran-out-of-memory.md)
 - [A tick that stayed refused held up a standing question's other ticks](refused-tick-held-up-the-others.md)
 - [A new line with its file's date was held as erased](line-with-its-files-date-was-held-as-erased.md)
 - [A late record was missed if its ticks were a question's first, and had been refused](late-record-of-refused-first-ticks-was-missed.md)
