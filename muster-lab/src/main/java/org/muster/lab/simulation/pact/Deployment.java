@@ -28,8 +28,8 @@ public final class Deployment {
   private static final double DRIFT_SPREAD = 0.1;
   private static final double DRIFT_GAP_MILLIS = 5_000;
 
-  private static final double FREEZE_GAP_MILLIS = 60_000;
-  private static final double MEAN_FREEZE_MILLIS = 250;
+  private static final double FREEZE_GAP_MILLIS = 36_000;
+  private static final double MEAN_FREEZE_MILLIS = 280;
 
   /** The operating system, and the benchmark's own agent. */
   private static final double HOST_CORES = 0.45;

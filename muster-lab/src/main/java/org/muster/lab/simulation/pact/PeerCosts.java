@@ -40,7 +40,7 @@ public record PeerCosts(double factor, int members) {
   private static final double SERVING = 48;
 
   /** A table is measured on warm caches with all code optimised, and a peer has neither. */
-  private static final double ENGINE_FACTOR = 2.2;
+  private static final double ENGINE_FACTOR = 2.6;
 
   /** Ingest, compilers, the collector and samples of the logs. */
   private static final double UPKEEP_CORES = 0.022;

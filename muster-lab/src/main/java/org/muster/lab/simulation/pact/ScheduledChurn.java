@@ -45,6 +45,13 @@ public final class ScheduledChurn {
     return true;
   }
 
+  /** Whether the site with this number crashed or left between these two times. */
+  public boolean wasKilled(int site, long from, long until) {
+    return faultsBySite.get(site).stream()
+        .filter(fault -> fault.kind() == Fault.Kind.CRASH || fault.kind() == Fault.Kind.LEAVE)
+        .anyMatch(fault -> from <= fault.startMillis() && fault.startMillis() <= until);
+  }
+
   /** Whether the process of the site with this number was still compiling at that time. */
   public boolean wasStarting(int site, long time) {
     return faultsBySite.get(site).stream()

@@ -65,7 +65,11 @@ final class CriticalPaths {
     }
     long millis = trial.world.now() - question.sentAt();
     long traced = waits.stream().mapToLong(Wait::millis).sum();
-    waits.add(new Wait("waits too short to trace", question.asker(), millis - traced));
+    waits.add(
+        new Wait(
+            "short waits, or a hold that a later question ended",
+            question.asker(),
+            millis - traced));
     paths.add(new Path(question, millis, waits));
   }
 

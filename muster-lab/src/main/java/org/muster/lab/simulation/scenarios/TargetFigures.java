@@ -15,6 +15,7 @@ import org.muster.lab.simulation.pact.ScheduledChurn;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.testkit.questions.QuestionClass;
+import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.SiteLogs;
 
 /**
@@ -22,6 +23,8 @@ import org.muster.testkit.synthetic.SiteLogs;
  * deadline, the rate includes the phase's draining, and health comes from the schedule of faults.
  */
 final class TargetFigures implements Auditor {
+  private static final long CLIENT_TIMEOUT_MILLIS = 25_000;
+
   private final Trial trial;
   private final ScheduledChurn churn;
   private final long from;
@@ -30,6 +33,7 @@ final class TargetFigures implements Auditor {
   private final Multiset<String> misses = TreeMultiset.create();
   private int lastAsked = Integer.MAX_VALUE;
   private int answers;
+  private double rateWhileAsking;
   private long lastReplyAt;
   private long healthySites;
   private long coveredSites;
@@ -47,6 +51,7 @@ final class TargetFigures implements Auditor {
   /** Runs the world until every question has ended whose asking peer is still there. */
   void close() {
     lastAsked = trial.clients.asked();
+    rateWhileAsking = 1e3 * answers / (trial.world.now() - from);
     while (trial.clients.unanswered().anyMatch(this::counts)) {
       trial.world.runFor(100);
     }
@@ -57,8 +62,11 @@ final class TargetFigures implements Auditor {
     if (!counts(question)) {
       return;
     }
-    lastReplyAt = trial.world.now();
-    long wait = lastReplyAt - question.sentAt();
+    long wait =
+        reply instanceof Reply.TimedOut
+            ? CLIENT_TIMEOUT_MILLIS
+            : trial.world.now() - question.sentAt();
+    lastReplyAt = Math.max(lastReplyAt, question.sentAt() + wait);
     if (reply instanceof Reply.Answered(SeenAnswer answer)) {
       answers++;
       countCoverage(question, answer);
@@ -84,12 +92,13 @@ final class TargetFigures implements Auditor {
     int asked = answers + misses.size();
     double seconds = (lastReplyAt - from) / 1e3;
     trial.note(
-        "%s: p50 %.2f s, p99 %.2f s but for the heavy; %.2f answers/s over %.0f s; missed %d of %d (%.1f%%) %s",
+        "%s: p50 %.2f s, p99 %.2f s but for the heavy; %.2f answers/s over %.0f s, and %.2f before the draining; missed %d of %d (%.1f%%) %s",
         phase,
         Tally.quantile(usual, 0.5) / 1e3,
         Tally.quantile(usual, 0.99) / 1e3,
         answers / seconds,
         seconds,
+        rateWhileAsking,
         misses.size(),
         asked,
         100.0 * misses.size() / asked,
@@ -107,11 +116,12 @@ final class TargetFigures implements Auditor {
         100.0 * coveredSites / healthySites, 100 * coveredRows / healthyRows);
   }
 
-  /** A client whose own peer fails asks another, and that is a new question. */
+  /** A client whose own peer dies notices that at once, and asks another. A stall is a miss. */
   private boolean counts(AskedQuestion question) {
     return question.number() > askedBefore
         && question.number() <= lastAsked
-        && question.asker().running().wasGood(question.sentAt(), trial.world.now());
+        && !churn.wasKilled(
+            LogDesign.siteNumber(question.asker().name()), question.sentAt(), trial.world.now());
   }
 
   private void countCoverage(AskedQuestion question, SeenAnswer answer) {
