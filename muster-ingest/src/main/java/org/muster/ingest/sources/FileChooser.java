@@ -157,7 +157,8 @@ record FileChooser(
         rotated.isEmpty()
             && Rotations.startingWith(last.getFile(), rotations.unfollowed(left.paths().stream()))
                 .isEmpty();
-    if ((hasDroppedOut || lacksProof) && straysStartingWith(last.getFile()).isEmpty()) {
+    if ((hasDroppedOut || lacksProof)
+        && rotations.straysStartingWith(last.getFile(), history.stray()).isEmpty()) {
       if (!others.haveTakenOver(last.getFile(), latest(), opener)) {
         losses.accept(hasDroppedOut && history.hasHadRotations() ? Loss.GONE : Loss.UNWATCHED);
         history.watch(next.get().fingerprint());
@@ -350,20 +351,11 @@ record FileChooser(
     Fingerprint its = file.start().fingerprint();
     return isNew(file)
         && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
-            || !rotations.straysStartingWith(its).isEmpty());
+            || !rotations.straysStartingWith(its, Optional.empty()).isEmpty());
   }
 
   private List<Rotated> nearby() {
     return rotations.withStray(rotations.nearby(), history.stray());
-  }
-
-  private List<Rotated> strays() {
-    return rotations.withStray(rotations.strays(), history.stray());
-  }
-
-  List<Rotated> straysStartingWith(Fingerprint wanted) {
-    List<Rotated> found = Rotations.startingWith(wanted, nearby());
-    return found.isEmpty() ? Rotations.startingWith(wanted, strays()) : found;
   }
 
   /**
@@ -586,7 +578,7 @@ record FileChooser(
       }
     }
     if (copies.isEmpty()) {
-      copies = straysStartingWith(wanted);
+      copies = rotations.straysStartingWith(wanted, history.stray());
       if (haveSuccessors(copies)) {
         losses.accept(Loss.STRAYED);
       }
@@ -598,7 +590,7 @@ record FileChooser(
   boolean haveSuccessors(List<Rotated> strays) throws IOException {
     for (Rotated stray : strays) {
       List<Rotated> unread =
-          (rotations.isInOwnFolder(stray) ? strays() : nearby())
+          (rotations.isInOwnFolder(stray) ? rotations.strays() : nearby())
               .stream().filter(file -> history.logsOf(file.start()).isEmpty()).toList();
       if (rotations.hasSuccessors(stray, unread, opener)
           || (wasAway && rotations.hasLaterFolder(stray, unread))) {

@@ -55,9 +55,6 @@ final class FileFollower implements Closeable {
   /** Writers that buffer pause in the middle of lines, so a last line waits so many quiet times. */
   private static final int QUIET_TIMES_OF_A_LAST_LINE = 5;
 
-  /** A file that is renamed out of its pattern is read on until it has rested for so many. */
-  private static final int QUIET_TIMES_OF_A_STRAY = 1_800;
-
   /** Within so many, no file is made, written and taken away. */
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
 
@@ -397,7 +394,7 @@ final class FileFollower implements Closeable {
    */
   private void watchDeletedFiles() throws IOException {
     if (hasLostAWriter()) {
-      if (!hasLiveLines() && !(isOfPattern && Files.notExists(live))) {
+      if (!hasLiveLines() && !hasEnded()) {
         return;
       }
       history.noteWriterOfDeleted(false);
@@ -553,7 +550,7 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     if (!movedTo.equals(last)
         && !LeftFiles.isDeleted(movedTo)
-        && rotations.straysStartingWith(own).isEmpty()) {
+        && rotations.straysStartingWith(own, Optional.empty()).isEmpty()) {
       history.noteStray(movedTo);
     }
     return movedTo;
@@ -692,7 +689,8 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = Rotations.startingWith(own, rotated);
-    List<Rotated> strays = copies.isEmpty() ? chooser(_ -> {}).straysStartingWith(own) : List.of();
+    List<Rotated> strays =
+        copies.isEmpty() ? rotations.straysStartingWith(own, history.stray()) : List.of();
     boolean isTakenOver =
         copies.isEmpty() && strays.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
     if (!isTakenOver) {
@@ -745,7 +743,7 @@ final class FileFollower implements Closeable {
     boolean quiet = nanos.getAsLong() - busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
     boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
-    return (quiet || old) && (hasLaterLines(log) || hasEnded(log));
+    return (quiet || old) && (hasLaterLines(log) || hasEnded());
   }
 
   private boolean hasLaterLines(OpenLog log) throws IOException {
@@ -757,14 +755,8 @@ final class FileFollower implements Closeable {
   }
 
   /** One of a pattern's names may never get another file. */
-  private boolean hasEnded(OpenLog log) throws IOException {
-    Fingerprint own = log.start().fingerprint();
-    return isOfPattern
-        && Files.notExists(live)
-        && (log.isCompressed()
-            || nanos.getAsLong() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
-            || !Rotations.startingWith(own, rotations.list()).isEmpty()
-            || rotations.straysStartingWith(own).isEmpty());
+  private boolean hasEnded() {
+    return isOfPattern && Files.notExists(live);
   }
 
   /** Files that begin alike, as after a hole of zeros, are told apart by their times. */

@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -85,7 +87,7 @@ final class FolderCache {
       entries.forEach(file -> listing.byName.put(Rotations.nameOf(file), file.normalize()));
       long seen = last != null && last.stamp.equals(stamp) ? last.seenNanos : now;
       boolean hasFineTimes =
-          stamp.get("ctime") instanceof FileTime time && time.toInstant().getNano() != 0;
+          stamp.get("ctime") instanceof FileTime time && time.to(NANOSECONDS) % 1_000_000_000 != 0;
       listings.put(
           folder, new Entry(listing, stamp, seen, hasFineTimes && now - seen > TICK.toNanos()));
       return listing;

@@ -190,8 +190,8 @@ final class Rotations {
         .toList();
   }
 
-  List<Rotated> straysStartingWith(Fingerprint wanted) {
-    List<Rotated> found = startingWith(wanted, nearby());
+  List<Rotated> straysStartingWith(Fingerprint wanted, Optional<Path> lastStray) {
+    List<Rotated> found = startingWith(wanted, withStray(nearby(), lastStray));
     return found.isEmpty() ? startingWith(wanted, strays()) : found;
   }
 

@@ -32,6 +32,7 @@ import org.muster.runtime.files.FileDisk;
  * peer stops, crashes and imports. Hours pass between the steps, so that a gap covers only its own.
  */
 @Timeout(120)
+@SuppressWarnings("NullAway.Init") // Each test begins by making its site from its seed.
 class FollowedHistoriesTest {
   private static final int STEPS = 14;
   private static final Duration QUIET_TIME = Duration.ofSeconds(2);

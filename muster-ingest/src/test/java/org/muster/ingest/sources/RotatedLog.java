@@ -15,6 +15,7 @@ import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,8 @@ final class RotatedLog implements Closeable {
   record Rules(Method method, Packing packing, boolean dateext, String olddir, int rotate) {
     static Rules drawn(Random random, String olddir, int rotate) {
       return new Rules(
-          Method.values()[random.nextInt(3)],
-          Packing.values()[random.nextInt(3)],
+          List.of(Method.values()).get(random.nextInt(3)),
+          List.of(Packing.values()).get(random.nextInt(3)),
           random.nextBoolean(),
           olddir,
           rotate);
@@ -80,8 +81,10 @@ final class RotatedLog implements Closeable {
     for (int i = 0; i < count; i++) {
       Instant time = Instant.ofEpochSecond(clock.instant().getEpochSecond());
       int port = ++packets;
-      String line = "%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n";
-      writer.write(line.formatted(time, live.getFileName(), port).getBytes(UTF_8));
+      String line =
+          "%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
+              .formatted(time, live.getFileName(), port);
+      writer.write(line.getBytes(UTF_8));
       IpAddress source = IpAddress.parse("::1");
       IpAddress destination = IpAddress.parse("::2");
       site.happened(
