@@ -249,6 +249,7 @@ public final class Importer implements RecordSink {
               .clone()
               .setLog(UUID.randomUUID().getLeastSignificantBits())
               .setCaptures(runs)
+              .setMayBeRedated(reader.mayBeRedated())
               .build());
     }
     // A file that gives no row has not been imported, as its operator is told. A list's bad

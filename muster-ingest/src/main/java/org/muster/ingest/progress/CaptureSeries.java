@@ -27,10 +27,18 @@ final class CaptureSeries {
 
   private CaptureSeries() {}
 
-  static void add(CaptureRuns files, Offer offer, Transaction transaction)
+  static void add(ImportedRecords request, Transaction transaction)
       throws SQLException, StoreException {
+    CaptureRuns files = request.captures();
+    Offer offer = request.offer();
     String name = "captures " + Long.toHexString(files.getExporter() ^ offer.scope());
     List<CaptureRun> before = parse(transaction.position(name));
+    // Raw sFlow is dated by its file, so a copy is known only by its numbers.
+    if (request.mayBeRedated()
+        && files.getRunsList().stream()
+            .allMatch(file -> before.stream().anyMatch(run -> hasNumbersOf(run, file)))) {
+      return;
+    }
     List<CaptureRun> after =
         joined(Stream.concat(before.stream(), files.getRunsList().stream()).toList());
     List<Gap> holes = holesIn(after);
@@ -84,6 +92,10 @@ final class CaptureSeries {
         : later.getFirstMillis() < earlier.getLastMillis()
             || step <= earlier.getLastCount()
             || step == later.getFirstCount();
+  }
+
+  private static boolean hasNumbersOf(CaptureRun run, CaptureRun part) {
+    return part.getFirst() - run.getFirst() >= 0 && run.getLast() - part.getLast() >= 0;
   }
 
   private static boolean endsLater(CaptureRun one, CaptureRun other) {

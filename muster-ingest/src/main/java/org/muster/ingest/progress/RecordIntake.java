@@ -101,7 +101,7 @@ public final class RecordIntake {
     if (!request.gaps().isEmpty()) {
       transaction.appendNewGaps(request.gaps(), request.offer().origin());
     } else if (request.captures().getRunsCount() > 0) {
-      CaptureSeries.add(request.captures(), request.offer(), transaction);
+      CaptureSeries.add(request, transaction);
     } else if (request.sampledExporter() != null) {
       transaction.append(
           LogBatch.of(Table.FLOWS, List.of())
