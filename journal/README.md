@@ -180,6 +180,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [two-colluding-members.md](two-colluding-members.md): what two colluding members can take
 - [repeating-an-instant.md](repeating-an-instant.md): a question that repeats an earlier instant reads no later record
 - [follow-ups-keep-to-the-form.md](follow-ups-keep-to-the-form.md): the console's follow-ups, saved scopes and sign-outs
+- [shared-listings.md](shared-listings.md): a pattern's logs share one listing
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
