@@ -14,6 +14,10 @@ class Steps:
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect("who checks", asker not in checkers and checkers <= self.addressed(query), query, f"its checkers are {sorted(checkers)}")
 
+    def nobody_accused(self):
+        for event in self.events["final status"]:
+            self.expect("nobody accused", all(problem["code"] != "step_falsified" for problem in event["health"] or ()), event, f"it reports {event['health']}")
+
     def checkers_audited(self):
         """A holder logs each checker before it shows it any rows."""
         logs = {event["site"]: event["forwarded"] for event in self.events["audit log"]}
