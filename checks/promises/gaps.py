@@ -1,4 +1,5 @@
 """The judge's part for gaps, by docs/ingest.md and docs/fault-model.md: each needs its cause in the record, and some causes must leave one."""
+
 from itertools import pairwise
 from math import inf
 
@@ -23,18 +24,34 @@ class Gaps:
     def reads(self, query, entry, time):
         """Whether the question is a census that would count the site's records of that time."""
         start, end = window(query)
-        return query["name"] in ("census", "whole census") and max(start, millis(entry["retained_from"] or "1970-01-01")) + SLACK <= time < end - SLACK
+        return (
+            query["name"] in ("census", "whole census")
+            and max(start, millis(entry["retained_from"] or "1970-01-01")) + SLACK <= time < end - SLACK
+        )
 
     def gaps(self, query, entry, era):
         site, gaps = entry["site"], entry.get("gaps", ())
         if gaps:
             bad = sum(bool(step.get("bad")) and step["at"] < query["replied"] for step in self.by_site["batch", site])
             most = {"held": entry.get("held_records", 0), "malformed": bad}
-            counted = all(sum(gap.get("records", 1) for gap in gaps if gap["cause"] == cause) <= limit for cause, limit in most.items())
-            self.expect("gaps", warnings(query["reply"], "gaps") and counted, query, f"{entry} counts too many records, or there is no warning")
+            counted = all(
+                sum(gap.get("records", 1) for gap in gaps if gap["cause"] == cause) <= limit
+                for cause, limit in most.items()
+            )
+            self.expect(
+                "gaps",
+                warnings(query["reply"], "gaps") and counted,
+                query,
+                f"{entry} counts too many records, or there is no warning",
+            )
             for gap in (gap for gap in gaps if gap["cause"] not in most):
                 self.notes[f"gaps of the cause {gap['cause']}"] += 1
-                self.expect("no needless gap", self.caused(query, site, gap), query, f"nothing that {site} met is a cause of {gap}")
+                self.expect(
+                    "no needless gap",
+                    self.caused(query, site, gap),
+                    query,
+                    f"nothing that {site} met is a cause of {gap}",
+                )
         if query["name"] in ("census", "whole census"):
             self.owed_for_stops(query, entry, era)
             self.owed_for_silence(query, entry)
@@ -54,25 +71,47 @@ class Gaps:
                 reboots = [event["at"] for event in earlier("stop") + earlier("disk lost") if event["reboot"]]
                 if self.has(site, "wrong clock"):
                     return reboots or earlier("clock")
-                back = min([each["at"] for each in earlier("status") if each["ready"] and each["sent"] > max(reboots, default=inf)], default=now)
+                back = min(
+                    [
+                        each["at"]
+                        for each in earlier("status")
+                        if each["ready"] and each["sent"] > max(reboots, default=inf)
+                    ],
+                    default=now,
+                )
                 return reboots and millis(gap["to"]) <= self.wall(back) + SLACK
             case "not_listening":
                 return self.has(site, "listens") and earlier("stop")
             case "not_stored":
-                behind = self.harmed(site, query["sent"] - 30, now) or self.stopped(site, query["sent"] - 30, now) or self.busy(query["sent"] - 5, now)
+                behind = (
+                    self.harmed(site, query["sent"] - 30, now)
+                    or self.stopped(site, query["sent"] - 30, now)
+                    or self.busy(query["sent"] - 5, now)
+                )
                 return self.has(site, "listens", "follows") and behind
             case "silent_sender":
                 return self.was_silent(site, now)
             case "unwatched" | "missed_file":
                 # The file is empty only just after a rotation.
-                met = [each for each in earlier("rotating") if self.harmed(site, each["at"] - 2, each["at"] + 2) or self.stopped(site, each["at"] - 2, each["at"] + 2)]
+                met = [
+                    each
+                    for each in earlier("rotating")
+                    if self.harmed(site, each["at"] - 2, each["at"] + 2)
+                    or self.stopped(site, each["at"] - 2, each["at"] + 2)
+                ]
                 return met or gap["cause"] == "unwatched" and any(each["truncates"] for each in earlier("rotating"))
         return False
 
     def shipped(self, site, silent):
         """The acknowledged first sendings of one of the site's two shippers."""
-        return [each for each in self.by_site["operation", site] if each["status"] == 200 and not each["replayed"]
-                and self.batches[each["number"]]["kind"] == "shipment" and (self.batches[each["number"]]["sender"] == "silent") == silent]
+        return [
+            each
+            for each in self.by_site["operation", site]
+            if each["status"] == 200
+            and not each["replayed"]
+            and self.batches[each["number"]]["kind"] == "shipment"
+            and (self.batches[each["number"]]["sender"] == "silent") == silent
+        ]
 
     def was_silent(self, site, now):
         """A shipper is not missed before it has sent five times, nor within a minute. A lost disk forgets what it last sent."""
@@ -90,7 +129,13 @@ class Gaps:
             down, said = self.wall(stop["at"]), f"{site} went down at {stop['at']:.0f} s, and shows {entry.get('gaps')}"
             if self.has(site, "listens") and window(query)[0] <= down < window(query)[1]:
                 self.expect("gaps", spans(entry, "not_listening", down, down), query, said)
-            if stop["reboot"] and settled < stop["at"] and not checking and not self.has(site, "wrong clock") and self.reads(query, entry, down):
+            if (
+                stop["reboot"]
+                and settled < stop["at"]
+                and not checking
+                and not self.has(site, "wrong clock")
+                and self.reads(query, entry, down)
+            ):
                 since = max(down - HOUR, millis(entry["retained_from"] or "1970-01-01"))
                 self.expect("gap for a reboot", spans(entry, "rebooted", since + SLACK, down - SLACK), query, said)
 
@@ -98,27 +143,63 @@ class Gaps:
         """A site that cannot know that it was set back is counted, but only with a gap."""
         lost = self.wall(era.loss["copied"][1])
         if self.reads(query, entry, lost):
-            self.expect("gap for an image", spans(entry, "rebooted", lost, self.wall(era.start) - SLACK), query,
-                        f"{entry} lacks {era.lost_noted} noted batches since its machine was set back")
+            self.expect(
+                "gap for an image",
+                spans(entry, "rebooted", lost, self.wall(era.start) - SLACK),
+                query,
+                f"{entry} lacks {era.lost_noted} noted batches since its machine was set back",
+            )
 
     def owed_for_silence(self, query, entry):
         if sendings := self.shipped(entry["site"], silent=True):
             longest = max(later["replied"] - each["sent"] for each, later in pairwise(sendings))
             last = sendings[-1]["replied"]
             if query["sent"] > last + max(LEAST_SILENCE, 3 * longest) + 5 and self.reads(query, entry, self.wall(last)):
-                self.expect("gap for a silence", spans(entry, "silent_sender", self.wall(last) + SLACK, self.wall(query["sent"]) - 5000), query,
-                            f"a shipper of {entry['site']} has been silent since {last:.0f} s, and it shows {entry.get('gaps')}")
+                self.expect(
+                    "gap for a silence",
+                    spans(entry, "silent_sender", self.wall(last) + SLACK, self.wall(query["sent"]) - 5000),
+                    query,
+                    f"a shipper of {entry['site']} has been silent since {last:.0f} s, and it shows {entry.get('gaps')}",
+                )
 
     def owed_for_truncation(self, query, entry, era):
         """The gap is owed once lines from after the rotation are stored. It goes if its batch is withdrawn."""
         site = entry["site"]
-        for rotation in (each for each in self.by_site["rotating", site] if each["truncates"] and era.start < each["at"] < query["sent"]):
-            later = {part["number"] for each in self.by_site["appended", site] if each["at"] > rotation["at"] for part in each["parts"]}
-            chain = [self.batches.get(number, {}) for number in era.chain[:entry["sequence"]]]
-            followed = {sequence: step for sequence, step in enumerate(chain, 1) if step.get("kind") == "followed" and step["at"] > rotation["at"] - 1}
-            first = next((sequence for sequence, step in followed.items() if any(part["number"] in later for part in step["parts"])), None)
-            withdrawn = {target for content in era.contents[:entry["sequence"] + 1] for target in content.targets}
-            if first and not any(sequence <= first + 1 for sequence in withdrawn & set(followed)) and self.reads(query, entry, self.wall(rotation["at"])):
+        for rotation in (
+            each
+            for each in self.by_site["rotating", site]
+            if each["truncates"] and era.start < each["at"] < query["sent"]
+        ):
+            later = {
+                part["number"]
+                for each in self.by_site["appended", site]
+                if each["at"] > rotation["at"]
+                for part in each["parts"]
+            }
+            chain = [self.batches.get(number, {}) for number in era.chain[: entry["sequence"]]]
+            followed = {
+                sequence: step
+                for sequence, step in enumerate(chain, 1)
+                if step.get("kind") == "followed" and step["at"] > rotation["at"] - 1
+            }
+            first = next(
+                (
+                    sequence
+                    for sequence, step in followed.items()
+                    if any(part["number"] in later for part in step["parts"])
+                ),
+                None,
+            )
+            withdrawn = {target for content in era.contents[: entry["sequence"] + 1] for target in content.targets}
+            if (
+                first
+                and not any(sequence <= first + 1 for sequence in withdrawn & set(followed))
+                and self.reads(query, entry, self.wall(rotation["at"]))
+            ):
                 time = self.wall(rotation["at"])
-                self.expect("gap for a truncation", spans(entry, "unwatched", time + SLACK, time - SLACK), query,
-                            f"{site}'s log was truncated at {rotation['at']:.0f} s, and it shows {entry.get('gaps')}")
+                self.expect(
+                    "gap for a truncation",
+                    spans(entry, "unwatched", time + SLACK, time - SLACK),
+                    query,
+                    f"{site}'s log was truncated at {rotation['at']:.0f} s, and it shows {entry.get('gaps')}",
+                )

@@ -7,16 +7,35 @@ class Steps:
         covered, said = {each["site"] for each in answer["manifest"]["covered"]}, answer.get("checked")
         steps = [(holder, checkers) for holder, checkers in answer["checkers"] if covered != {holder}]
         confirmed = sum(bool(set(checkers) - {holder}) for holder, checkers in steps)
-        self.expect("checked counts", said == {"steps": confirmed, "of": len(steps)} and (steps or len(covered) == 1), query,
-                    f"it says {said}, and others have signed {confirmed} of its {len(steps)} steps")
+        self.expect(
+            "checked counts",
+            said == {"steps": confirmed, "of": len(steps)} and (steps or len(covered) == 1),
+            query,
+            f"it says {said}, and others have signed {confirmed} of its {len(steps)} steps",
+        )
         exempt = len(covered) == 2 and asker in covered and "checks" not in query["body"]
-        self.expect("all checked", confirmed == len(steps) or exempt, query, f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}")
+        self.expect(
+            "all checked",
+            confirmed == len(steps) or exempt,
+            query,
+            f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
+        )
         checkers = {checker for _, checkers in steps for checker in checkers}
-        self.expect("who checks", asker not in checkers and checkers <= self.addressed(query), query, f"its checkers are {sorted(checkers)}")
+        self.expect(
+            "who checks",
+            asker not in checkers and checkers <= self.addressed(query),
+            query,
+            f"its checkers are {sorted(checkers)}",
+        )
 
     def nobody_accused(self):
         for event in self.events["final status"]:
-            self.expect("nobody accused", all(problem["code"] != "step_falsified" for problem in event["health"] or ()), event, f"it reports {event['health']}")
+            self.expect(
+                "nobody accused",
+                all(problem["code"] != "step_falsified" for problem in event["health"] or ()),
+                event,
+                f"it reports {event['health']}",
+            )
 
     def checkers_audited(self):
         """A holder logs each checker before it shows it any rows."""
@@ -25,4 +44,9 @@ class Steps:
             for holder, checkers in query["reply"]["checkers"]:
                 if checkers and holder in logs and self.eras[holder][-1].start < query["sent"]:
                     unnamed = set(checkers) - {holder, *logs[holder].get(query["reply"]["query"], ())}
-                    self.expect("checkers audited", not unnamed, query, f"{holder}'s audit log does not name its checkers {sorted(unnamed)}")
+                    self.expect(
+                        "checkers audited",
+                        not unnamed,
+                        query,
+                        f"{holder}'s audit log does not name its checkers {sorted(unnamed)}",
+                    )
