@@ -1,4 +1,6 @@
-"""The judge's part for gaps, by docs/ingest.md and docs/fault-model.md: each needs its cause in the record, and some causes must leave one."""
+"""The judge's part for gaps, by docs/ingest.md and docs/fault-model.md: each needs its cause in the record, and some
+causes must leave one.
+"""
 
 from itertools import pairwise
 from math import inf
@@ -114,7 +116,9 @@ class Gaps:
         ]
 
     def was_silent(self, site, now):
-        """A shipper is not missed before it has sent five times, nor within a minute. A lost disk forgets what it last sent."""
+        """A shipper is not missed before it has sent five times, nor within a minute.
+        A lost disk forgets what it last sent.
+        """
         for silent in (False, True):
             sendings = [each for each in self.shipped(site, silent) if each["replied"] < now]
             pauses = [later["replied"] - each["sent"] for each, later in pairwise([*sendings, {"replied": now}])]
@@ -159,7 +163,8 @@ class Gaps:
                     "gap for a silence",
                     spans(entry, "silent_sender", self.wall(last) + SLACK, self.wall(query["sent"]) - 5000),
                     query,
-                    f"a shipper of {entry['site']} has been silent since {last:.0f} s, and it shows {entry.get('gaps')}",
+                    f"a shipper of {entry['site']} has been silent since {last:.0f} s, "
+                    f"and it shows {entry.get('gaps')}",
                 )
 
     def owed_for_truncation(self, query, entry, era):
