@@ -90,18 +90,8 @@ final class Contributions {
         return absent(MissingSite.Reason.STALE);
       }
       CoveredSite covered = describe(snapshot, query);
-      if (!query.getFullManifest()) {
-        // That asker cannot show gaps, so its answer would look complete.
-        if (covered.getGapsCount() > 0) {
-          return absent(MissingSite.Reason.OUTDATED);
-        }
-        covered = snapshot.covered();
-      } else if (query.getEarlierTickMillis() != 0) {
-        covered =
-            covered.toBuilder()
-                .setTellsLateRecords(true)
-                .addAllLateRecords(lateRecords.of(snapshot, query))
-                .build();
+      if (query.getEarlierTickMillis() != 0) {
+        covered = covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
       }
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);

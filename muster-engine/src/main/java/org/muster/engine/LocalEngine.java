@@ -33,6 +33,7 @@ import org.muster.engine.physical.QueryLists;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
+import org.muster.engine.rows.packing.RowDigests;
 import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.engine.run.Computation;
 import org.muster.store.SiteStore;
@@ -164,6 +165,12 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
     Cancellable work = start.apply(rows::complete);
     var _ = rows.whenComplete((_, _) -> loop.execute(work::cancel));
     return rows;
+  }
+
+  @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    return queue(query, _ -> RowDigests.areEqual(query.getPlan(), blocks, others), done);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.identity.Notary;
 import org.muster.core.memory.HeapUse;
+import org.muster.core.query.Dispute;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SiteRecords;
@@ -261,6 +262,11 @@ public final class ProtocolStack {
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(ReceiptLog log) {
     dataflow.keepReceiptsWith(log);
+  }
+
+  /** See {@link Dataflow#keepDisputesWith}. */
+  public void keepDisputesWith(Consumer<Dispute> keeper) {
+    dataflow.keepDisputesWith(keeper);
   }
 
   /** See {@link Answers#prepareFor}. */

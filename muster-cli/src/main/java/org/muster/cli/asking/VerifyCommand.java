@@ -42,6 +42,7 @@ import org.muster.core.roster.Charter;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.verification.Evidence;
 import org.muster.peer.verification.Verifier;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.verification.ManifestRules;
@@ -71,6 +72,12 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Option(names = "--file", description = "The answer, saved with `muster fetch --format json`.")
   private @Nullable Path file;
+
+  @Option(
+      names = "--evidence",
+      description =
+          "Check a file from a peer's folder `disputes` instead, and name the member at fault.")
+  private @Nullable Path evidenceFile;
 
   @Option(names = "--keys", description = "The sites' keys, saved with --save-keys.")
   private @Nullable Path keysFile;
@@ -119,6 +126,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (evidenceFile != null) {
+      return verifyEvidence(Evidence.parse(TextInput.read(evidenceFile)));
+    }
     ByteString text = ByteString.copyFromUtf8(text().stripTrailing());
     JsonNode roster = roster();
     Map<String, ByteString> keys = keys(roster);
@@ -169,6 +179,15 @@ public final class VerifyCommand implements Callable<Integer> {
         manifest.getSealsList().stream().map(Attestation::getSite).distinct().count(),
         manifest.getCoveredCount(),
         manifest.getStepsCount());
+    out.println(
+        verifier
+            .answer()
+            .checked()
+            .map(
+                checked ->
+                    "Other members did %d of %d steps again, and confirmed them."
+                        .formatted(checked.steps(), checked.of()))
+            .orElse("It is from a release that did not have other members check its steps."));
     for (Answer.Warning warning : Answer.parse(text.toStringUtf8()).warnings()) {
       out.println(TextTable.harmless("Warning: " + warning.message()));
     }
@@ -177,6 +196,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 Stream.of(manifest.getRoot()),
                 manifest.getSealsList().stream(),
                 manifest.getStepsList().stream())
+            .flatMap(signer -> Stream.concat(Stream.of(signer), signer.getChecksList().stream()))
             .filter(signer -> !signer.getPublicKey().equals(keys.get(signer.getSite())))
             .map(Attestation::getSite)
             .distinct()
@@ -213,6 +233,28 @@ public final class VerifyCommand implements Callable<Integer> {
       int receipts = verifier.receiptsHeldBy(site.site(), AuditFiles.under(site.stateDir()));
       out.printf("%s holds the signatures of %d sites that it sealed.%n", site.site(), receipts);
     }
+    return ExitCode.OK;
+  }
+
+  private int verifyEvidence(Evidence evidence) throws IOException {
+    JsonNode roster = roster();
+    SetMultimap<String, ByteString> accepted = HashMultimap.create(Multimaps.forMap(keys(roster)));
+    addFormerKeys(roster, accepted);
+    PrintWriter err = spec.commandLine().getErr();
+    if (!evidence.isGenuine(accepted)) {
+      err.println(
+          "The evidence has a signature that is false, or whose key is not known as its signer's.");
+      return ExitCode.SOFTWARE;
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(TextTable.harmless(evidence.describe()));
+    if (evidence.culprits().isEmpty()) {
+      err.println("The signatures are true, but no majority settles who is at fault.");
+      return ExitCode.SOFTWARE;
+    }
+    out.println(
+        TextTable.harmless(
+            "The signatures are true. At fault: " + String.join(", ", evidence.culprits()) + "."));
     return ExitCode.OK;
   }
 

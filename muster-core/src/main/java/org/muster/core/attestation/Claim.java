@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.Signatures;
+import org.muster.core.query.Attestation;
 import org.muster.core.query.AttestationOrBuilder;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Finding;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Receipt;
@@ -56,7 +58,7 @@ public record Claim(String purpose, ByteString digest) {
       return new Claim("seal", hasher.finish());
     }
     put(hasher, seal.getOutputs());
-    return new Claim("seal with outputs", hasher.finish());
+    return withBasis("seal with outputs", hasher, seal);
   }
 
   /** "I ran this partition of this stage, from these inputs to these outputs." */
@@ -64,7 +66,31 @@ public record Claim(String purpose, ByteString digest) {
     FieldHasher hasher = about(subject).putInt(step.getStage()).putInt(step.getPartition());
     put(hasher, step.getInputs());
     put(hasher, step.getOutputs());
-    return new Claim("step", hasher.finish());
+    return withBasis("step", hasher, step);
+  }
+
+  /** The claim of a seal or of a step, whichever this is. Only a seal covers sites. */
+  public static Claim ofEither(Subject subject, List<CoveredSite> covered, Attestation step) {
+    return step.getEvidence().isEmpty() ? ofStep(subject, step) : ofSeal(subject, covered, step);
+  }
+
+  /** "I did again the step that this holder has claimed, and found this." */
+  public static Claim ofCheck(String holder, Claim step, Finding finding) {
+    FieldHasher hasher = FieldHasher.start();
+    put(hasher, holder);
+    put(hasher, step.purpose());
+    put(hasher, step.digest());
+    put(hasher, finding.name());
+    return new Claim("check", hasher.finish());
+  }
+
+  /** Answers from before release 0.4.0 have no basis, and must still verify. */
+  private static Claim withBasis(String purpose, FieldHasher hasher, AttestationOrBuilder step) {
+    if (step.getBasis().isEmpty()) {
+      return new Claim(purpose, hasher.finish());
+    }
+    put(hasher, step.getBasis());
+    return new Claim(purpose + " and basis", hasher.finish());
   }
 
   /** Returns the root's claim that these rows are the answer over this manifest. */

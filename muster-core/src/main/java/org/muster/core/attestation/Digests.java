@@ -4,6 +4,9 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.muster.core.query.Layout;
 
 /**
  * The digests that link one step of a query to the next.
@@ -11,7 +14,10 @@ import java.math.BigInteger;
  * <p>A step signs the sum of the digests of the blocks that it read, and the sum for those that it
  * wrote. Each block is written once and read once, so over a whole answer the two totals are equal.
  * That lets a reader follow the chain from 32 bytes a step, where lists would take kilobytes. The
- * sums show whose signed statements disagree. They do not show that a step computed correctly.
+ * sums show whose signed statements disagree.
+ *
+ * <p>A forger can find other blocks with the same sum. So a step also signs its <em>basis</em>,
+ * which is a hash of the lists themselves, and that is what its checker and the asking peer go by.
  */
 public final class Digests {
   public static final int BYTES = 16;
@@ -25,10 +31,32 @@ public final class Digests {
         hasher.putBytes(rowsDigest.toByteArray()).hash().asBytes(), 0, BYTES);
   }
 
+  /** Of a producer's blocks for partitions 0, 1 and so on, given the digests of their rows. */
+  public static List<ByteString> ofBlocks(long name, List<ByteString> rowsDigests) {
+    return IntStream.range(0, rowsDigests.size())
+        .mapToObj(partition -> ofBlock(name, partition, rowsDigests.get(partition)))
+        .toList();
+  }
+
   /** Of an answer's rows, which are the last step's only output. */
   public static ByteString ofResult(ByteString rows) {
     Hasher hasher = Hashing.sha256().newHasher();
     rows.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+    return ByteString.copyFrom(hasher.hash().asBytes(), 0, BYTES);
+  }
+
+  /**
+   * Of all that decides a step's result, and of that result: the layout and the blocks' digests.
+   */
+  public static ByteString ofBasis(
+      Layout layout, List<ByteString> inputs, List<ByteString> outputs) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    hasher.putInt(layout.getPartitions()).putInt(layout.getHotKeysCount());
+    layout.getHotKeysList().forEach(key -> hasher.putInt(key.getExchange()).putLong(key.getHash()));
+    for (List<ByteString> digests : List.of(inputs, outputs)) {
+      hasher.putInt(digests.size());
+      digests.forEach(digest -> hasher.putInt(digest.size()).putBytes(digest.toByteArray()));
+    }
     return ByteString.copyFrom(hasher.hash().asBytes(), 0, BYTES);
   }
 

@@ -30,6 +30,9 @@ public interface Engine {
   /** The engine leaves no more than this of one step's result on the heap, and spills the rest. */
   int MOST_UNSPILLED_BYTES = 8 << 20;
 
+  /** A stage with more input rows may be run in slices, each like a partition of its own. */
+  int MOST_UNSLICED_ROWS = 100_000;
+
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
 
@@ -77,4 +80,11 @@ public interface Engine {
 
   /** Runs the last stage, and gives the answer's rows as a JSON array of arrays. */
   Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done);
+
+  /**
+   * Whether each block of one list has the same rows as the block at its place in the other, in any
+   * order and however they are packed. The blocks may come from a hostile member.
+   */
+  Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done);
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.muster.core.execution.Engine;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Stage;
 import org.muster.engine.physical.PhysicalPlan;
@@ -33,7 +34,7 @@ import org.muster.engine.run.AfterExchange.Received;
  */
 final class SlicedStage {
   /** With fewer, starting the operators anew for each slice begins to show. */
-  private static final int ROWS_IN_A_SLICE = 100_000;
+  private static final int ROWS_IN_A_SLICE = Engine.MOST_UNSLICED_ROWS;
 
   /** Each slice reads all the broadcast rows, so it should have so many times more of its own. */
   private static final int ROWS_PER_BROADCAST_ROW = 4;

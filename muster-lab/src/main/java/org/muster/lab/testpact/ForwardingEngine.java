@@ -57,6 +57,12 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    return engine.haveSameRows(query, blocks, others, done);
+  }
+
+  @Override
   public PlanVersion planVersion() {
     return engine.planVersion();
   }

@@ -211,6 +211,12 @@ public final class TamperedPact {
     }
 
     @Override
+    public Cancellable haveSameRows(
+        Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+      return give(blocks.equals(others), done);
+    }
+
+    @Override
     public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
       return give(rows, done);
     }

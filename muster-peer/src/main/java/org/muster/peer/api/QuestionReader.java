@@ -38,6 +38,7 @@ public final class QuestionReader {
           "until_as_of",
           "require_sites",
           "max_lag_ms",
+          "checks",
           "tables",
           "local",
           "sites",
@@ -167,6 +168,10 @@ public final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
+    if (body.hasNonNull("checks") && !body.path("checks").asText().equals("all")) {
+      throw invalid("checks must be \"all\", or be left out.");
+    }
+    terms.setAllChecked(body.hasNonNull("checks"));
     String sql = body.path("sql").asText();
     Question question =
         new Question(

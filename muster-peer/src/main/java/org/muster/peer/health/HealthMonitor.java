@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
 import org.muster.ingest.sources.SourceStatus;
+import org.muster.peer.verification.DisputeFiles;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
@@ -31,6 +32,8 @@ public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final long GAP_MILLIS = 60_000;
 
+  private record OnDisk(HealthReport.Storage storage, List<String> falsifiers) {}
+
   private final ProtocolStack stack;
   private final Overlay overlay;
   private final NettyLoop loop;
@@ -41,6 +44,7 @@ public final class HealthMonitor {
   private final Supplier<LogUpkeep> upkeep;
   private final Supplier<Duration> longestStuck;
   private final File stateFolder;
+  private final DisputeFiles disputes;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Makes the monitor. Call this before the stack starts. */
@@ -64,6 +68,7 @@ public final class HealthMonitor {
     this.transport = transport;
     this.store = store;
     this.stateFolder = stateFolder.toFile();
+    this.disputes = new DisputeFiles(stateFolder);
   }
 
   /** Starts the regular checks. Call it on the peer's loop. */
@@ -85,17 +90,18 @@ public final class HealthMonitor {
     loop.execute(
         () ->
             loop.offload(
-                this::storage,
-                storage ->
+                () -> new OnDisk(storage(), disputes.recentSuspects()),
+                found ->
                     report.complete(
                         new HealthReport(
                             overlay.self(),
                             standing(),
                             network(),
-                            storage,
-                            stack.answerUsage(storage.freeBytes()),
+                            found.storage(),
+                            stack.answerUsage(found.storage().freeBytes()),
                             longestStuck.get(),
-                            loop.failedCallbacks()))));
+                            loop.failedCallbacks(),
+                            found.falsifiers()))));
     return report;
   }
 

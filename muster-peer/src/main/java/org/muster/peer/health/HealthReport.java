@@ -22,7 +22,8 @@ record HealthReport(
     Storage storage,
     AnswerUsage answers,
     Duration longestStuck,
-    long failedCallbacks) {
+    long failedCallbacks,
+    List<String> falsifiers) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -171,6 +172,13 @@ record HealthReport(
               ("A cancelled job has run on for %s, because of a bug. If it lasts, this peer will"
                       + " end, to be started again. Please report event=job_stuck in its log.")
                   .formatted(roughly(longestStuck))));
+    }
+    if (!falsifiers.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.STEP_FALSIFIED,
+              ("These members have signed false results in the last seven days: %s. No answer has them. Give the files in the state folder's `disputes` to the stewards, who can check them with `muster verify --evidence`, and then delete them.")
+                  .formatted(String.join(", ", falsifiers))));
     }
     addStorageProblems(problems);
     addLimitProblems(problems);

@@ -15,6 +15,7 @@ record Problem(Kind kind, String message) {
     WITHDRAWALS_LOST,
     STORE_DAMAGED,
     WORK_STUCK,
+    STEP_FALSIFIED,
     CLOCK_OFF,
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,

@@ -24,6 +24,7 @@ final class CounterMetrics {
           .put("process_id", "The operating system's number for this process.")
           .put("process_resident_bytes", "The memory that this process occupies.")
           .put("store_memory_bytes", "The memory of the database that holds the logs.")
+          .put("checks_held", "Aggregators and reducers that this peer is checking.")
           .put("widest_fan_in", "The most peers that have sent this one rows for one query.")
           .buildOrThrow();
 
@@ -64,6 +65,11 @@ final class CounterMetrics {
           .put("rounds", "Attempts to compute an answer that this peer started, as a root.")
           .put("seals", "Seals that this peer made, as an aggregator.")
           .put("spilled_bytes", "Other sites' rows that this peer has written to temporary files.")
+          .put("steps_checked", "Other members' steps that this peer has done again, as a checker.")
+          .put(
+              "steps_compared",
+              "Checked steps that gave other bytes here, so their rows were compared.")
+          .put("steps_disputed", "Checked steps that this peer did not confirm.")
           .put("unnoted_batches", "Batches that were acknowledged before a quorum had noted them.")
           .buildOrThrow();
 

@@ -136,13 +136,17 @@ final class PolicyCheck implements SitePolicy.Check {
 
   @Override
   public Optional<SitePolicy.Permit> release(
-      Contribution.Rows rows, ByteString digest, List<String> aggregators) {
+      Contribution.Rows rows,
+      ByteString digest,
+      List<String> aggregators,
+      Map<String, String> checkers) {
     Bundle bundle = rows.getBundle();
     long bytes = bundle.getSerializedSize();
+    ReleasedRows released = new ReleasedRows(site, query, bundle, aggregators, checkers);
     byte[] plan = query.getPlan().toByteArray();
     try {
       Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(bundle);
-      cost.put(Resource.TRANSIT_BYTES, bytes);
+      cost.put(Resource.TRANSIT_BYTES, bytes * released.prepaidReaders());
       // In Base64, three bytes take four.
       cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(plan.length, 3));
       take(cost);
@@ -166,8 +170,7 @@ final class PolicyCheck implements SitePolicy.Check {
             digest.toByteArray(),
             columns,
             plan);
-    ReleasedRows released = new ReleasedRows(site, query, bundle);
-    released.log(release, charged, aggregators);
+    released.log(release, charged);
     return Optional.of(released);
   }
 

@@ -300,7 +300,8 @@ public final class PolicyLedger implements AutoCloseable {
    * Charges and logs a copy of released rows. It tells {@code done} true once the entry is on the
    * disk, or false if the asker's budgets forbid the copy or the log cannot be written.
    */
-  void recordCopy(Query query, Bundle rows, String recipient, Copy copy, Consumer<Boolean> done) {
+  void recordCopy(
+      Query query, Bundle rows, List<String> readers, Copy copy, Consumer<Boolean> done) {
     String asker = query.getAskingSite();
     if (!log.hasRoom() || exceedsShare(asker)) {
       done.accept(false);
@@ -313,7 +314,7 @@ public final class PolicyLedger implements AutoCloseable {
         Disclosure disclosure = new Disclosure(query);
         cost.putAll(
             copy == Copy.SHOWN_TO_ASKER ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
-        cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize());
+        cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize() * readers.size());
       }
       cost = budgets().billFor(asker, query.getPlan(), cost);
     } catch (Declined no) {
@@ -323,14 +324,7 @@ public final class PolicyLedger implements AutoCloseable {
     charge(query, cost);
     AuditEntry copied =
         new AuditEntry(
-            now(),
-            briefly(query),
-            Outcome.COPIED,
-            null,
-            keys(cost),
-            null,
-            List.of(recipient),
-            null);
+            now(), briefly(query), Outcome.COPIED, null, keys(cost), null, readers, null);
     log.add(copied, done);
   }
 

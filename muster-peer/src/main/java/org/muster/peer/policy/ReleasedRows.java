@@ -11,33 +11,48 @@ import org.muster.protocol.dataflow.engine.SitePolicy;
 
 /**
  * Rows whose first copy has been charged. If the entry of their release names its recipient, that
- * copy waits for that entry. Every other copy gets an entry of its own.
+ * copy waits for that entry. Every other copy gets an entry of its own. An aggregator shows its
+ * copy to its checker, so the entry names both, and the asker pays for both.
  */
 final class ReleasedRows implements SitePolicy.Permit {
   private final AuditedPolicy site;
   private final Query query;
   private final Bundle rows;
+  private final Map<String, String> checkers;
+
+  /** The readers of the first copy, if an aggregator waits for it already. */
+  private final List<String> named;
 
   /** Whether the entry of the release reached the disk, once that is known. */
   private Optional<Boolean> isLogged = Optional.empty();
 
   private Consumer<Boolean> firstCopy = _ -> {};
-  private List<String> named = List.of();
   private boolean isPrepaid = true;
 
-  ReleasedRows(AuditedPolicy site, Query query, Bundle rows) {
+  ReleasedRows(
+      AuditedPolicy site,
+      Query query,
+      Bundle rows,
+      List<String> aggregators,
+      Map<String, String> checkers) {
     this.site = site;
     this.query = query;
     this.rows = rows;
+    this.checkers = checkers;
+    this.named =
+        aggregators.stream()
+            .filter(aggregator -> !site.isShownToAsker(query, aggregator))
+            .findFirst()
+            .map(this::readersThrough)
+            .orElse(List.of());
   }
 
-  void log(Release release, Map<Resource, Long> charged, List<String> aggregators) {
-    for (String aggregator : aggregators) {
-      if (!site.isShownToAsker(query, aggregator)) {
-        named = List.of(aggregator);
-        break;
-      }
-    }
+  /** For how many readers the release must pay. */
+  int prepaidReaders() {
+    return named.isEmpty() ? 1 + Math.min(1, checkers.size()) : named.size();
+  }
+
+  void log(Release release, Map<Resource, Long> charged) {
     site.ledger().recordRelease(query, release, charged, named, this::logged);
   }
 
@@ -48,16 +63,22 @@ final class ReleasedRows implements SitePolicy.Permit {
 
   @Override
   public void copyTo(String recipient, Consumer<Boolean> done) {
+    List<String> readers = readersThrough(recipient);
     if (site.isShownToAsker(query, recipient)) {
-      site.ledger().recordCopy(query, rows, recipient, PolicyLedger.Copy.SHOWN_TO_ASKER, done);
+      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.SHOWN_TO_ASKER, done);
     } else if (isPrepaid && named.isEmpty()) {
       isPrepaid = false;
-      site.ledger().recordCopy(query, rows, recipient, PolicyLedger.Copy.PREPAID, done);
-    } else if (isPrepaid && named.contains(recipient)) {
+      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.PREPAID, done);
+    } else if (isPrepaid && named.getFirst().equals(recipient)) {
       isPrepaid = false;
       isLogged.ifPresentOrElse(done, () -> firstCopy = done);
     } else {
-      site.ledger().recordCopy(query, rows, recipient, PolicyLedger.Copy.FURTHER, done);
+      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.FURTHER, done);
     }
+  }
+
+  private List<String> readersThrough(String aggregator) {
+    String checker = checkers.get(aggregator);
+    return checker == null ? List.of(aggregator) : List.of(aggregator, checker);
   }
 }

@@ -38,7 +38,7 @@ public enum Resource {
    * What leaves for aggregators, as it is encoded. Each copy counts. It alone bounds what an asker
    * and an accomplice can collect: see journal/two-colluding-members.md.
    */
-  TRANSIT_BYTES(Rule.TRANSIT_BYTES, 48L << 20, 512L << 20),
+  TRANSIT_BYTES(Rule.TRANSIT_BYTES, 96L << 20, 512L << 20),
 
   /** Milliseconds of one thread. */
   WORK_MILLIS(Rule.WORK_MILLIS, 60_000, 900_000),

@@ -28,6 +28,7 @@ import org.muster.peer.policy.Policy;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.statistics.StatisticsCache;
+import org.muster.peer.verification.DisputeFiles;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.SitePolicy;
@@ -124,6 +125,7 @@ final class Peer implements Closeable {
           store.unstoredGaps().showLasting(() -> RecoveryGaps.of(stack.recovery(), store.head()))
               ::run);
       stack.keepReceiptsWith(ledger::sealed);
+      stack.keepDisputesWith(new DisputeFiles(configuration.stateDir()).keeperFor(loop));
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
           closer.register(

@@ -1130,6 +1130,7 @@ components:
         parameters: {type: array, items: {type: [string, integer, boolean, "null"]}, description: "The values of $1, $2 and so on."}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
+        checks: {type: string, enum: [all], description: Refuse unless another member has checked every step.}
         tables:
           type: object
           description: The analyst's own lists by name, with up to 100,000 rows in all. Every site that is asked can see them.
@@ -1166,6 +1167,13 @@ components:
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+        checked:
+          type: object
+          description: How many steps another member did again. Absent in local answers, and in those from before release 0.4.0.
+          required: [steps, of]
+          properties:
+            steps: {type: integer}
+            of: {type: integer}
         manifest:
           type: object
           description: Every member is in exactly one of the lists.

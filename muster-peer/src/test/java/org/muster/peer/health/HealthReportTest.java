@@ -163,7 +163,8 @@ class HealthReportTest {
   @Test
   void aFailedCallbackIsReported() {
     assertThat(
-            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2).problems())
+            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2, List.of())
+                .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
   }
@@ -194,7 +195,9 @@ class HealthReportTest {
   @Test
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
-    assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())
+    assertThat(
+            new HealthReport("a", standing, network, storage, answers, stuck, 0, List.of())
+                .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.WORK_STUCK);
   }
@@ -204,7 +207,8 @@ class HealthReportTest {
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0).problems();
+    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0, List.of())
+        .problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {

@@ -66,6 +66,7 @@ class AuditedPolicyTest {
   private long lastKey;
   private int scans;
   private final Map<Query, SitePolicy.Permit> permits = new HashMap<>();
+  private final Map<String, String> checkers = new HashMap<>();
 
   /** Kills the process if it is running, and starts it. */
   @BeforeEach
@@ -286,6 +287,24 @@ class AuditedPolicyTest {
     assertThat(audit())
         .flatExtracting(AuditEntry::recipients)
         .containsExactly("aggregator", "successor");
+  }
+
+  @Test
+  void anAggregatorsCheckerIsLoggedAndChargedAsOneMoreReader() throws IOException {
+    policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(2_000, 4_500));
+    start();
+    scanned = rows(1, 990);
+    Query query = question("isp");
+    checkers.put("aggregator", "checker");
+    contribute(query, List.of("aggregator"), _ -> sendCopy(query, "aggregator", _ -> {}));
+    world.runFor(100);
+    checkers.put("successor", "its checker");
+    assertThat(sendCopy(query, "successor")).isTrue();
+    assertThat(sendCopy(query, "one too many")).isFalse();
+
+    assertThat(audit())
+        .flatExtracting(AuditEntry::recipients)
+        .containsExactly("aggregator", "checker", "successor", "its checker");
   }
 
   /** The asker can take one query to many roots, and steer each to other rows with its own. */
@@ -627,7 +646,7 @@ class AuditedPolicyTest {
             return;
           }
           check
-              .release(scanned.getRows(), ByteString.EMPTY, aggregators)
+              .release(scanned.getRows(), ByteString.EMPTY, aggregators, checkers)
               .ifPresent(
                   permit -> {
                     permits.put(query, permit);

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
@@ -69,8 +70,15 @@ public final class AnswerJson {
         json.writeEndObject();
       }
       json.writeEndArray();
+      if (isSigned) {
+        CheckedSteps checked = CheckedSteps.of(manifest);
+        json.writeObjectFieldStart("checked");
+        json.writeNumberField("steps", checked.steps());
+        json.writeNumberField("of", checked.of());
+        json.writeEndObject();
+      }
       json.writeObjectFieldStart("manifest");
-      writeSites(manifest, query.getFullManifest() && query.getEarlierTickMillis() != 0, json);
+      writeSites(manifest, query.getEarlierTickMillis() != 0, json);
       if (isSigned) {
         writeSignatures(manifest, json);
       }
@@ -155,7 +163,7 @@ public final class AnswerJson {
       if (site.getGapsCount() > 0) {
         writeGaps("gaps", site.getGapsList(), json);
       }
-      if (isTick && site.getTellsLateRecords()) {
+      if (isTick) {
         writeGaps("late_records", site.getLateRecordsList(), json);
       }
       json.writeEndObject();
@@ -204,6 +212,14 @@ public final class AnswerJson {
     }
     if (!attestation.getOutputs().isEmpty()) {
       json.writeBinaryField("outputs", attestation.getOutputs().toByteArray());
+    }
+    if (!attestation.getBasis().isEmpty()) {
+      json.writeBinaryField("basis", attestation.getBasis().toByteArray());
+      json.writeArrayFieldStart("checks");
+      for (Attestation check : attestation.getChecksList()) {
+        write(check, json);
+      }
+      json.writeEndArray();
     }
     json.writeEndObject();
   }

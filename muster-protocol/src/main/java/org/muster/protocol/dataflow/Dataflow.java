@@ -8,12 +8,14 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.memory.HeapUse;
+import org.muster.core.query.Dispute;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.IssueDates;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.checker.Checkers;
 import org.muster.protocol.dataflow.contributor.Contributor;
 import org.muster.protocol.dataflow.contributor.Witnesses;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
@@ -33,6 +35,7 @@ import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.trust.DisputeReports;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.trust.ReceiptLog;
@@ -54,6 +57,7 @@ public final class Dataflow {
   private final Roots roots;
   private final HeldRoles aggregators;
   private final HeldRoles reducers;
+  private final Checkers checkers;
   private final Contributor contributor;
   private final IssueDates dates;
 
@@ -91,6 +95,7 @@ public final class Dataflow {
             new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),
             new FailureReports(overlay),
+            new DisputeReports(overlay, dht),
             rosterSync,
             admission,
             stragglers,
@@ -101,12 +106,15 @@ public final class Dataflow {
     this.roots = new Roots(context, archive, knowsItsCell);
     this.aggregators = new HeldRoles(context, knowsItsCell);
     this.reducers = new HeldRoles(context, knowsItsCell);
+    this.checkers = new Checkers(context, knowsItsCell);
     this.contributor = new Contributor(context, witnesses, parts.codec(), parts.load());
     dht.subscribe(Procedures.RUN, roots::run);
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
+    dht.subscribe(Procedures.CHECK, checkers::take);
+    dht.subscribe(Procedures.EXHIBIT, checkers::exhibit);
     dht.subscribe(Procedures.PROGRESS, roots::progress);
   }
 
@@ -128,6 +136,13 @@ public final class Dataflow {
   /** The log is given the sites' signatures behind each seal that this peer makes. */
   public void keepReceiptsWith(ReceiptLog log) {
     context.attestations().keepReceiptsWith(log);
+  }
+
+  /**
+   * The keeper is given, on the loop, the evidence of each falsified step that this peer learns of.
+   */
+  public void keepDisputesWith(Consumer<Dispute> keeper) {
+    context.disputes().keepWith(keeper);
   }
 
   public ListStore lists() {
@@ -174,6 +189,7 @@ public final class Dataflow {
     counters.put("roots_held", (long) roots.size());
     counters.put("aggregations_held", (long) aggregators.size());
     counters.put("partitions_held", (long) reducers.size());
+    counters.put("checks_held", (long) checkers.size());
     counters.put("chunks_held", (long) context.transfers().held());
     counters.put("outgoing_bytes_held", context.transfers().outgoingBytes());
     counters.put("spilled_bytes", context.transfers().spilledBytes());

@@ -1,26 +1,37 @@
 package org.muster.protocol.verification;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
+import org.muster.core.query.Attestation;
 import org.muster.core.query.Audience;
+import org.muster.core.query.Chain;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.role.Efforts;
+import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.trust.Chains;
+import org.muster.protocol.dataflow.trust.Confirmations;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 
 /**
  * The asking peer's check of an answer, before it gives out the ID. Besides the {@link
  * ManifestRules}, the answer must be to this very query, be signed by the root that was asked, name
- * the roster, and meet the client's terms. The rows are not computed again.
+ * the roster, and meet the client's terms. Its steps must lead from its seals to its rows, and
+ * other members must have confirmed each of them.
  */
 public final class AnswerInspector {
   private final Overlay overlay;
@@ -39,8 +50,12 @@ public final class AnswerInspector {
    * @param asked the roster as it was when the query was asked. Later members need not be named
    */
   public void check(
-      Query query, Roster asked, String root, PackedAnswer answer, Consumer<List<String>> done) {
-    Supplier<List<String>> inspection = () -> problems(query, asked, root, answer);
+      Confirmations parties,
+      Roster asked,
+      Chain chain,
+      PackedAnswer answer,
+      Consumer<List<String>> done) {
+    Supplier<List<String>> inspection = () -> problems(parties, asked, chain, answer);
     overlay
         .loop()
         .compute(
@@ -49,12 +64,15 @@ public final class AnswerInspector {
               if (problems.isEmpty()) {
                 done.accept(problems);
               } else {
-                rosterSync.learnFrom(root, _ -> overlay.loop().compute(inspection, done));
+                rosterSync.learnFrom(parties.root(), _ -> overlay.loop().compute(inspection, done));
               }
             });
   }
 
-  private List<String> problems(Query query, Roster asked, String root, PackedAnswer packed) {
+  private List<String> problems(
+      Confirmations parties, Roster asked, Chain chain, PackedAnswer packed) {
+    Query query = parties.query();
+    String root = parties.root();
     Optional<ByteString> text = AnswerCodec.tryOpen(packed);
     if (text.isEmpty()) {
       return List.of("Its hash is not its ID.");
@@ -80,9 +98,30 @@ public final class AnswerInspector {
         && answer.sites().stream().anyMatch(site -> audience.excludes(site, roster))) {
       return List.of("It names a site that was not asked.");
     }
-    List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
+    Terms terms =
+        query.getScout()
+            ? query.getTerms().toBuilder().clearAllChecked().build()
+            : query.getTerms();
+    List<String> unmet = ManifestRules.unmetTerms(answer, terms);
     if (!unmet.isEmpty()) {
       return unmet;
+    }
+    if (!Chains.holds(chain, query.getPlan(), answer.manifest())) {
+      return List.of("Its steps did not read exactly what its seals and earlier steps wrote.");
+    }
+    // The root writes the lines of EXPLAIN ANALYZE itself, around the number that it was given.
+    if (!Efforts.areWanted(query.getPlan())
+        && !answer
+            .manifest()
+            .getStepsList()
+            .getLast()
+            .getOutputs()
+            .equals(Digests.ofResult(answer.rows()))) {
+      return List.of("Its rows are not those of its last step.");
+    }
+    if (!query.getScout()
+        && !answer.allSteps().allMatch(step -> isConfirmed(step, answer.manifest(), parties))) {
+      return List.of("A step has not been confirmed by another member.");
     }
     return ManifestRules.problems(
         answer,
@@ -92,6 +131,15 @@ public final class AnswerInspector {
         audience.among(asked.members()).stream()
             .map(Member::site)
             .filter(site -> !roster.hasDeparted(site)));
+  }
+
+  /**
+   * {@link ManifestRules} checks the confirmations' signatures, and that no two are one member's.
+   */
+  private boolean isConfirmed(Attestation step, Manifest manifest, Confirmations parties) {
+    List<String> checkers = Lists.transform(step.getChecksList(), Attestation::getSite);
+    return parties.suffice(checkers, step.getSite())
+        || checkers.size() >= parties.possible(step.getSite(), manifest, new Appointments(overlay));
   }
 
   /**

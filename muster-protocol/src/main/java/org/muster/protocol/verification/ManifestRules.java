@@ -8,14 +8,17 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Finding;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.core.query.Terms;
@@ -61,6 +64,7 @@ public final class ManifestRules {
     rules.checkRoot();
     rules.checkSeals(cellBits);
     rules.checkChain();
+    rules.checkCount();
     rules.checkNames(members);
     return rules.problems;
   }
@@ -77,6 +81,9 @@ public final class ManifestRules {
     terms.getRequireSitesList().stream()
         .filter(site -> !names.contains(site))
         .forEach(site -> unmet.add("It does not cover " + site + ", which is required."));
+    if (terms.getAllChecked() && !CheckedSteps.of(answer.manifest()).areAll()) {
+      unmet.add("Not all of its steps were checked.");
+    }
     Query asked =
         Query.newBuilder().setTerms(terms).setAsOfMillis(answer.subject().asOfMillis()).build();
     covered.stream()
@@ -96,7 +103,7 @@ public final class ManifestRules {
     Multiset<String> sealed = HashMultiset.create();
     for (Attestation seal : answer.manifest().getSealsList()) {
       List<CoveredSite> covered = answer.coveredBy(seal);
-      checkSignature(seal, Claim.ofSeal(answer.subject(), covered, seal), "its seal");
+      checkStep(seal, Claim.ofSeal(answer.subject(), covered, seal), "its seal");
       covered.forEach(site -> sealed.add(site.getSite()));
       covered.stream()
           .map(CoveredSite::getSite)
@@ -127,7 +134,7 @@ public final class ManifestRules {
       return;
     }
     for (Attestation step : steps) {
-      checkSignature(step, Claim.ofStep(answer.subject(), step), "stage " + step.getStage());
+      checkStep(step, Claim.ofStep(answer.subject(), step), "stage " + step.getStage());
     }
     Iterable<Attestation> producers = Iterables.concat(seals, steps.subList(0, steps.size() - 1));
     if (!Digests.sum(Iterables.transform(producers, Attestation::getOutputs))
@@ -139,6 +146,28 @@ public final class ManifestRules {
         answer.columns().size() == 1 && answer.columns().getFirst().getName().equals("QUERY PLAN");
     if (!isExplanation && !steps.getLast().getOutputs().equals(Digests.ofResult(answer.rows()))) {
       problems.add("The rows are not those that " + steps.getLast().getSite() + " computed.");
+    }
+  }
+
+  private void checkStep(Attestation step, Claim claim, String what) {
+    checkSignature(step, claim, what);
+    Claim confirmation = Claim.ofCheck(step.getSite(), claim, Finding.CONFIRMED);
+    Set<String> signers = new HashSet<>(Set.of(step.getSite()));
+    for (Attestation check : step.getChecksList()) {
+      checkSignature(check, confirmation, "the check of " + step.getSite());
+      if (!signers.add(check.getSite())) {
+        problems.add(check.getSite() + " has signed one step twice.");
+      }
+    }
+  }
+
+  /** A basis is signed, so an answer cannot pass for one from before there were checks. */
+  private void checkCount() {
+    boolean mustSay =
+        answer.checked().isPresent()
+            || answer.allSteps().anyMatch(step -> !step.getBasis().isEmpty());
+    if (mustSay && !answer.checked().equals(Optional.of(CheckedSteps.of(answer.manifest())))) {
+      problems.add("It does not say truly how many of its steps were checked.");
     }
   }
 

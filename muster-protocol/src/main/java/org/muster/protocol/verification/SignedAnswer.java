@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
@@ -25,10 +27,16 @@ import org.muster.core.schema.Timestamps;
 /**
  * An answer's text, read back into the values that were signed.
  *
+ * @param checked what the text says of its checks. Answers from before release 0.4.0 say nothing
  * @param rows the bytes of that field, exactly as they stand in the text
  */
 public record SignedAnswer(
-    String id, Subject subject, List<Column> columns, Manifest manifest, ByteString rows) {
+    String id,
+    Subject subject,
+    List<Column> columns,
+    Manifest manifest,
+    ByteString rows,
+    Optional<CheckedSteps> checked) {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
@@ -39,6 +47,12 @@ public record SignedAnswer(
   private static final int MOST_TOKENS = 1_000_000;
 
   private static final int MOST_BYTES = 32 << 20;
+
+  /** For rows that bear no signatures. */
+  public SignedAnswer(
+      String id, Subject subject, List<Column> columns, Manifest manifest, ByteString rows) {
+    this(id, subject, columns, manifest, rows, Optional.empty());
+  }
 
   public static SignedAnswer parse(ByteString text) throws IOException {
     ObjectNode fields = JSON.createObjectNode();
@@ -75,7 +89,12 @@ public record SignedAnswer(
           subject,
           columns(fields.required("columns")),
           manifest(fields.required("manifest")),
-          rows);
+          rows,
+          Optional.ofNullable(fields.get("checked"))
+              .map(
+                  json ->
+                      new CheckedSteps(
+                          json.required("steps").asInt(), json.required("of").asInt())));
     } catch (IOException | IllegalArgumentException e) {
       String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw new IOException("That is not an answer in JSON: " + problem, e);
@@ -88,6 +107,11 @@ public record SignedAnswer(
         .filter(place -> place >= 0 && place < manifest.getCoveredCount())
         .map(manifest::getCovered)
         .toList();
+  }
+
+  /** The seals, and then the reducers' steps. */
+  Stream<Attestation> allSteps() {
+    return Stream.concat(manifest.getSealsList().stream(), manifest.getStepsList().stream());
   }
 
   /** Every site that the manifest lists, as covered or as missing. */
@@ -183,9 +207,11 @@ public record SignedAnswer(
             .setEvidence(bytes(json.path("evidence")))
             .setInputs(bytes(json.path("inputs")))
             .setOutputs(bytes(json.path("outputs")))
+            .setBasis(bytes(json.path("basis")))
             .setStage(json.path("stage").asInt())
             .setPartition(json.path("partition").asInt());
     json.path("covers").forEach(place -> attestation.addCovers(place.asInt()));
+    json.path("checks").forEach(check -> attestation.addChecks(attestation(check)));
     return attestation.build();
   }
 

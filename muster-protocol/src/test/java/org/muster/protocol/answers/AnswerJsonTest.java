@@ -11,12 +11,12 @@ import org.muster.core.query.Query;
 class AnswerJsonTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void onlyASiteThatHasLookedIsSaidToHaveNoLateRecords(boolean hasLooked) {
-    Query tick = Query.newBuilder().setFullManifest(true).setEarlierTickMillis(1).build();
-    CoveredSite site = CoveredSite.newBuilder().setSite("a").setTellsLateRecords(hasLooked).build();
+  void onlyALaterTickSaysThatASiteHasNoLateRecords(boolean isLaterTick) {
+    Query tick = Query.newBuilder().setEarlierTickMillis(isLaterTick ? 1 : 0).build();
+    CoveredSite site = CoveredSite.newBuilder().setSite("a").build();
 
     ByteString json = AnswerJson.writeUnsigned(tick, site, ByteString.copyFromUtf8("[]"));
 
-    assertThat(json.toStringUtf8().contains("\"late_records\":[]")).isEqualTo(hasLooked);
+    assertThat(json.toStringUtf8().contains("\"late_records\":[]")).isEqualTo(isLaterTick);
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.muster.core.execution.BatchCodec;
 import org.muster.core.execution.Computed;
@@ -31,6 +33,12 @@ import org.muster.core.runtime.Loop;
  * gets all the letters, so an exact answer has each covered site's letter once for each partition.
  */
 final class NameEngine implements Engine, BatchCodec, EngineLoad {
+  enum Work {
+    MERGE,
+    REDUCE,
+    FINISH
+  }
+
   /** What a site claims to send. At first, six such sites make two partitions. */
   private int rowsOfASite = 10_000;
 
@@ -45,7 +53,8 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private int results;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
-  private String invented = "";
+  private Work falsified = Work.MERGE;
+  private UnaryOperator<String> lie = UnaryOperator.identity();
 
   NameEngine(String site, Loop loop) {
     this.site = site;
@@ -140,9 +149,10 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     rowsOfASite = rows;
   }
 
-  /** Has each merge add these letters. */
-  void invent(String letters) {
-    invented = letters;
+  /** Has each result of that kind of work changed, whether it is for a holder or for a checker. */
+  void falsify(Work work, UnaryOperator<String> change) {
+    falsified = work;
+    lie = change;
   }
 
   /** How often it has run a last stage. */
@@ -172,7 +182,8 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     String letters = lettersOf(submissions.stream().map(Submission::rows).toList());
     return give(
         new Merged(
-            bundle(0, rowsOfASite * submissions.size(), letters + invented), ImmutableMap.of()),
+            bundle(0, rowsOfASite * submissions.size(), told(Work.MERGE, letters)),
+            ImmutableMap.of()),
         done);
   }
 
@@ -189,7 +200,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    return split(query, bundle(1, 1, lettersOf(blocks)), layout, done);
+    return split(query, bundle(1, 1, told(Work.REDUCE, lettersOf(blocks))), layout, done);
   }
 
   @Override
@@ -197,11 +208,20 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     results++;
     Computed<ByteString> rows =
         new Computed.Value<>(
-            ByteString.copyFromUtf8(lettersOf(blocks) + " ".repeat(resultPadding)));
+            ByteString.copyFromUtf8(
+                told(Work.FINISH, lettersOf(blocks)) + " ".repeat(resultPadding)));
     // Large results are ready together, at the next whole second.
     return resultPadding == 0
         ? run(() -> done.accept(rows))
         : loop.schedule(1_000 - Math.floorMod(loop.now(), 1_000), () -> done.accept(rows));
+  }
+
+  @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    Function<Bundle, String> letters = block -> lettersOf(List.of(block));
+    return give(
+        blocks.stream().map(letters).toList().equals(others.stream().map(letters).toList()), done);
   }
 
   @Override
@@ -233,6 +253,10 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public long backlogMillis() {
     return 0;
+  }
+
+  private String told(Work work, String letters) {
+    return work == falsified ? lie.apply(letters) : letters;
   }
 
   private static Bundle bundle(int exchange, int rows, String text) {

@@ -8,18 +8,23 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.transport.Frame;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.CheckReport;
+import org.muster.protocol.dataflow.wire.CheckRequest;
 import org.muster.protocol.dataflow.wire.Chunk;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Destination;
+import org.muster.protocol.dataflow.wire.Exhibit;
 import org.muster.protocol.dataflow.wire.ReduceReport;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
@@ -30,6 +35,9 @@ import org.muster.protocol.dataflow.wire.Step;
  */
 final class RoleMessages {
   private final Map<Long, String> proceduresByCall = new HashMap<>();
+
+  /** An exhibit stands for the rows that are pushed beside it. */
+  private final Set<Long> checkersStores = new HashSet<>();
 
   static String missing(List<MissingSite> sites) {
     return sites.stream()
@@ -58,8 +66,21 @@ final class RoleMessages {
       case "aggregate" -> instruction(AggregateRequest.parseFrom(body));
       case "contribute" -> ContributeRequest.parseFrom(body).getCredit() ? "credit" : "contribute";
       case "reduce" -> instruction(ReduceRequest.parseFrom(body));
+      case "check" -> {
+        CheckRequest check = CheckRequest.parseFrom(body);
+        checkersStores.add(check.getStore());
+        yield "check " + check.getHolder();
+      }
+      case "exhibit" -> {
+        Exhibit exhibit = Exhibit.parseFrom(body);
+        checkersStores.add(exhibit.getStore());
+        yield "exhibit stage " + exhibit.getStep().getAttestation().getStage();
+      }
       case "chunk" -> {
         Chunk chunk = Chunk.parseFrom(body);
+        if (checkersStores.contains(chunk.getStore())) {
+          yield "";
+        }
         yield chunk.getCount() == 1
             ? "block " + NameEngine.lettersOf(List.of(chunk.getRows()))
             : "chunk %d of %d".formatted(chunk.getIndex() + 1, chunk.getCount());
@@ -75,6 +96,10 @@ final class RoleMessages {
       case "contribute" ->
           ContributeReply.parseFrom(body).getOfferedBytes() > 0 ? "offer" : "contribution";
       case "reduce" -> report(ReduceReport.parseFrom(body));
+      case "check" ->
+          CheckReport.parseFrom(body).getVerdictsList().stream()
+              .map(verdict -> Ascii.toLowerCase(verdict.getFinding().name()))
+              .collect(joining(", "));
       default -> "";
     };
   }

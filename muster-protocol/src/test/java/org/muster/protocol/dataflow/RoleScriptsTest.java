@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -13,41 +15,48 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Dispute;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Roster;
-import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
+import org.muster.protocol.dataflow.NameEngine.Work;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.contributor.Witnesses;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.engine.OpenPolicy;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.trust.Disputes;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.Assignment;
@@ -55,8 +64,8 @@ import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Overlay;
-import org.muster.protocol.overlay.RosterSync;
 import org.muster.protocol.overlay.Session;
+import org.muster.protocol.overlay.SharedRoster;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
@@ -73,8 +82,25 @@ class RoleScriptsTest {
       Path.of("muster-protocol/src/test/resources/org/muster/protocol/roles");
   private static final String SITES = "abcdefgh";
   private static final long KEY = 0;
+
+  /** Who is first in line to check the root h, under that key. */
+  private static final String ROOTS_CHECKER = "a";
+
   private static final int DEADLINE_MILLIS = 20_000;
   private static final Limits LIMITS = new Limits(1_000, 100_000, 4_000, 100_000);
+
+  enum Lie {
+    ADD(letters -> letters + "z"),
+    DROP(letters -> letters.substring(1)),
+    CHANGE(letters -> "z" + letters.substring(1));
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    final UnaryOperator<String> change;
+
+    Lie(UnaryOperator<String> change) {
+      this.change = change;
+    }
+  }
 
   private record Peer(Host host, Overlay overlay, NameEngine engine, Dataflow dataflow) {}
 
@@ -92,6 +118,7 @@ class RoleScriptsTest {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final List<String> transcript = new ArrayList<>();
   private final Set<List<String>> routesThatLoseBlocks = new HashSet<>();
+  private final List<Dispute> disputes = new ArrayList<>();
   private boolean isShown = true;
   private Consumer<Assignment.Builder> rootsEdit = _ -> {};
 
@@ -179,13 +206,122 @@ class RoleScriptsTest {
   }
 
   @Test
-  @ExpectedFailure("role-holder-can-falsify-an-answer")
   void noAnswerHasRowsThatAnAggregatorInvented() {
-    requireNonNull(peers.get("a")).engine().invent("z");
+    requireNonNull(peers.get("a")).engine().falsify(Work.MERGE, letters -> letters + "z");
     ask(KEY, "c", "h", 0.5);
     world.runFor(DEADLINE_MILLIS);
 
-    assertThat(transcript).noneMatch(line -> line.matches(" *ANSWER \\w*z.*"));
+    assertThat(transcript)
+        .noneMatch(line -> line.matches(" *ANSWER \\w*z.*"))
+        .anyMatch(line -> line.endsWith("covers " + SITES));
+  }
+
+  /**
+   * Each site in turn, so the liar is an aggregator, a reducer, the root, and a checker of each.
+   * The other sites' letters must all be there once for each partition.
+   */
+  @ParameterizedTest
+  @MethodSource("lies")
+  void noAnswerHasRowsThatAMemberAddedDroppedOrChanged(String liar, Work work, Lie lie) {
+    requireNonNull(peers.get(liar)).engine().falsify(work, lie.change);
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+    assertThat(disputes).flatMap(Disputes::culprits).allMatch(liar::equals);
+  }
+
+  /** Two other sites crash, or are paused, at moments that the seed draws. */
+  @ParameterizedTest
+  @MethodSource("lies")
+  void noAnswerHasSuchRowsUnderChurn(String liar, Work work, Lie lie) {
+    requireNonNull(peers.get(liar)).engine().falsify(work, lie.change);
+    RandomGenerator random = new SplittableRandom((liar + work + lie).hashCode());
+    List<String> others = new ArrayList<>(peers.keySet());
+    others.removeAll(List.of(liar, "c", "h"));
+    Collections.shuffle(others, random);
+    for (String victim : others.subList(0, 2)) {
+      String fault = random.nextBoolean() ? "crash" : "pause";
+      world.schedule(random.nextInt(200), () -> play(fault, List.of(victim)));
+    }
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+    assertThat(disputes).flatMap(Disputes::culprits).allMatch(liar::equals);
+  }
+
+  static Stream<Arguments> lies() {
+    return Sets.cartesianProduct(
+            ImmutableSet.copyOf(Splitter.fixedLength(1).split(SITES)),
+            EnumSet.allOf(Work.class),
+            EnumSet.allOf(Lie.class))
+        .stream()
+        .map(arguments -> Arguments.of(arguments.toArray()));
+  }
+
+  /** The aggregator a, the reducer d and the root h hold steps, and a checks the root's. */
+  @ParameterizedTest
+  @CsvSource({"a, MERGE", "h, REDUCE", "h, FINISH", "d, REDUCE", "a, FINISH"})
+  void theEvidenceNamesTheLiarAtTheAskingPeer(String liar, Work work) {
+    List<Dispute> atAsker = new ArrayList<>();
+    requireNonNull(peers.get("c")).dataflow().keepDisputesWith(atAsker::add);
+    requireNonNull(peers.get(liar)).engine().falsify(work, Lie.CHANGE.change);
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(atAsker).flatMap(Disputes::culprits).containsOnly(liar);
+  }
+
+  @Test
+  void aHolderThatPacksTheSameRowsDifferentlyIsConfirmed() {
+    requireNonNull(peers.get("a"))
+        .engine()
+        .falsify(Work.MERGE, letters -> new StringBuilder(letters).reverse().toString());
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+    assertThat(total("steps_compared")).isPositive();
+    assertThat(total("steps_disputed")).isZero();
+  }
+
+  /** It could otherwise go through the checkers until the root named its accomplice. */
+  @Test
+  void aHolderThatKeepsItsRowsFromItsCheckerNeedsMoreThanOneAccomplice() {
+    List<String> mates = List.of("b", "e", "f", "g");
+    mates.forEach(mate -> routesThatLoseBlocks.add(List.of("a", mate)));
+    Stream.of("a", "d")
+        .forEach(
+            liar ->
+                requireNonNull(peers.get(liar))
+                    .engine()
+                    .falsify(
+                        Work.MERGE, letters -> letters.contains("a") ? letters + "z" : letters));
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+  }
+
+  private List<String> answers() {
+    return transcript.stream()
+        .map(String::strip)
+        .filter(line -> line.startsWith("ANSWER"))
+        .toList();
+  }
+
+  /** Whether the rows are each covered site's letter, equally often. */
+  private static boolean isExact(String answer) {
+    List<String> words = Splitter.onPattern(",? ").splitToList(answer);
+    String rows = words.get(1);
+    String covered = words.get(3);
+    int times = rows.length() / covered.length();
+    return times > 0
+        && rows.equals(
+            covered
+                .chars()
+                .mapToObj(site -> Character.toString(site).repeat(times))
+                .collect(joining()));
+  }
+
+  private long total(String counter) {
+    return peers.values().stream().mapToLong(peer -> counter(peer, counter)).sum();
   }
 
   /** Neither of the two is behind the other, so neither would be given a backup. */
@@ -340,6 +476,7 @@ class RoleScriptsTest {
         RunRequest.newBuilder()
             .setQuery(signed)
             .setRemainingMillis(DEADLINE_MILLIS)
+            .setChecker(ROOTS_CHECKER)
             .setAppointment(new Appointments(overlay).ofRoot(signed, root))
             .build();
     var _ = overlay.calls().open(root, Procedures.RUN, request, 0, new Asker());
@@ -384,6 +521,7 @@ class RoleScriptsTest {
             () -> true);
 
     dataflow.keepReceiptsWith((_, _, done) -> engine.log(done));
+    dataflow.keepDisputesWith(disputes::add);
     return new Peer(host, overlay, engine, dataflow);
   }
 
@@ -478,25 +616,6 @@ class RoleScriptsTest {
     public Cancellable store(
         Query query, PackedAnswer answer, Consumer<PackedAnswer> stored, Consumer<String> failed) {
       throw new AssertionError("The scripts end before an answer is stored");
-    }
-  }
-
-  /** All peers have one roster, so there is nothing to learn. */
-  private static final class SharedRoster implements RosterSync {
-    @Override
-    public Cancellable learnOfReadySites(Runnable done) {
-      done.run();
-      return Cancellable.NOTHING;
-    }
-
-    @Override
-    public void learnFrom(String site, Consumer<Boolean> done) {
-      done.accept(true);
-    }
-
-    @Override
-    public void learn(String site, List<SiteRecords> records, Consumer<Boolean> done) {
-      done.accept(true);
     }
   }
 }

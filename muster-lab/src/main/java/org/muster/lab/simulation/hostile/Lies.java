@@ -108,7 +108,11 @@ record Lies(Overlay overlay, Map<Long, AggregateReport> forgedReports) {
     seal.setStep(
         new Attestations(overlay, overlay.notary())
             .sealStep(
-                query, covered, ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]), List.of()));
+                query,
+                covered,
+                ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]),
+                seal.getLayout(),
+                List.of()));
     return AggregateReport.newBuilder().addSeals(seal).setComplete(true).build();
   }
 
@@ -131,7 +135,8 @@ record Lies(Overlay overlay, Map<Long, AggregateReport> forgedReports) {
                   stage,
                   request.getPartition(),
                   List.of(),
-                  List.of(Digests.ofResult(INVENTED_ROWS)))
+                  List.of(Digests.ofResult(INVENTED_ROWS)),
+                  ByteString.EMPTY)
               .setRound(round));
     }
     return Optional.of(report.build());

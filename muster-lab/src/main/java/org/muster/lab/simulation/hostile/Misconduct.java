@@ -29,6 +29,8 @@ public enum Misconduct {
 
   /** As a reducer, signs steps that did not read what was sent to it, and invents the rows. */
   FORGED_STEPS,
+  /** As an aggregator, reducer, root or checker, computes wrong rows from the right inputs. */
+  FALSIFIED_STEPS,
   /** Appoints itself as the root and the aggregator of its own query. */
   SELF_APPOINTMENT,
   /** Says in every role that the query has failed. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.muster.core.execution.BatchCodec;
@@ -95,7 +96,7 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     ModelPlan plan = site.planOf(query);
     Supplier<List<Bundle>> blocks =
         () -> {
-          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout, loop.random());
+          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout);
           for (Batch batch : merged.getBatchesList()) {
             Parcel parcel = Parcel.decode(batch.getData());
             partitioner.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
@@ -119,7 +120,7 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     }
     Supplier<List<Bundle>> outputs =
         () -> {
-          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout, loop.random());
+          ModelPartitioner partitioner = new ModelPartitioner(query, plan, layout);
           for (int exchange = 0; exchange < plan.flows().size(); exchange++) {
             Flow flow = plan.flows().get(exchange);
             if (flow.stage() == stage) {
@@ -147,6 +148,17 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
                         "The hint may have changed the answer.",
                         FailureCause.newBuilder().setUnproved(true).build())
                     : computed));
+  }
+
+  @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    Function<Bundle, Total> contents = block -> total(List.of(block), _ -> true);
+    return compute(
+        query,
+        Shape.Rates.ROWS.millis(2 * rows(blocks)),
+        () -> blocks.stream().map(contents).toList().equals(others.stream().map(contents).toList()),
+        done);
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.muster.lab.simulation.model;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.muster.core.plan.Exchange;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.HeavyKey;
@@ -16,13 +15,11 @@ final class ModelPartitioner {
   private final Query query;
   private final ModelPlan plan;
   private final Layout layout;
-  private final RandomGenerator random;
   private final List<Bundle.Builder> blocks = new ArrayList<>();
 
-  ModelPartitioner(Query query, ModelPlan plan, Layout layout, RandomGenerator random) {
+  ModelPartitioner(Query query, ModelPlan plan, Layout layout) {
     this.query = query;
     this.layout = layout;
-    this.random = random;
     this.plan = plan;
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       blocks.add(Bundle.newBuilder());
@@ -57,7 +54,7 @@ final class ModelPartitioner {
     Flow flow = plan.flows().get(exchange);
     Exchange.Distribution distribution = flow.distribution();
     int partitions = distribution == Exchange.Distribution.GATHER ? 1 : blocks.size();
-    List<Provenance> shares = provenance.deal(partitions, random);
+    List<Provenance> shares = provenance.deal(partitions, destination(exchange, layout));
     long first = destination(0, layout);
     for (int partition = 0; partition < partitions; partition++) {
       Volume part =

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.CoveredSite;
 
@@ -11,9 +12,10 @@ import org.muster.core.query.CoveredSite;
  * What some rows were made of, in two numbers.
  *
  * <p>A contribution starts with a hash of its query, site and snapshot. Merging adds. Dealing rows
- * to partitions splits the numbers into random shares, drawn afresh by each execution, which add up
- * again only if every share of that one execution is counted once. So the last stage's sum equals
- * the sum over the manifest unless something was dropped, doubled, or taken from two attempts.
+ * to partitions splits the numbers into shares that look random, and that add up again only if
+ * every share is counted once. The same rows and layout give the same shares, as a checker needs.
+ * So the last stage's sum equals the sum over the manifest unless something was dropped, doubled,
+ * or taken from two attempts.
  *
  * @param count how many contributions went in; it only makes a failure easier to read
  */
@@ -42,7 +44,8 @@ public record Provenance(long checksum, long count) {
     return new Provenance(checksum * (2 * exchange + 3), count);
   }
 
-  List<Provenance> deal(int shares, RandomGenerator random) {
+  List<Provenance> deal(int shares, long seed) {
+    RandomGenerator random = new SplittableRandom(checksum ^ seed);
     List<Provenance> dealt = new ArrayList<>(shares);
     Provenance rest = this;
     for (int i = 1; i < shares; i++) {

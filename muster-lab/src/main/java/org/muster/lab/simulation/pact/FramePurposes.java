@@ -15,7 +15,8 @@ public final class FramePurposes implements Network.Observer {
   }
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
-      ImmutableSet.of("run", "aggregate", "contribute", "reduce", "chunk", "place", "keep");
+      ImmutableSet.of(
+          "run", "aggregate", "contribute", "reduce", "check", "exhibit", "chunk", "place", "keep");
 
   private final Listener listener;
   private final Map<Long, String> proceduresByCall = new HashMap<>();

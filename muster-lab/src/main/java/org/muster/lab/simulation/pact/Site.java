@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.Engine;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
@@ -19,6 +20,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Transport;
+import org.muster.lab.simulation.hostile.FalsifyingEngine;
 import org.muster.lab.simulation.hostile.HostileMember;
 import org.muster.lab.simulation.hostile.Misconduct;
 import org.muster.lab.simulation.model.ModelEngine;
@@ -320,9 +322,12 @@ public final class Site {
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
+      Engine computing =
+          misconduct.contains(Misconduct.FALSIFIED_STEPS) ? new FalsifyingEngine(engine) : engine;
+      EngineParts parts = new EngineParts(computing, engine, engine);
       var stack =
           new ProtocolStack(
-              host.loop(), transport, directory, notary, EngineParts.of(engine), enforced, storage);
+              host.loop(), transport, directory, notary, parts, enforced, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import org.muster.core.query.Query;
 import org.muster.core.transport.Frame;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.CheckRequest;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -45,6 +46,7 @@ public final class Discretion implements Network.Observer {
       case "aggregate" -> AggregateRequest.parseFrom(request.getBody()).getQuery();
       case "contribute" -> ContributeRequest.parseFrom(request.getBody()).getQuery();
       case "reduce" -> ReduceRequest.parseFrom(request.getBody()).getQuery();
+      case "check" -> CheckRequest.parseFrom(request.getBody()).getQuery();
       default -> SignedQuery.getDefaultInstance();
     };
   }

@@ -68,6 +68,12 @@ record SteppedEngine(LocalEngine real, Loop loop) implements Engine, BatchCodec,
   }
 
   @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    return step(result -> real.haveSameRows(query, blocks, others, result), done);
+  }
+
+  @Override
   public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
     return step(result -> real.spill(query, rows, result), done);
   }

@@ -13,6 +13,7 @@ import org.muster.core.plan.Pass;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.query.Chain;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite.Reason;
@@ -147,7 +148,8 @@ class PassRulesTest {
             Manifest.getDefaultInstance(),
             ByteString.copyFromUtf8(rows)),
         Outcome.Refusal.getDefaultInstance(),
-        List.of());
+        List.of(),
+        Chain.getDefaultInstance());
   }
 
   private static QueryResult refusal(Reason reason) {

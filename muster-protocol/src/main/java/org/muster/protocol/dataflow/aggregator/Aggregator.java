@@ -22,6 +22,7 @@ import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Efforts;
+import org.muster.protocol.dataflow.role.Exhibits;
 import org.muster.protocol.dataflow.role.HeldRoles;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.role.Stragglers;
@@ -73,6 +74,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final SessionResponder<AggregateRequest, AggregateReport> root;
   private final BlockStore store;
   private final ContributionTracker sites;
+  private final Exhibits exhibits;
   private final long startedAt;
   private final long allowedMillis;
   private final long queuedUntil;
@@ -103,6 +105,7 @@ public final class Aggregator implements BlockStore.Listener {
     this.context = context;
     this.root = root;
     this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
+    this.exhibits = new Exhibits(job, root.caller());
     this.startedAt = job.now();
     this.lastMergeAt = startedAt;
     this.allowedMillis =
@@ -146,7 +149,7 @@ public final class Aggregator implements BlockStore.Listener {
     }
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
-    held.start(aggregator.job, root);
+    held.start(aggregator.job, root, request.getSpentMillis());
   }
 
   @Override
@@ -177,6 +180,7 @@ public final class Aggregator implements BlockStore.Listener {
       job.cancel();
       return;
     }
+    exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();
     int partitions = given.getLayout().getPartitions();
     if (partitions == given.getReducersCount()
@@ -198,6 +202,7 @@ public final class Aggregator implements BlockStore.Listener {
     collect();
     if (state != State.SPLITTING) {
       seals.forEach(seal -> seal.advance(assignment));
+      exhibits.advance();
       report();
     }
   }
@@ -309,6 +314,8 @@ public final class Aggregator implements BlockStore.Listener {
     merging = false;
     settled += arrivals.size();
     List<Receipt> receipts = new ArrayList<>();
+    // These stay in the store, since a checker may need them until the role ends.
+    List<Bundle> contributions = new ArrayList<>();
     for (ContributionTracker.Arrival arrival : arrivals) {
       String site = arrival.site().site();
       String objection = merged.rejected().get(site);
@@ -316,21 +323,24 @@ public final class Aggregator implements BlockStore.Listener {
         LoggerFactory.getLogger(Aggregator.class)
             .warn("{} rejected the rows of {}: {}", context.self(), site, objection);
         sites.reject(site);
+        store.remove(site, arrival.block());
         // A rejected site no longer counts as having contributed.
         settled--;
         owed = Math.max(0, owed - 1);
       } else {
         receipts.add(arrival.receipt());
+        contributions.add(store.get(site, arrival.block()));
         if (Efforts.areWanted(job.query().getPlan())) {
-          List<Bundle> sent = List.of(store.get(site, arrival.block()));
+          List<Bundle> sent = List.of(contributions.getLast());
           efforts.add(Efforts.of(0, site, arrival.afterMillis(), List.of(), sent));
         }
       }
-      store.remove(site, arrival.block());
     }
     if (!receipts.isEmpty()) {
       context.counters().add(Counter.SEALS, 1);
-      seals.add(new SealedRows(job, root.caller(), store, receipts, merged.rows()));
+      seals.add(
+          new SealedRows(
+              job, root.caller(), store, exhibits, receipts, contributions, merged.rows()));
     }
   }
 

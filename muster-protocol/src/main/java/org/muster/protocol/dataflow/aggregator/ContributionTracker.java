@@ -108,6 +108,7 @@ final class ContributionTracker implements Cancellable {
             .setPrecedence(order.getPrecedence())
             .addAllRosterSummary(order.getRosterSummaryList())
             .setStore(storeNumber)
+            .setChecker(order.getCheckersCount() == 0 ? "" : order.getCheckers(0).getSite())
             .setMayWaitMillis(
                 LookUps.isLookUp(job.query().getPlan())
                     ? 0

@@ -13,16 +13,18 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
+import org.muster.protocol.dataflow.role.Exhibits;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.role.Output;
+import org.muster.protocol.dataflow.role.StepWork;
 import org.muster.protocol.dataflow.root.Layouts;
 import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Destination;
+import org.muster.protocol.dataflow.wire.Exhibit;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Step;
 import org.muster.protocol.dataflow.wire.Timetable;
-import org.muster.protocol.dataflow.wire.Topology;
 import org.muster.protocol.overlay.FailureDetector;
 
 /** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */
@@ -31,6 +33,9 @@ final class SealedRows {
   private final String root;
   private final BlockStore store;
   private final ByteString evidence;
+  private final Exhibits exhibits;
+  private final List<Receipt> receipts;
+  private final List<Bundle> contributions;
   private Seal seal;
   private @Nullable Layout wanted;
   private @Nullable Output output;
@@ -41,7 +46,17 @@ final class SealedRows {
   /** Whether the root has been told of it, or is about to be. It is never taken back. */
   private boolean published;
 
-  SealedRows(Job job, String root, BlockStore store, List<Receipt> receipts, Bundle merged) {
+  SealedRows(
+      Job job,
+      String root,
+      BlockStore store,
+      Exhibits exhibits,
+      List<Receipt> receipts,
+      List<Bundle> contributions,
+      Bundle merged) {
+    this.exhibits = exhibits;
+    this.receipts = receipts;
+    this.contributions = contributions;
     this.job = job;
     this.root = root;
     this.store = store;
@@ -88,14 +103,10 @@ final class SealedRows {
     } else if (!Objects.equals(layout, wanted) && store.has(job.context().self(), seal.getId())) {
       wanted = layout;
       Bundle merged = store.get(job.context().self(), seal.getId());
-      if (layout.getPartitions() == 1) {
-        partitioned(layout, List.of(merged));
-      } else {
-        var _ =
-            job.<List<Bundle>>compute(
-                done -> job.context().engine().split(job.query(), merged, layout, done),
-                blocks -> partitioned(layout, blocks));
-      }
+      var _ =
+          job.<List<Bundle>>compute(
+              done -> new StepWork(job.context(), job.query(), layout).deal(merged, done),
+              blocks -> job.hold(blocks, held -> sign(layout, held)));
     }
   }
 
@@ -118,11 +129,6 @@ final class SealedRows {
         && output.isDeliveredTo(assignment.getReducersList());
   }
 
-  private void partitioned(Layout layout, List<Bundle> all) {
-    Topology topology = new Topology(job.query().getPlan(), layout.getPartitions());
-    job.hold(all.subList(0, topology.receivers(0)), blocks -> sign(layout, blocks));
-  }
-
   private void sign(Layout layout, List<Bundle> blocks) {
     job.digest(
         blocks,
@@ -133,8 +139,16 @@ final class SealedRows {
                 job.context()
                     .attestations()
                     .sealStep(
-                        job.query(), seal.getCoveredList(), evidence, output.digests(digests));
+                        job.query(),
+                        seal.getCoveredList(),
+                        evidence,
+                        layout,
+                        output.digests(digests));
             seal = seal.toBuilder().setLayout(layout).setStep(step).build();
+            var exhibit =
+                Exhibit.newBuilder().setStep(step).setLayout(layout).setName(seal.getId());
+            receipts.forEach(receipt -> exhibit.addInputsBuilder().setReceipt(receipt));
+            var _ = exhibits.add(exhibit, contributions, blocks);
             published = true;
           }
         });

@@ -15,6 +15,7 @@ import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.trust.Confirmations;
 import org.muster.protocol.dataflow.wire.QueryResult.Answered;
 import org.muster.protocol.dht.Holder;
 import org.slf4j.Logger;
@@ -81,8 +82,9 @@ final class AnswerReception implements Cancellable {
           checked(root, answered, problems);
         };
     PackedAnswer answer = answered.answer();
+    Confirmations parties = roots.confirmationsOf(root);
     Runnable inspect =
-        () -> answerCheck.check(job.query(), roots.roster(), root.site(), answer, checked);
+        () -> answerCheck.check(parties, roots.roster(), answered.chain(), answer, checked);
     opening.add(
         archive.makeRoomToOpen(
             answer, () -> job.learnEnclosed(root.site(), answered.newcomers(), inspect)));

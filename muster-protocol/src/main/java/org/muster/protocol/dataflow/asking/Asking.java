@@ -125,7 +125,6 @@ public final class Asking implements Cancellable {
             .setSeries(question.series())
             .setEarlierTickMillis(question.earlierTickMillis())
             .setCautions(question.cautions())
-            .setFullManifest(true)
             .build();
     return context.engine().planVersion().stamp(unstamped);
   }

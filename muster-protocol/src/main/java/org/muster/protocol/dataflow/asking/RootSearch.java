@@ -1,6 +1,8 @@
 package org.muster.protocol.dataflow.asking;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -12,9 +14,11 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.role.CheckerPool;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.trust.Confirmations;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RoleKeys;
@@ -41,6 +45,7 @@ final class RootSearch {
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
+  private final Map<Holder, Confirmations> confirmations = new HashMap<>();
 
   /**
    * This peer, in a pact that is large enough for the others to refuse to follow it. It leads its
@@ -89,6 +94,17 @@ final class RootSearch {
   /** The answer must name all of these members that are addressed. */
   Roster roster() {
     return roster;
+  }
+
+  /** Whose confirmations that root's answer needs. It is fixed when the root is appointed. */
+  Confirmations confirmationsOf(Holder root) {
+    return confirmations.computeIfAbsent(
+        root,
+        _ -> {
+          CheckerPool pool = new CheckerPool(context, query, root.site());
+          String first = pool.next(query.getKey(), root.site(), _ -> true).orElse("");
+          return new Confirmations(query, root.site(), first);
+        });
   }
 
   void review() {
@@ -180,6 +196,7 @@ final class RootSearch {
       long collectingMillis = Timetable.of(0, remainingMillis, query.getCellBits()).sealBy();
       return RunRequest.newBuilder()
           .setQuery(signed)
+          .setChecker(confirmationsOf(root).expected())
           .setRemainingMillis(remainingMillis)
           .addAllRosterSummary(roster.summary())
           .setMayResign(!oneHasResigned)

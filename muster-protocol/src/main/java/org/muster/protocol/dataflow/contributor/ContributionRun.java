@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.execution.Computed;
@@ -28,6 +29,7 @@ final class ContributionRun implements Cancellable {
   private final Query query;
   private final boolean isUrgent;
   private final Supplier<List<String>> aggregators;
+  private final Map<String, String> checkers;
   private final Consumer<Result> done;
   private final SitePolicy.Check check;
   private final Scope scope = new Scope();
@@ -40,6 +42,7 @@ final class ContributionRun implements Cancellable {
   /**
    * @param isUrgent whether the result must not wait for a train
    * @param aggregators gives those that wait for the contribution just then
+   * @param checkers the checker of each aggregator that has asked so far
    * @param done is not called before {@link #start} returns
    */
   ContributionRun(
@@ -49,6 +52,7 @@ final class ContributionRun implements Cancellable {
       Query query,
       boolean isUrgent,
       Supplier<List<String>> aggregators,
+      Map<String, String> checkers,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
@@ -56,6 +60,7 @@ final class ContributionRun implements Cancellable {
     this.query = query;
     this.isUrgent = isUrgent;
     this.aggregators = aggregators;
+    this.checkers = checkers;
     this.done = done;
     withLists = query;
     check = context.policy().check(query, this::scan, this::finish);
@@ -135,7 +140,7 @@ final class ContributionRun implements Cancellable {
     }
     if (witnesses.mayBeCounted()) {
       check
-          .release(rows, digest, aggregators.get())
+          .release(rows, digest, aggregators.get(), checkers)
           .ifPresent(permit -> sign(rows, digest, permit));
     } else {
       finish(check.withoutRows(absent(Reason.RECOVERING)));

@@ -2,7 +2,9 @@ package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -64,6 +66,7 @@ public final class Contributor {
   private static final class Entry {
     final Query query;
     final List<Waiter> waiting = new ArrayList<>();
+    final Map<String, String> checkersByAggregator = new HashMap<>();
 
     /** The run, the room for its query, and the leases on its lists. */
     final Scope work = new Scope();
@@ -233,6 +236,9 @@ public final class Contributor {
     Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, admitted.orElseThrow(), isUrgent(request)) : known;
     entry.work.add(lease);
+    if (context.overlay().roster().knows(request.getChecker())) {
+      entry.checkersByAggregator.put(responder.caller(), request.getChecker());
+    }
     Consumer<ContributionRun.Result> deliver =
         result ->
             new Delivery(
@@ -274,6 +280,7 @@ public final class Contributor {
             query,
             isUrgent,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
+            entry.checkersByAggregator,
             result -> computed(key, entry, result));
     entry.work.add(run);
     run.start();

@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.engine;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.execution.Computed;
@@ -38,7 +39,10 @@ public record OpenPolicy(SitePolicy.Permit permit) implements SitePolicy {
 
       @Override
       public Optional<Permit> release(
-          Contribution.Rows rows, ByteString digest, List<String> aggregators) {
+          Contribution.Rows rows,
+          ByteString digest,
+          List<String> aggregators,
+          Map<String, String> checkers) {
         return Optional.of(permit);
       }
 

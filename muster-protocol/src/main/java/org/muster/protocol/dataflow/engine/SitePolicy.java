@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.engine;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.execution.Computed;
@@ -49,8 +50,14 @@ public interface SitePolicy {
      * Charges the asker for the rows, and logs them. Empty if the site has declined instead.
      *
      * @param aggregators those that wait for the rows, of which the same entry can name one
+     * @param checkers by aggregator, the member to which it will show the rows. Later aggregators
+     *     are added to this map
      */
-    Optional<Permit> release(Contribution.Rows rows, ByteString digest, List<String> aggregators);
+    Optional<Permit> release(
+        Contribution.Rows rows,
+        ByteString digest,
+        List<String> aggregators,
+        Map<String, String> checkers);
   }
 
   /** Rows that have been released. No copy of them may leave without asking it. */

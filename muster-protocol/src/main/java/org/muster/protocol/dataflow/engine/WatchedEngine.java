@@ -105,6 +105,12 @@ public final class WatchedEngine implements Engine {
     return step(done, watched -> engine.finish(query, blocks, watched));
   }
 
+  @Override
+  public Cancellable haveSameRows(
+      Query query, List<Bundle> blocks, List<Bundle> others, Consumer<Computed<Boolean>> done) {
+    return step(done, watched -> engine.haveSameRows(query, blocks, others, watched));
+  }
+
   /**
    * One contribution can at most double a settled mean. Otherwise the sites that finish a sweep
    * first would seem far slower than those that are still at it.

@@ -7,27 +7,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.attestation.Digests;
-import org.muster.core.execution.Computed;
-import org.muster.core.execution.Engine;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Precedence;
-import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.MemoryBudget;
 import org.muster.protocol.dataflow.reducer.SharedStages.Input;
 import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Efforts;
+import org.muster.protocol.dataflow.role.Exhibits;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.role.Output;
+import org.muster.protocol.dataflow.role.StepWork;
 import org.muster.protocol.dataflow.transfer.BlockStore;
+import org.muster.protocol.dataflow.wire.Exhibit;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.Step;
 import org.muster.protocol.dataflow.wire.Topology;
@@ -53,6 +52,7 @@ final class PartitionRun implements Cancellable {
   private final String root;
   private final BlockStore store;
   private final SharedStages shared;
+  private final Exhibits exhibits;
   private final Layout layout;
   private final Topology topology;
   private final int partition;
@@ -65,6 +65,7 @@ final class PartitionRun implements Cancellable {
   private List<Input> inputs = List.of();
   private Cancellable work = Cancellable.NOTHING;
   private Cancellable room = Cancellable.NOTHING;
+  private Cancellable shown = Cancellable.NOTHING;
   private boolean hasWaitedForRoom;
   private @Nullable ByteString rows;
 
@@ -73,6 +74,7 @@ final class PartitionRun implements Cancellable {
       String root,
       BlockStore store,
       SharedStages shared,
+      Exhibits exhibits,
       Layout layout,
       int partition,
       Round round,
@@ -82,6 +84,7 @@ final class PartitionRun implements Cancellable {
     this.root = root;
     this.store = store;
     this.shared = shared;
+    this.exhibits = exhibits;
     this.layout = layout;
     this.topology = new Topology(job.query().getPlan(), layout.getPartitions());
     this.partition = partition;
@@ -116,12 +119,11 @@ final class PartitionRun implements Cancellable {
     state = State.COMPUTING;
     List<Bundle> blocks =
         inputs.stream().map(input -> store.get(input.sender(), input.name())).toList();
-    Engine engine = job.context().engine();
     long startedAt = job.now();
     work =
         stage == topology.lastStage()
             ? job.<ByteString>compute(
-                done -> withLists(query -> engine.finish(query, blocks, done), done),
+                done -> stepWork().finish(blocks, done),
                 result -> finished(blocks, result, startedAt))
             : shared.compute(
                 stage,
@@ -132,24 +134,22 @@ final class PartitionRun implements Cancellable {
 
   private Cancellable reduce(
       int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
-    Engine engine = job.context().engine();
     return job.<List<Bundle>>compute(
-        done -> withLists(query -> engine.reduce(query, number, blocks, layout, done), done),
-        made ->
-            job.hold(
-                made.subList(0, topology.receivers(number)),
-                held -> result.accept(new SharedStages.Result(blocks, held))));
+        done -> stepWork().reduce(number, blocks, done),
+        made -> job.hold(made, held -> result.accept(new SharedStages.Result(blocks, held))));
   }
 
-  private <T> Cancellable withLists(Function<Query, Cancellable> step, Consumer<Computed<T>> done) {
-    Computed<T> unavailable = new Computed.PeerFault<>("It could not get the question's lists.");
-    return job.context().lists().withContents(job.query(), step, () -> done.accept(unavailable));
+  private StepWork stepWork() {
+    return new StepWork(job.context(), job.query(), layout);
   }
 
   @Override
   public void cancel() {
     work.cancel();
     room.cancel();
+    if (rows != null) {
+      shown.cancel();
+    }
     rows = null;
     state = State.FINISHED;
   }
@@ -193,8 +193,14 @@ final class PartitionRun implements Cancellable {
           if (state == State.FINISHED) {
             return;
           }
-          Output output =
-              new Output(job, root, Topology.blockName(number(), stage, partition), made);
+          long name = Topology.blockName(number(), stage, partition);
+          Output output = new Output(job, root, name, made);
+          List<ByteString> allRead =
+              IntStream.range(0, read.size())
+                  .mapToObj(
+                      place ->
+                          Digests.ofBlock(inputs.get(place).name(), partition, digests.get(place)))
+                  .toList();
           List<ByteString> written =
               result == null
                   ? output.digests(digests.subList(read.size(), digests.size()))
@@ -202,12 +208,23 @@ final class PartitionRun implements Cancellable {
           Step.Builder step =
               job.context()
                   .attestations()
-                  .reducerStep(job.query(), stage, partition, newlyRead(read, digests), written)
+                  .reducerStep(
+                      job.query(),
+                      stage,
+                      partition,
+                      newlyRead(read, allRead),
+                      written,
+                      Digests.ofBasis(layout, allRead, written))
                   .setRound(number());
           if (Efforts.areWanted(job.query().getPlan())) {
             step.setEffort(Efforts.of(stage, job.context().self(), millis, read, made));
           }
           steps.add(step.build());
+          var exhibit = Exhibit.newBuilder().setStep(step).setLayout(layout).setName(name);
+          inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
+          shown =
+              exhibits.add(
+                  exhibit, read, result == null ? made : List.of(StepWork.blockOf(result)));
           rows = result;
           outputs.add(output);
           output.pushTo(round.getReducersList());
@@ -223,7 +240,7 @@ final class PartitionRun implements Cancellable {
     for (int place = 0; place < inputs.size(); place++) {
       Input input = inputs.get(place);
       if (producers.contains(input.producer())) {
-        signed.add(Digests.ofBlock(input.name(), partition, digests.get(place)));
+        signed.add(digests.get(place));
         if (input.producer() == 0) {
           counters.add(Counter.REHASHED_ROWS_IN, Efforts.rowsOf(List.of(read.get(place))));
         }

@@ -9,6 +9,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Exhibits;
 import org.muster.protocol.dataflow.role.HeldRoles;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.transfer.BlockStore;
@@ -33,6 +34,7 @@ public final class Reducer implements BlockStore.Listener {
   private final Layout layout;
   private final int partition;
   private final BlockStore store;
+  private final Exhibits exhibits;
   private final SharedStages shared = new SharedStages();
   private final List<PartitionRun> runs = new ArrayList<>();
   private @Nullable PartitionRun withLargeRows;
@@ -46,6 +48,7 @@ public final class Reducer implements BlockStore.Listener {
     this.context = context;
     this.root = root;
     this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
+    this.exhibits = new Exhibits(job, root.caller());
     this.layout = request.getLayout();
     this.partition = request.getPartition();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
@@ -73,7 +76,7 @@ public final class Reducer implements BlockStore.Listener {
     Reducer reducer = new Reducer(context, placed, request, root);
     root.onUpdate(reducer::instructed);
     reducer.instructed(request);
-    held.start(reducer.job, root);
+    held.start(reducer.job, root, request.getSpentMillis());
   }
 
   /** Takes blocks from any member, because they arrive before the round that says whose count. */
@@ -93,13 +96,22 @@ public final class Reducer implements BlockStore.Listener {
   }
 
   private void instructed(ReduceRequest request) {
+    exhibits.showTo(request.getCheckersList());
     Round round = request.getRound();
     if (round.getReducersCount() == layout.getPartitions()
         && (runs.isEmpty() || round.getNumber() > runs.getLast().number())) {
       context.counters().add(Counter.PARTITIONS_REDUCED, 1);
       runs.add(
           new PartitionRun(
-              job, root.caller(), store, shared, layout, partition, round, this::mayHoldLargeRows));
+              job,
+              root.caller(),
+              store,
+              shared,
+              exhibits,
+              layout,
+              partition,
+              round,
+              this::mayHoldLargeRows));
       if (runs.size() > MOST_ROUNDS) {
         runs.removeFirst().cancel();
       }
@@ -121,6 +133,7 @@ public final class Reducer implements BlockStore.Listener {
 
   private void review() {
     runs.forEach(PartitionRun::advance);
+    exhibits.advance();
     if (runs.stream().allMatch(run -> run.steps().isEmpty())) {
       return;
     }

@@ -12,6 +12,7 @@ import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.trust.DisputeReports;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dht.Dht;
@@ -31,6 +32,7 @@ public record Context(
     Attestations attestations,
     Appointments appointments,
     FailureReports failures,
+    DisputeReports disputes,
     RosterSync rosterSync,
     Admission admission,
     Stragglers stragglers,

@@ -21,6 +21,12 @@ public final class Counters {
     BACKUPS,
     /** Aggregators and reducers that this peer, as a root, dismissed for what they reported. */
     LIARS_DISMISSED,
+    /** Steps of other members that this peer has done again. */
+    STEPS_CHECKED,
+    /** Those of them that gave other bytes here, so that their rows had to be compared. */
+    STEPS_COMPARED,
+    /** Those of them that this peer did not confirm. */
+    STEPS_DISPUTED,
     BROKEN_INVARIANTS,
     ROUNDS,
     /** Summed over the rounds that this peer started. */

@@ -65,13 +65,14 @@ public final class HeldRoles {
   }
 
   /** Counts the job until it ends, which it does when its root lets it go or its time is up. */
-  public void start(Job job, Responder<?> root) {
+  public void start(Job job, Responder<?> root, long spentMillis) {
     String asker = job.query().getAskingSite();
     askers.add(asker);
     job.own(() -> askers.remove(asker));
     job.own(context.queries().hold(job.query()));
     job.own(context.lists().hold(job.query(), root.caller()));
-    job.own(context.loop().schedule(Timetable.longestWork(job.query()), job::cancel));
+    long longest = Timetable.longestWork(job.query());
+    job.own(context.loop().schedule(longest - Math.clamp(spentMillis, 0, longest), job::cancel));
     root.onAbandoned(job::cancel);
     job.reviewSoon();
   }

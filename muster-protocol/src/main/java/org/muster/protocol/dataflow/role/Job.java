@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.FailureCause;
@@ -15,6 +16,7 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dht.Dht;
 import org.slf4j.Logger;
@@ -158,10 +160,15 @@ public final class Job implements Cancellable {
 
   /** Hashes the rows, gives {@code done} the digests, and then reviews the role. */
   public void digest(List<Bundle> bundles, Consumer<List<ByteString>> done) {
+    read(bundles, () -> Transfers.digestsOf(bundles), done);
+  }
+
+  /** Does work that reads the rows, gives {@code done} its result, and then reviews the role. */
+  public <T> void read(List<Bundle> bundles, Supplier<T> work, Consumer<T> done) {
     var _ =
-        this.<List<ByteString>>compute(
-            hashed -> {
-              context.transfers().digest(bundles, hashed);
+        this.<T>compute(
+            result -> {
+              context.transfers().read(bundles, work, result);
               return Cancellable.NOTHING;
             },
             done);

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.muster.core.attestation.Digests;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Precedence;
@@ -32,9 +31,7 @@ public final class Output {
 
   /** The digests of the blocks, given those of their rows. */
   public List<ByteString> digests(List<ByteString> ofRows) {
-    return IntStream.range(0, blocks.size())
-        .mapToObj(partition -> Digests.ofBlock(name, partition, ofRows.get(partition)))
-        .toList();
+    return Digests.ofBlocks(name, ofRows);
   }
 
   /**

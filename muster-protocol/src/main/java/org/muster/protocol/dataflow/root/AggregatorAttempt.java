@@ -20,6 +20,7 @@ final class AggregatorAttempt {
   static final int DELIVERED = 2;
 
   final Holder holder;
+  final CheckTracker checks;
 
   /** The last report whose sites' records have been fetched from this aggregator. */
   @Nullable AggregateReport lookedUp;
@@ -35,7 +36,8 @@ final class AggregatorAttempt {
   /** The reducers that have signed for other blocks than it has. */
   final Set<String> contradictedBy = new HashSet<>();
 
-  AggregatorAttempt(Holder holder) {
+  AggregatorAttempt(Holder holder, CheckTracker checks) {
+    this.checks = checks;
     this.holder = holder;
   }
 
@@ -59,9 +61,11 @@ final class AggregatorAttempt {
         : SEALED;
   }
 
-  /** Whether those reducers have its seals' rows, or can still be sent them. */
+  /** Whether those reducers and its checkers have what they need of it, or can still get that. */
   boolean isUsable(Assignment assignment) {
-    return holder.isLive() || progress(assignment) == DELIVERED;
+    return holder.isLive()
+        || (progress(assignment) == DELIVERED
+            && report.getSealsList().stream().allMatch(seal -> checks.hasPassed(seal.getStep())));
   }
 
   /** Whether it was given a backup, and has got no further since. */

@@ -3,6 +3,8 @@ package org.muster.protocol.dataflow.root;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,7 +47,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final RootContext rootContext;
   private final Job job;
   private final Group group;
+  private final Key key;
   private final Put<AggregateRequest, AggregateReport> put;
+
+  /** Also those of aggregators that are lost, whose rounds may still finish. */
+  private final List<CheckTracker> checks = new ArrayList<>();
+
   private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
   private final Set<String> outdated = new HashSet<>();
 
@@ -65,7 +72,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     this.rootContext = rootContext;
     this.job = rootContext.job();
     this.group = group;
-    Key key = RoleKeys.aggregator(job.query().getKey(), job.query().getCellBits(), group);
+    this.key = RoleKeys.aggregator(job.query().getKey(), job.query().getCellBits(), group);
     this.put = rootContext.put(key, Procedures.AGGREGATE, this);
   }
 
@@ -86,6 +93,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       // many seem silent for a moment, and each of their cells would otherwise send its rows twice.
       if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
         put.release(attempt.holder);
+        attempt.checks.cancel();
       }
       hasEarlier |=
           attempt.holder.isLive()
@@ -93,6 +101,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
               && !isAsker(attempt)
               && !isStarved(attempt.holder.site());
     }
+  }
+
+  void reviewChecks() {
+    List.copyOf(checks).forEach(CheckTracker::review);
   }
 
   /** Tells the aggregators where to push. */
@@ -260,8 +272,15 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   void dismiss(Holder holder, String reason) {
-    attempts.remove(holder);
+    forget(holder);
     rootContext.dismissLiar(put, holder, reason);
+  }
+
+  private void forget(Holder holder) {
+    AggregatorAttempt attempt = attempts.remove(holder);
+    if (attempt != null) {
+      attempt.checks.cancel();
+    }
   }
 
   /**
@@ -275,6 +294,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   void close() {
     put.cancel();
+    checks.forEach(CheckTracker::cancel);
   }
 
   @Override
@@ -310,6 +330,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     boolean found =
         (progress() == 0 || rootContext.isTimeToSeal()) ? put.backUp() : put.backUpAtAnother();
     if (found) {
+      rootContext.noteStuck(Lists.transform(earlier, attempt -> attempt.holder.site()));
       earlier.forEach(attempt -> attempt.backedUpAt = attempt.progress(assignment));
     }
     return found;
@@ -321,7 +342,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       attempts
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
-      attempts.put(holder, new AggregatorAttempt(holder));
+      checks.add(new CheckTracker(rootContext, holder.site(), key.slot(), new Checked(holder)));
+      attempts.put(holder, new AggregatorAttempt(holder, checks.getLast()));
       firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
@@ -329,6 +351,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return rootContext
         .forAggregator(holder)
         .setGroup(group)
+        .addAllCheckers(requireNonNull(attempts.get(holder)).checks.checkers())
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
@@ -411,6 +434,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       dismiss(attempt.holder, "it reported seals or sites that it may not");
     } else {
       attempt.report = report;
+      report.getSealsList().stream()
+          .filter(Seal::hasStep)
+          .forEach(seal -> attempt.checks.expect(seal.getStep(), seal.getCoveredList()));
       int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
       splitBits = Math.max(splitBits, Math.min(report.getSplitBits(), bitsLeft));
       rootContext.heard(report);
@@ -439,7 +465,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
                   .allMatch(site -> Snapshots.isAcceptable(site, job.query()));
       boolean isSigned =
           !seal.hasStep()
-              || (old != null && old.getStep().equals(seal.getStep()))
+              || (old != null
+                  && old.getStep().equals(seal.getStep())
+                  && old.getLayout().equals(seal.getLayout()))
               || job.context().attestations().isSignedBy(attempt.holder.site(), job.query(), seal);
       if (!ids.add(seal.getId()) || !(isSame || isNew) || !isSigned) {
         return false;
@@ -463,5 +491,30 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
             .flatMap(seal -> seal.getCoveredList().stream())
             .map(CoveredSite::getSite),
         report.getMissingList().stream().map(MissingSite::getSite));
+  }
+
+  /** Does what the checks of one aggregator demand. */
+  private final class Checked implements CheckTracker.Listener {
+    private final Holder holder;
+
+    Checked(Holder holder) {
+      this.holder = holder;
+    }
+
+    @Override
+    public void checkersChanged() {
+      put.update();
+    }
+
+    @Override
+    public boolean backUp() {
+      return holder.isLive() && GroupTracker.this.backUp();
+    }
+
+    @Override
+    public void overruled(boolean isProvedWrong) {
+      forget(holder);
+      rootContext.overrule(put, holder, isProvedWrong);
+    }
   }
 }

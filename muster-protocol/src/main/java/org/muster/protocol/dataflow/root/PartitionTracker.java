@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.root;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,9 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   private final Layout layout;
   private final int partition;
   private final int initialProgress;
+  private final Key key;
   private final Put<ReduceRequest, ReduceReport> put;
+  private final Map<Holder, CheckTracker> checks = new LinkedHashMap<>();
   private final Map<Holder, ReduceReport> reports = new HashMap<>();
   private final Map<Holder, Round> rounds = new HashMap<>();
   private @Nullable Holder chosen;
@@ -54,7 +57,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     Topology topology = new Topology(query.getPlan(), layout.getPartitions());
     this.initialProgress = Topology.progress(topology.stageAfter(0, partition), false);
     int home = Cells.prefixOf(Member.idOf(job.context().self()), query.getCellBits());
-    Key key = RoleKeys.reducer(query.getKey(), query.getCellBits(), home, partition);
+    this.key = RoleKeys.reducer(query.getKey(), query.getCellBits(), home, partition);
     this.put = rootContext.put(key, Procedures.REDUCE, this);
     // The first partition runs the last stage, whose rows are needed here.
     put.avoid(
@@ -96,13 +99,23 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     return reports.getOrDefault(holder, ReduceReport.getDefaultInstance());
   }
 
+  CheckTracker checksOf(Holder holder) {
+    return requireNonNull(checks.get(holder));
+  }
+
+  void reviewChecks() {
+    List.copyOf(checks.values()).forEach(CheckTracker::review);
+  }
+
   void dismiss(Holder holder, String reason) {
     reports.remove(holder);
+    checksOf(holder).cancel();
     rootContext.dismissLiar(put, holder, reason);
   }
 
   void close() {
     put.cancel();
+    checks.values().forEach(CheckTracker::cancel);
     // The root lives on until its answer has been fetched, and must not keep the rows as well.
     reports.clear();
   }
@@ -140,6 +153,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   public boolean backUp() {
     boolean found = put.backUp();
     if (found) {
+      rootContext.noteStuck(workers());
       chooseNewest();
       job.reviewSoon();
     }
@@ -150,9 +164,12 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   public ReduceRequest itemFor(Holder holder) {
     if (reports.putIfAbsent(holder, ReduceReport.getDefaultInstance()) == null) {
       job.context().counters().add(Counter.REDUCER_FAILOVERS, put.appointed() > 1 ? 1 : 0);
+      checks.put(
+          holder, new CheckTracker(rootContext, holder.site(), key.slot(), new Checked(holder)));
     }
     return rootContext
         .forReducer(holder)
+        .addAllCheckers(checksOf(holder).checkers())
         .setLayout(layout)
         .setPartition(partition)
         .setRound(rounds.getOrDefault(holder, Round.getDefaultInstance()))
@@ -170,6 +187,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
                     || (step.getAttestation().getPartition() == partition
                         && attestations.isSignedBy(holder.site(), job.query(), step)))) {
       reports.put(holder, report);
+      report.getStepsList().forEach(step -> checksOf(holder).expect(step, List.of()));
       reportedAt = job.now();
       job.reviewSoon();
     } else {
@@ -192,5 +210,30 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
 
   private void chooseNewest() {
     put.holders().stream().filter(Holder::isLive).forEach(holder -> chosen = holder);
+  }
+
+  /** Does what the checks of one reducer demand. */
+  private final class Checked implements CheckTracker.Listener {
+    private final Holder holder;
+
+    Checked(Holder holder) {
+      this.holder = holder;
+    }
+
+    @Override
+    public void checkersChanged() {
+      put.update();
+    }
+
+    @Override
+    public boolean backUp() {
+      return holder.equals(chosen) && PartitionTracker.this.backUp();
+    }
+
+    @Override
+    public void overruled(boolean isProvedWrong) {
+      reports.remove(holder);
+      rootContext.overrule(put, holder, isProvedWrong);
+    }
   }
 }

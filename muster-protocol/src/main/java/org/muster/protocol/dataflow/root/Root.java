@@ -10,8 +10,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Chain;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
@@ -41,6 +43,9 @@ import org.muster.protocol.dataflow.wire.Timetable;
  * chooses the manifest when the last are in, and runs rounds over it until one finishes.
  */
 final class Root implements Cancellable {
+  private static final String UNCHECKED =
+      "No other member could check every step, since the asking site may not see other sites' rows. Address more sites, or leave out \"checks\".";
+
   /** The root's states. ARCHITECTURE.md draws them. */
   private enum State {
     /** Too few sites are sealed to tell how many reducers the query needs. */
@@ -165,6 +170,7 @@ final class Root implements Cancellable {
     if (job.hasReached(timetable.replyBy())) {
       runOutOfTime();
     } else if (state != State.PACKING) {
+      reviewChecks();
       Optional<RoundTracker.Result> result = shuffle == null ? Optional.empty() : shuffle.result();
       if (result.isPresent()) {
         pack(result.get());
@@ -178,6 +184,13 @@ final class Root implements Cancellable {
     }
     if (!ended) {
       reportNews();
+    }
+  }
+
+  private void reviewChecks() {
+    groups.forEach(GroupTracker::reviewChecks);
+    if (shuffle != null) {
+      shuffle.reviewChecks();
     }
   }
 
@@ -422,15 +435,22 @@ final class Root implements Cancellable {
         context
             .attestations()
             .attested(query, choice.manifest(), result.seals(), result.steps(), rows);
+    if (query.getTerms().getAllChecked()
+        && !query.getScout()
+        && !CheckedSteps.of(manifest).areAll()) {
+      finish(choice.refusal(UNCHECKED));
+      return;
+    }
     Roster roster = context.overlay().roster();
     Outcome.Refusal reached = reached();
     var newcomers = roster.enclosuresFor(roster.namesBeyond(askersRoster));
+    Chain chain = result.chain();
     job.own(
         archive.pack(
             query,
             manifest,
             rows,
-            answer -> finish(new QueryResult.Answered(answer, reached, newcomers))));
+            answer -> finish(new QueryResult.Answered(answer, reached, newcomers, chain))));
   }
 
   private void runOutOfTime() {

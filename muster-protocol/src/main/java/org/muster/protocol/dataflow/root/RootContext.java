@@ -12,10 +12,13 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.trust.Confirmations;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.Appointment;
+import org.muster.protocol.dataflow.wire.CheckRequest;
+import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -43,8 +46,10 @@ final class RootContext {
 
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
+  private final Confirmations confirmations;
   private final Consumer<Ending> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
+  private final Set<String> stuck = new HashSet<>();
   private final Set<String> outdated = new HashSet<>();
   private final Set<String> holdersLackingMemory = new HashSet<>();
 
@@ -61,6 +66,7 @@ final class RootContext {
 
     this.rosterSummary = job.context().overlay().roster().summary();
     this.failures = job.context().failures().tally(job.query());
+    this.confirmations = new Confirmations(job.query(), job.context().self(), request.getChecker());
     this.onFailure = onFailure;
   }
 
@@ -99,6 +105,7 @@ final class RootContext {
         .setPrecedence(Precedence.of(query))
         .setSealWithinMillis(timetable.sealBy() - holder.since())
         .setWantedWithinMillis(timetable.queuedUntil() - holder.since())
+        .setSpentMillis(spentMillisAt(holder.since()))
         .addAllRosterSummary(rosterSummary);
   }
 
@@ -107,7 +114,63 @@ final class RootContext {
         .setQuery(signed)
         .setAppointment(own)
         .setPrecedence(Precedence.of(job.query()))
+        .setSpentMillis(spentMillisAt(holder.since()))
         .setStore(holder.id());
+  }
+
+  CheckRequest forChecker(String holder, Destination checker) {
+    return CheckRequest.newBuilder()
+        .setQuery(signed)
+        .setAppointment(own)
+        .setPrecedence(Precedence.of(job.query()))
+        .setStore(checker.getStore())
+        .setHolder(holder)
+        .setSpentMillis(spentMillisAt(job.now()))
+        .build();
+  }
+
+  private long spentMillisAt(long moment) {
+    return Timetable.longestWork(job.query()) - (timetable.replyBy() - moment);
+  }
+
+  /** Whether the site itself says that it gets no work done, which no holder can bring about. */
+  boolean admitsToStandingStill(String site) {
+    return job.context().admission().standstillMillisOf(site) >= Speculation.LEAST_LAG_MILLIS
+        || job.context().overlay().links().isStarved(site);
+  }
+
+  /** These peers have needed a backup in this query, so their verdicts are not waited for. */
+  void noteStuck(List<String> sites) {
+    stuck.addAll(sites);
+  }
+
+  Confirmations confirmations() {
+    return confirmations;
+  }
+
+  /**
+   * Whether a live checker that could begin at that moment has had long enough. In a busy pact it
+   * gets half of the time that was left, since more checkers would add to the queues.
+   */
+  boolean isCheckOverdue(String checker, long since) {
+    return stuck.contains(checker)
+        || job.hasReached(
+            since
+                + (job.context().admission().isBusy()
+                    ? (timetable.replyBy() - since) / 2
+                    : Speculation.patienceMillis(
+                        job.query(), startedAt, since, timetable.replyBy())));
+  }
+
+  /** Takes the role from a holder whose step two checkers could not reproduce. */
+  void overrule(Put<?, ?> put, Holder holder, boolean isProvedWrong) {
+    if (isProvedWrong) {
+      dismissLiar(put, holder, "two checkers found its step wrong");
+    } else {
+      LoggerFactory.getLogger(RootContext.class)
+          .info("event=step_unconfirmed site={} holder={}", job.context().self(), holder.site());
+      put.dismiss(holder);
+    }
   }
 
   /**

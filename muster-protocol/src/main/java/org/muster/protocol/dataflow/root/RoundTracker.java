@@ -2,14 +2,19 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.muster.core.attestation.Digests;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.Chain;
+import org.muster.core.query.Layout;
+import org.muster.protocol.dataflow.trust.Chains;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.Seal;
@@ -24,7 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class RoundTracker {
   /** The rows of a finished round, with the signed seals and steps that lead to them. */
-  record Result(Choice choice, List<Seal> seals, List<Step> steps, ByteString rows) {}
+  record Result(Choice choice, Layout layout, List<Seal> seals, List<Step> steps, ByteString rows) {
+    Chain chain() {
+      return Chains.of(
+          layout, Stream.concat(seals.stream().map(Seal::getStep), steps.stream()).toList());
+    }
+  }
 
   /**
    * The blocks that one peer has signed for.
@@ -96,9 +106,10 @@ final class RoundTracker {
   }
 
   /**
-   * Empty until the rows and every signature are here. If a reducer has signed for another block
-   * than its producer has, the root cannot tell which of them is wrong. It dismisses the reducer,
-   * and the producer too unless that is an aggregator: see {@link #producerOf}.
+   * Empty until the rows, every signature and every confirmation are here. If a reducer has signed
+   * for another block than its producer has, the root cannot tell which of them is wrong. It
+   * dismisses the reducer, and the producer too unless that is an aggregator: see {@link
+   * #producerOf}.
    */
   Optional<Result> result() {
     ByteString rows =
@@ -106,6 +117,7 @@ final class RoundTracker {
     if (rows == null || broken) {
       return Optional.empty();
     }
+    boolean isConfirmed = true;
     List<Seal> seals = new ArrayList<>();
     ListMultimap<Integer, Producer> byStage = ArrayListMultimap.create();
     for (Choice.Offer offer : choice.offers()) {
@@ -115,7 +127,10 @@ final class RoundTracker {
         if (!seal.hasStep() || !seal.getLayout().equals(assignment.getLayout())) {
           return Optional.empty();
         }
-        seals.add(seal);
+        Optional<Step> confirmed =
+            offer.attempt().checks.confirmed(seal.getStep(), choice.manifest());
+        isConfirmed &= confirmed.isPresent();
+        confirmed.ifPresent(step -> seals.add(seal.toBuilder().setStep(step).build()));
         byStage.put(0, producerOf(seal, offer));
       }
     }
@@ -127,7 +142,13 @@ final class RoundTracker {
         if (step.isEmpty() || !hasReadWhatWasWritten(step.get(), byStage, dismissal)) {
           return Optional.empty();
         }
-        steps.add(step.get());
+        Optional<Step> confirmed =
+            partitions
+                .get(partition)
+                .checksOf(reducers.get(partition))
+                .confirmed(step.get(), choice.manifest());
+        isConfirmed &= confirmed.isPresent();
+        steps.add(confirmed.orElse(step.get()));
         byStage.put(
             stage,
             new Producer(
@@ -138,7 +159,9 @@ final class RoundTracker {
       blame(dismissalOf(0), "its rows are not those that it has signed for");
       return Optional.empty();
     }
-    return Optional.of(new Result(choice, seals, steps, rows));
+    return isConfirmed
+        ? Optional.of(new Result(choice, assignment.getLayout(), seals, steps, rows))
+        : Optional.empty();
   }
 
   /**
@@ -182,7 +205,17 @@ final class RoundTracker {
         }
       }
     }
-    return !read.hasNext() || blame(dismissal, "it has read a block that nobody wrote");
+    if (read.hasNext()) {
+      return blame(dismissal, "it has read a block that nobody wrote");
+    }
+    List<ByteString> inputs =
+        topology.inputs(
+            step.getAttestation().getStage(),
+            partition,
+            stage -> Lists.transform(byStage.get(stage), Producer::outputs));
+    return Digests.ofBasis(assignment.getLayout(), inputs, step.getOutputsList())
+            .equals(step.getAttestation().getBasis())
+        || blame(dismissal, "it has had other inputs checked than it has read");
   }
 
   private Consumer<String> dismissalOf(int partition) {

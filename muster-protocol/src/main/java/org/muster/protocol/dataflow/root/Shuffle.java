@@ -67,6 +67,10 @@ final class Shuffle {
     return assignment;
   }
 
+  void reviewChecks() {
+    partitions.forEach(PartitionTracker::reviewChecks);
+  }
+
   boolean hasBegun() {
     return !rounds.isEmpty();
   }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 
@@ -23,7 +24,7 @@ import org.muster.protocol.dataflow.role.Job;
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
-  private static final long LEAST_LAG_MILLIS = 1_000;
+  static final long LEAST_LAG_MILLIS = 1_000;
 
   private static final int LEAST_BUDGET = 2;
   private static final int ROLES_PER_BACKUP = 8;
@@ -41,8 +42,16 @@ final class Speculation {
     this.deadline = deadline;
     this.job = job;
     this.startedAt = job.now();
-    this.leastLagMillis =
-        Math.max(LEAST_LAG_MILLIS, job.query().getTerms().getDeadlineMillis() / 10);
+    this.leastLagMillis = leastLagMillis(job.query());
+  }
+
+  /** For how long work that has been behind since that moment may stay so. */
+  static long patienceMillis(Query query, long startedAt, long since, long deadline) {
+    return Math.min(Math.max(leastLagMillis(query), since - startedAt), (deadline - since) / 3);
+  }
+
+  private static long leastLagMillis(Query query) {
+    return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);
   }
 
   /**
@@ -70,8 +79,7 @@ final class Speculation {
         lag = new Lag(least, job.now());
         lags.put(role, lag);
       }
-      long patience =
-          Math.min(Math.max(leastLagMillis, lag.since() - startedAt), (deadline - lag.since()) / 3);
+      long patience = patienceMillis(job.query(), startedAt, lag.since(), deadline);
       long due = Math.max(lag.since(), role.appointedAt()) + patience;
       if (job.hasReached(due) && !job.context().admission().isBusy()) {
         backUp(role, budget);

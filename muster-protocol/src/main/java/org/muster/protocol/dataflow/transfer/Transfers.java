@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.muster.core.attestation.Claim;
 import org.muster.core.execution.BatchCodec;
 import org.muster.core.execution.Computed;
@@ -157,6 +158,11 @@ public final class Transfers {
 
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
   public void digest(List<Bundle> bundles, Consumer<Computed<List<ByteString>>> done) {
+    read(bundles, () -> digestsOf(bundles), done);
+  }
+
+  /** Does work that reads these rows: at once if they are few, and otherwise off the loop. */
+  public <T> void read(List<Bundle> bundles, Supplier<T> work, Consumer<Computed<T>> done) {
     long bytes = 0;
     boolean isSpilled = false;
     for (Bundle rows : bundles) {
@@ -164,16 +170,15 @@ public final class Transfers {
       isSpilled |= Spills.isSpilled(rows);
     }
     if (!isSpilled && bytes <= limits.chunkBytes()) {
-      done.accept(new Computed.Value<>(digestsOf(bundles)));
+      done.accept(new Computed.Value<>(work.get()));
     } else if (isSpilled) {
-      spills.read(() -> digestsOf(bundles), done);
+      spills.read(work, done);
     } else {
-      loop.<Computed<List<ByteString>>>compute(
-          () -> new Computed.Value<>(digestsOf(bundles)), done);
+      loop.<Computed<T>>compute(() -> new Computed.Value<>(work.get()), done);
     }
   }
 
-  private static List<ByteString> digestsOf(List<Bundle> bundles) {
+  public static List<ByteString> digestsOf(List<Bundle> bundles) {
     List<ByteString> digests = new ArrayList<>(bundles.size());
     for (Bundle rows : bundles) {
       digests.add(Claim.digestOf(rows));

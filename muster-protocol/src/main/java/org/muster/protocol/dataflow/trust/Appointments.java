@@ -76,9 +76,12 @@ public final class Appointments {
 
   /** Whether that site asked the query, and so must not see this one's rows in any role. */
   public boolean isBarred(String site, Query query) {
-    return site.equals(query.getAskingSite())
-        && !site.equals(overlay.self())
-        && members() >= SMALLEST_ENFORCING_PACT;
+    return !site.equals(overlay.self()) && !mayCheck(site, query);
+  }
+
+  /** Whether that site may be shown other sites' rows in order to check a step. */
+  public boolean mayCheck(String site, Query query) {
+    return !site.equals(query.getAskingSite()) || members() < SMALLEST_ENFORCING_PACT;
   }
 
   /** Whether this site may send its rows to that one. */

@@ -13,10 +13,13 @@ import org.muster.core.identity.Notary;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Finding;
+import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.query.Snapshots;
+import org.muster.core.query.Verdict;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Step;
 import org.muster.protocol.overlay.Overlay;
@@ -69,8 +72,16 @@ public final class Attestations {
    * The step of an aggregator that has partitioned a seal's rows into blocks with these digests.
    */
   public Step sealStep(
-      Query query, List<CoveredSite> covered, ByteString evidence, List<ByteString> outputs) {
-    var seal = Attestation.newBuilder().setEvidence(evidence).setOutputs(Digests.sum(outputs));
+      Query query,
+      List<CoveredSite> covered,
+      ByteString evidence,
+      Layout layout,
+      List<ByteString> outputs) {
+    var seal =
+        Attestation.newBuilder()
+            .setEvidence(evidence)
+            .setOutputs(Digests.sum(outputs))
+            .setBasis(Digests.ofBasis(layout, List.of(), outputs));
     return Step.newBuilder()
         .addAllOutputs(outputs)
         .setAttestation(sign(seal, Claim.ofSeal(Subject.of(query), covered, seal)))
@@ -79,11 +90,17 @@ public final class Attestations {
 
   /** The step of a reducer that has run one stage. */
   public Step.Builder reducerStep(
-      Query query, int stage, int partition, List<ByteString> inputs, List<ByteString> outputs) {
+      Query query,
+      int stage,
+      int partition,
+      List<ByteString> inputs,
+      List<ByteString> outputs,
+      ByteString basis) {
     var step =
         Attestation.newBuilder()
             .setStage(stage)
             .setPartition(partition)
+            .setBasis(basis)
             .setInputs(Digests.sum(inputs))
             .setOutputs(Digests.sum(outputs));
     return Step.newBuilder()
@@ -97,6 +114,11 @@ public final class Attestations {
     Attestation given = seal.getStep().getAttestation();
     return given.getEvidence().size() == Claim.EVIDENCE_BYTES
         && given.getInputs().isEmpty()
+        && given.getStage() == 0
+        && given.getPartition() == 0
+        && given
+            .getBasis()
+            .equals(Digests.ofBasis(seal.getLayout(), List.of(), seal.getStep().getOutputsList()))
         && isSignedBy(
             aggregator,
             seal.getStep(),
@@ -109,6 +131,30 @@ public final class Attestations {
     return given.getEvidence().isEmpty()
         && given.getInputs().equals(Digests.sum(step.getInputsList()))
         && isSignedBy(reducer, step, Claim.ofStep(Subject.of(query), given));
+  }
+
+  /** This peer's finding on a step that it has done again. */
+  public Verdict verdict(String holder, Claim step, Finding finding) {
+    return Verdict.newBuilder()
+        .setStep(step.digest())
+        .setFinding(finding)
+        .setChecker(sign(Attestation.newBuilder(), Claim.ofCheck(holder, step, finding)))
+        .build();
+  }
+
+  /** Whether that checker has signed this verdict on the holder's step, and has added nothing. */
+  public boolean isSignedBy(String checker, Verdict verdict, String holder, Claim step) {
+    ByteString key = overlay.keyOf(checker);
+    ByteString signature = verdict.getChecker().getSignature();
+    return verdict
+            .getChecker()
+            .equals(
+                Attestation.newBuilder()
+                    .setSite(checker)
+                    .setPublicKey(key)
+                    .setSignature(signature)
+                    .build())
+        && Claim.ofCheck(holder, step, verdict.getFinding()).isSigned(notary, key, signature);
   }
 
   /** The manifest, with the signatures of its seals, of the reducers' steps, and of this root. */
@@ -133,6 +179,7 @@ public final class Attestations {
   private boolean isSignedBy(String site, Step step, Claim claim) {
     Attestation given = step.getAttestation();
     return given.getSite().equals(site)
+        && given.getChecksCount() == 0
         && given.getPublicKey().equals(overlay.keyOf(site))
         && given.getOutputs().equals(Digests.sum(step.getOutputsList()))
         && claim.isSigned(notary, given.getPublicKey(), given.getSignature());

@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.wire;
 
 import com.google.protobuf.Empty;
+import org.muster.core.query.Dispute;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.protocol.overlay.Procedure;
@@ -24,6 +25,15 @@ public final class Procedures {
           "deltas", DeltaGroup.parser(), DeltaGroupReply.parser(), RenewalPolicy.NORMAL);
   public static final Procedure<ReduceRequest, ReduceReport> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
+
+  public static final Procedure<CheckRequest, CheckReport> CHECK =
+      new Procedure<>("check", CheckRequest.parser(), CheckReport.parser(), RenewalPolicy.NORMAL);
+
+  public static final Procedure<Exhibit, ExhibitReply> EXHIBIT =
+      new Procedure<>("exhibit", Exhibit.parser(), ExhibitReply.parser(), RenewalPolicy.NORMAL);
+
+  public static final Procedure<Dispute, Empty> DISPUTE =
+      new Procedure<>("dispute", Dispute.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
   public static final Procedure<Chunk, Empty> CHUNK =
       new Procedure<>("chunk", Chunk.parser(), Empty.parser(), RenewalPolicy.NORMAL);

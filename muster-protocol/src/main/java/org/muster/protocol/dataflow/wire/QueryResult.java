@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.wire;
 
 import java.util.List;
+import org.muster.core.query.Chain;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.PackedAnswer;
@@ -14,10 +15,10 @@ public sealed interface QueryResult extends RootReport {
    * @param reached the sites that were reached, for a refusal if the answer cannot be stored
    * @param newcomers the records of a few new members that the asking peer lacked
    */
-  record Answered(PackedAnswer answer, Refusal reached, List<SiteRecords> newcomers)
+  record Answered(PackedAnswer answer, Refusal reached, List<SiteRecords> newcomers, Chain chain)
       implements QueryResult {
     public Answered withAnswer(PackedAnswer other) {
-      return new Answered(other, reached, newcomers);
+      return new Answered(other, reached, newcomers, chain);
     }
   }
 

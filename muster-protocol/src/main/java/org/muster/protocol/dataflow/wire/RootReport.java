@@ -33,7 +33,10 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
               outcome.getWantsBackup());
       case ANSWER ->
           new QueryResult.Answered(
-              outcome.getAnswer(), outcome.getUnlessStored(), outcome.getNewcomersList());
+              outcome.getAnswer(),
+              outcome.getUnlessStored(),
+              outcome.getNewcomersList(),
+              outcome.getChain());
       case REFUSAL ->
           refusal.getResigned() || refusal.getOutdated()
               ? new Resigned(refusal.getOutdated())
@@ -55,6 +58,7 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
       case QueryResult.Answered answered ->
           outcome
               .setAnswer(answered.answer())
+              .setChain(answered.chain())
               .setUnlessStored(answered.reached())
               .addAllNewcomers(answered.newcomers());
       case QueryResult.Refused refused -> outcome.setRefusal(refused.refusal());

@@ -1,7 +1,9 @@
 package org.muster.protocol.dataflow.wire;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Plan;
 import org.muster.core.runtime.SplitMix;
@@ -38,6 +40,19 @@ public record Topology(Plan plan, int partitions) {
         .map(exchange -> plan.getExchanges(exchange).getStage())
         .distinct()
         .sorted()
+        .toList();
+  }
+
+  /**
+   * The digests of all the blocks that one partition of a stage reads, in order.
+   *
+   * @param written gives, for an earlier stage, the digests of the blocks of each of its producers
+   */
+  public List<ByteString> inputs(
+      int stage, int partition, IntFunction<List<List<ByteString>>> written) {
+    return producers(stage).stream()
+        .flatMap(producer -> written.apply(producer).stream())
+        .map(digests -> digests.get(partition))
         .toList();
   }
 

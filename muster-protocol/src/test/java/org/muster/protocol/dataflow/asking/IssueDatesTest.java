@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.Chain;
 import org.muster.core.query.Decline;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -41,7 +42,10 @@ class IssueDatesTest {
   void anAnswerThatLacksASiteForThatReasonHasTheSameEffect() {
     dates.learnFrom(
         new QueryResult.Answered(
-            PackedAnswer.getDefaultInstance(), declinedFor(Decline.Rule.REPLAY), List.of()));
+            PackedAnswer.getDefaultInstance(),
+            declinedFor(Decline.Rule.REPLAY),
+            List.of(),
+            Chain.getDefaultInstance()));
     assertThat(dates.next()).isGreaterThan(latest);
   }
 

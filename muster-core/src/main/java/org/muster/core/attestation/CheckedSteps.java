@@ -1,0 +1,32 @@
+package org.muster.core.attestation;
+
+import com.google.common.collect.Iterables;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.Manifest;
+
+/** How many of an answer's seals and steps another member has confirmed, and of how many. */
+public record CheckedSteps(int steps, int of) {
+  public static CheckedSteps of(Manifest manifest) {
+    int checked = 0;
+    int all = 0;
+    for (Attestation step : Iterables.concat(manifest.getSealsList(), manifest.getStepsList())) {
+      if (needsCheck(step.getSite(), manifest)) {
+        all++;
+        checked += step.getChecksCount() > 0 ? 1 : 0;
+      }
+    }
+    return new CheckedSteps(checked, all);
+  }
+
+  /**
+   * False if the answer covers no site but the step's holder. The step then has only the holder's
+   * own rows, which it could falsify in its logs.
+   */
+  public static boolean needsCheck(String holder, Manifest manifest) {
+    return manifest.getCoveredList().stream().anyMatch(site -> !site.getSite().equals(holder));
+  }
+
+  public boolean areAll() {
+    return steps == of;
+  }
+}
