@@ -105,7 +105,6 @@ public final class Aggregator implements BlockStore.Listener {
     this.context = context;
     this.root = root;
     this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
-    this.exhibits = new Exhibits(job, root.caller());
     this.startedAt = job.now();
     this.lastMergeAt = startedAt;
     this.allowedMillis =
@@ -120,6 +119,7 @@ public final class Aggregator implements BlockStore.Listener {
     this.muteByAsker = request.getMuteForMillisMap();
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
+    this.exhibits = new Exhibits(job, root.caller(), store);
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
@@ -202,7 +202,7 @@ public final class Aggregator implements BlockStore.Listener {
     collect();
     if (state != State.SPLITTING) {
       seals.forEach(seal -> seal.advance(assignment));
-      exhibits.advance();
+      exhibits.advance(Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
       report();
     }
   }
@@ -315,7 +315,7 @@ public final class Aggregator implements BlockStore.Listener {
     settled += arrivals.size();
     List<Receipt> receipts = new ArrayList<>();
     // These stay in the store, since a checker may need them until the role ends.
-    List<Bundle> contributions = new ArrayList<>();
+    List<BlockStore.Name> contributions = new ArrayList<>();
     for (ContributionTracker.Arrival arrival : arrivals) {
       String site = arrival.site().site();
       String objection = merged.rejected().get(site);
@@ -329,9 +329,9 @@ public final class Aggregator implements BlockStore.Listener {
         owed = Math.max(0, owed - 1);
       } else {
         receipts.add(arrival.receipt());
-        contributions.add(store.get(site, arrival.block()));
+        contributions.add(arrival.name());
         if (Efforts.areWanted(job.query().getPlan())) {
-          List<Bundle> sent = List.of(contributions.getLast());
+          List<Bundle> sent = List.of(store.get(site, arrival.block()));
           efforts.add(Efforts.of(0, site, arrival.afterMillis(), List.of(), sent));
         }
       }

@@ -79,7 +79,11 @@ final class ContributionTracker implements Cancellable {
   }
 
   /** A contribution whose signature has been checked, and the name of its block in the store. */
-  record Arrival(Member site, Receipt receipt, long block, long bytes, long afterMillis) {}
+  record Arrival(Member site, Receipt receipt, long block, long bytes, long afterMillis) {
+    BlockStore.Name name() {
+      return new BlockStore.Name(site.site(), block);
+    }
+  }
 
   private final Job job;
   private final Group group;
@@ -180,8 +184,16 @@ final class ContributionTracker implements Cancellable {
 
   /** The contributions that are ready to be merged. */
   List<Arrival> arrivals() {
-    return in(State.ARRIVED)
-        .map(site -> requireNonNull(site.arrival))
+    return arrivalsOf(in(State.ARRIVED));
+  }
+
+  /** Those too that have been taken, unless they were found to be impossible. */
+  List<Arrival> unrejected() {
+    return arrivalsOf(Stream.concat(in(State.TAKEN), in(State.ARRIVED)));
+  }
+
+  private List<Arrival> arrivalsOf(Stream<Site> some) {
+    return some.map(site -> requireNonNull(site.arrival))
         .filter(arrival -> store.has(arrival.site().site(), arrival.block()))
         .toList();
   }

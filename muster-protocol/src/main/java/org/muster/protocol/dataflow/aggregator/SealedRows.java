@@ -35,7 +35,7 @@ final class SealedRows {
   private final ByteString evidence;
   private final Exhibits exhibits;
   private final List<Receipt> receipts;
-  private final List<Bundle> contributions;
+  private final List<BlockStore.Name> contributions;
   private Seal seal;
   private @Nullable Layout wanted;
   private @Nullable Output output;
@@ -52,7 +52,7 @@ final class SealedRows {
       BlockStore store,
       Exhibits exhibits,
       List<Receipt> receipts,
-      List<Bundle> contributions,
+      List<BlockStore.Name> contributions,
       Bundle merged) {
     this.exhibits = exhibits;
     this.receipts = receipts;
@@ -148,7 +148,7 @@ final class SealedRows {
             var exhibit =
                 Exhibit.newBuilder().setStep(step).setLayout(layout).setName(seal.getId());
             receipts.forEach(receipt -> exhibit.addInputsBuilder().setReceipt(receipt));
-            var _ = exhibits.add(exhibit, contributions, blocks);
+            var _ = exhibits.add(exhibit.build(), contributions, blocks);
             published = true;
           }
         });

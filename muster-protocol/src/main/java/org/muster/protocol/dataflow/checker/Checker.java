@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.checker;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,8 @@ final class Checker implements BlockStore.Listener {
   private final String holder;
   private final BlockStore store;
 
-  /** By the name of the block that holds their inputs. */
-  private final Map<Long, StepCheck> checks = new LinkedHashMap<>();
+  /** By their holder's signature. */
+  private final Map<ByteString, StepCheck> checks = new LinkedHashMap<>();
 
   private int reported;
 
@@ -52,7 +53,9 @@ final class Checker implements BlockStore.Listener {
       return;
     }
     checks
-        .computeIfAbsent(exhibit.getBlock(), _ -> new StepCheck(job, holder, store, exhibit))
+        .computeIfAbsent(
+            exhibit.getStep().getAttestation().getSignature(),
+            _ -> new StepCheck(job, holder, store, exhibit))
         .replyTo(responder);
     job.reviewSoon();
   }

@@ -78,16 +78,17 @@ final class StepCheck {
   }
 
   void advance() {
-    if (state == State.AWAITING_INPUTS && store.has(holder, exhibit.getBlock())) {
+    if (state == State.AWAITING_INPUTS && step.hasArrived(exhibit.getInputsList(), store)) {
       state = State.COMPUTING;
       if (knowsAllSigners()) {
         verifyInputs();
       } else {
         job.learnFrom(holder, _ -> verifyInputs());
       }
-    } else if (state == State.AWAITING_OUTPUTS && store.has(holder, exhibit.getBlock() + 1)) {
+    } else if (state == State.AWAITING_OUTPUTS
+        && step.hasArrived(exhibit.getOutputsList(), store)) {
       state = State.COMPARING;
-      withParts(exhibit.getBlock() + 1, exhibit.getOutputsList(), this::compare);
+      withParts(exhibit.getOutputsList(), this::compare);
     }
     if (responder != null && state != State.AWAITING_INPUTS && state != State.COMPUTING) {
       responder.reply(
@@ -108,7 +109,6 @@ final class StepCheck {
       return;
     }
     withParts(
-        exhibit.getBlock(),
         exhibit.getInputsList(),
         parts ->
             job.digest(
@@ -244,9 +244,8 @@ final class StepCheck {
     }
   }
 
-  private void withParts(long block, List<Exhibit.Part> parts, Consumer<List<Bundle>> done) {
-    ShownStep.cut(store.get(holder, block), parts)
-        .ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED));
+  private void withParts(List<Exhibit.Part> parts, Consumer<List<Bundle>> done) {
+    step.cut(parts, store).ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED));
   }
 
   /**
@@ -271,8 +270,6 @@ final class StepCheck {
     verdict = context.attestations().verdict(holder, step.claim(), finding);
     inputs = List.of();
     own = List.of();
-    store.remove(holder, exhibit.getBlock());
-    store.remove(holder, exhibit.getBlock() + 1);
     context.counters().add(Counter.STEPS_CHECKED, 1);
     context.counters().add(Counter.STEPS_DISPUTED, finding == Finding.CONFIRMED ? 0 : 1);
     if (finding == Finding.WRONG) {

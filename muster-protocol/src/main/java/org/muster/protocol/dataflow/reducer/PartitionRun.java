@@ -224,7 +224,11 @@ final class PartitionRun implements Cancellable {
           inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
           shown =
               exhibits.add(
-                  exhibit, read, result == null ? made : List.of(StepWork.blockOf(result)));
+                  exhibit.build(),
+                  inputs.stream()
+                      .map(input -> new BlockStore.Name(input.sender(), input.name()))
+                      .toList(),
+                  result == null ? made : List.of(StepWork.blockOf(result)));
           rows = result;
           outputs.add(output);
           output.pushTo(round.getReducersList());

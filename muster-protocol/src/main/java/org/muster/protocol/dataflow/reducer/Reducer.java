@@ -48,10 +48,10 @@ public final class Reducer implements BlockStore.Listener {
     this.context = context;
     this.root = root;
     this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
-    this.exhibits = new Exhibits(job, root.caller());
     this.layout = request.getLayout();
     this.partition = request.getPartition();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
+    this.exhibits = new Exhibits(job, root.caller(), store);
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -133,7 +133,7 @@ public final class Reducer implements BlockStore.Listener {
 
   private void review() {
     runs.forEach(PartitionRun::advance);
-    exhibits.advance();
+    exhibits.advance(store.names());
     if (runs.stream().allMatch(run -> run.steps().isEmpty())) {
       return;
     }

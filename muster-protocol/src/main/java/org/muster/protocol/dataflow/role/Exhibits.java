@@ -1,22 +1,17 @@
 package org.muster.protocol.dataflow.role;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Exhibit;
-import org.muster.protocol.dataflow.wire.ExhibitReply;
-import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.overlay.ReplyListener;
 
 /**
  * A holder's side of the checks. It shows each step that it has signed, with the step's inputs, to
@@ -24,73 +19,89 @@ import org.muster.protocol.overlay.ReplyListener;
  * later.
  */
 public final class Exhibits {
-  private record Shown(Exhibit exhibit, List<Bundle> inputs, List<Bundle> outputs) {}
+  /** A signed step, and its showing to each checker so far. */
+  private static final class Signed {
+    final Exhibit exhibit;
+    final List<BlockStore.Name> inputs;
+    final List<Bundle> outputs;
+    final Map<Destination, Cancellable> showings = new LinkedHashMap<>();
+
+    Signed(Exhibit exhibit, List<BlockStore.Name> inputs, List<Bundle> outputs) {
+      this.exhibit = exhibit;
+      this.inputs = inputs;
+      this.outputs = outputs;
+    }
+  }
 
   private final Job job;
   private final String root;
+  private final BlockStore store;
   private final CheckerPool pool;
-  private final Set<Destination> checkers = new LinkedHashSet<>();
+  private final Map<Destination, CheckerFeed> feeds = new LinkedHashMap<>();
+  private final List<Signed> steps = new ArrayList<>();
 
-  /** By the name of the block that holds their inputs. */
-  private final Map<Long, Shown> steps = new LinkedHashMap<>();
-
-  private final Table<Destination, Long, Scope> sent = HashBasedTable.create();
-  private long added;
-
-  public Exhibits(Job job, String root) {
+  /**
+   * @param store must keep the inputs of every step until the role ends
+   */
+  public Exhibits(Job job, String root, BlockStore store) {
     this.job = job;
     this.root = root;
+    this.store = store;
     this.pool = new CheckerPool(job.context(), job.query(), job.context().self());
-    job.own(() -> sent.values().forEach(Scope::cancel));
+    job.own(() -> feeds.values().forEach(CheckerFeed::cancel));
   }
 
   /** Takes the root's present list of checkers. */
   public void showTo(List<Destination> named) {
-    for (Destination checker : List.copyOf(checkers)) {
+    for (Destination checker : List.copyOf(feeds.keySet())) {
       if (!named.contains(checker)) {
-        checkers.remove(checker);
-        sent.row(checker).values().forEach(Scope::cancel);
+        requireNonNull(feeds.remove(checker)).cancel();
       }
     }
     for (Destination checker : named) {
-      if (!checkers.contains(checker) && pool.includes(checker.getSite())) {
-        checkers.add(checker);
+      if (!feeds.containsKey(checker) && pool.includes(checker.getSite())) {
+        feeds.put(checker, new CheckerFeed(job, root, checker, store));
         job.reviewSoon();
       }
     }
   }
 
   /**
-   * Has a step shown, until the result is cancelled. That lets go of its rows.
+   * Has a step shown, until the result is cancelled. That lets go of its outputs.
    *
    * @param exhibit has the step, its layout, the name of its blocks, and a part for each input
    */
-  public Cancellable add(Exhibit.Builder exhibit, List<Bundle> inputs, List<Bundle> outputs) {
-    for (int place = 0; place < inputs.size(); place++) {
-      exhibit.getInputsBuilder(place).setBatches(inputs.get(place).getBatchesCount());
-    }
-    outputs.forEach(block -> exhibit.addOutputsBuilder().setBatches(block.getBatchesCount()));
-    long block = 2 * added++;
-    steps.put(block, new Shown(exhibit.setRoot(root).setBlock(block).build(), inputs, outputs));
+  public Cancellable add(Exhibit exhibit, List<BlockStore.Name> inputs, List<Bundle> outputs) {
+    Signed step = new Signed(exhibit, inputs, outputs);
+    steps.add(step);
     return () -> {
-      steps.remove(block);
-      sent.column(block).values().forEach(Scope::cancel);
+      steps.remove(step);
+      step.showings.values().forEach(Cancellable::cancel);
     };
   }
 
-  /** Sends what is due. Call it in each review, since the checkers must be logged first. */
-  public void advance() {
-    for (Destination checker : checkers) {
-      if (job.mayShowRowsTo(List.of(checker.getSite()))) {
-        steps.forEach(
-            (block, step) -> {
-              if (!sent.contains(checker, block)
-                  && (pool.isNear(checker.getSite()) || mayGoAnywhere(step.exhibit()))) {
-                sent.put(checker, block, show(step, checker));
-              }
-            });
-      }
-    }
+  /**
+   * Sends what is due. Call it in each review, since the checkers must be logged first.
+   *
+   * @param expected blocks in the store that a later step will probably read
+   */
+  public void advance(List<BlockStore.Name> expected) {
+    feeds.forEach(
+        (checker, feed) -> {
+          if (!job.mayShowRowsTo(List.of(checker.getSite()))) {
+            return;
+          }
+          boolean isNear = pool.isNear(checker.getSite());
+          for (Signed step : steps) {
+            if (isNear || mayGoAnywhere(step.exhibit)) {
+              step.showings.computeIfAbsent(
+                  checker, _ -> feed.show(step.exhibit, step.inputs, step.outputs));
+            }
+          }
+          if (isNear) {
+            feed.sendAhead(expected);
+          }
+        });
   }
 
   /**
@@ -105,44 +116,5 @@ public final class Exhibits {
     }
     return exhibit.getInputsList().stream()
         .noneMatch(input -> pool.includes(input.getReceipt().getSnapshot().getSite()));
-  }
-
-  private Scope show(Shown step, Destination checker) {
-    Scope scope = new Scope();
-    Exhibit exhibit = step.exhibit().toBuilder().setStore(checker.getStore()).build();
-    ReplyListener<ExhibitReply> listener =
-        reply -> {
-          if (reply.getWantsOutputs()) {
-            scope.add(push(checker, exhibit.getBlock() + 1, step.outputs()));
-          }
-        };
-    job.context().overlay().detector().suggestRelay(checker.getSite(), root);
-    scope.add(
-        job.dht()
-            .call(
-                checker.getSite(),
-                Procedures.EXHIBIT,
-                exhibit,
-                Precedence.of(job.query()),
-                listener));
-    scope.add(push(checker, exhibit.getBlock(), step.inputs()));
-    return scope;
-  }
-
-  /** As one block, which takes far fewer frames than a block for each site would. */
-  private Cancellable push(Destination checker, long name, List<Bundle> parts) {
-    Bundle.Builder joined = Bundle.newBuilder();
-    parts.forEach(part -> joined.addAllBatches(part.getBatchesList()));
-    return job.context()
-        .transfers()
-        .push(
-            Precedence.of(job.query()),
-            root,
-            checker,
-            name,
-            joined.build(),
-            1,
-            () -> {},
-            job::resign);
   }
 }

@@ -19,6 +19,7 @@ import org.muster.core.query.Finding;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Verdict;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.role.CheckerPool;
 import org.muster.protocol.dataflow.role.HeldRoles;
@@ -31,6 +32,7 @@ import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Session;
 
 /**
@@ -159,7 +161,7 @@ final class CheckTracker implements Cancellable {
     if (!isCancelled
         && steps.isEmpty()
         && hasCandidates
-        && appointees.values().stream().noneMatch(checker -> checker.counts)) {
+        && appointees.values().stream().noneMatch(Appointee::counts)) {
       // So that the first step finds its checker ready.
       var _ = appoint();
     }
@@ -199,7 +201,7 @@ final class CheckTracker implements Cancellable {
     int against = dissent;
     List<String> hoped = new ArrayList<>(inFavour);
     for (Appointee checker : appointees.values()) {
-      if (step.verdicts.containsKey(checker.site()) || !checker.counts) {
+      if (step.verdicts.containsKey(checker.site()) || !checker.counts()) {
         continue;
       }
       if (checker.session != null && !isOverdue(checker, step)) {
@@ -218,7 +220,8 @@ final class CheckTracker implements Cancellable {
     while (hasCandidates && against <= ENOUGH && !wouldPass(hoped, against)) {
       appoint().ifPresent(hoped::add);
     }
-    step.isOutOfCheckers = !hasCandidates && hoped.size() == inFavour.size();
+    step.isOutOfCheckers =
+        !hasCandidates && hoped.size() == inFavour.size() && !mayOneComeBack(step);
     // Where members are few, the holder's own signature breaks a tie.
     step.hasPassed =
         wouldPass(inFavour, against)
@@ -227,9 +230,19 @@ final class CheckTracker implements Cancellable {
       var _ = publish(step);
     } else if (!step.hasPassed
         && !hasBackup
-        && (against >= ENOUGH || (step.isOutOfCheckers && against > 0))) {
+        && ((against >= ENOUGH && hoped.size() == inFavour.size())
+            || (step.isOutOfCheckers && against > 0))) {
       hasBackup = listener.backUp();
     }
+  }
+
+  /** Whether a suspected member that could check the step may only be busy. */
+  private boolean mayOneComeBack(Signed step) {
+    FailureDetector detector = job.context().overlay().detector();
+    return job.context().addressed(job.query()).stream()
+        .map(Member::site)
+        .filter(site -> detector.suspects(site) && !step.verdicts.containsKey(site))
+        .anyMatch(site -> !job.hasReached(detector.mayBeBusyUntil(site)));
   }
 
   private boolean wouldPass(List<String> inFavour, int against) {
@@ -265,15 +278,15 @@ final class CheckTracker implements Cancellable {
 
   /** One member that has been asked to check the holder. */
   private final class Appointee implements Session.Listener<CheckReport> {
-    /** It may only have been starting, or the request may have been lost. */
+    /** It may only have been starting. */
     private static final long ASK_AGAIN_MILLIS = 200;
 
     final Destination store;
     final long since = job.now();
     @Nullable Session<CheckRequest> session;
 
-    /** False while it is away, or if it never took the role. The holder can bring about neither. */
-    boolean counts = true;
+    private boolean isAway;
+    private boolean hasDeclined;
 
     private long askAgainAt = Long.MAX_VALUE;
     private List<Verdict> reported = List.of();
@@ -296,6 +309,14 @@ final class CheckTracker implements Cancellable {
 
     String site() {
       return store.getSite();
+    }
+
+    /**
+     * False while it is away, or if it never took the role. The holder can bring about neither. A
+     * peer of release 0.3.0 does not know the request, and never replies.
+     */
+    boolean counts() {
+      return !isAway && !hasDeclined && !rootContext.isOutdated(site());
     }
 
     boolean mayBeAskedAgain() {
@@ -335,30 +356,30 @@ final class CheckTracker implements Cancellable {
     public void replied(CheckReport reply) {
       Ending ending = reply.getEnding();
       session = null;
-      counts = !ending.hasOutdated() && !ending.getStarting() && !ending.equals(HeldRoles.UNABLE);
-      if (!counts && !ending.hasOutdated()) {
+      hasDeclined = ending.hasOutdated() || ending.getStarting() || ending.equals(HeldRoles.UNABLE);
+      if (hasDeclined && !ending.hasOutdated()) {
         askAgainAt = job.now() + ASK_AGAIN_MILLIS;
       }
       job.reviewSoon();
     }
 
     @Override
-    public void forgotten() {
-      session = null;
-      counts = false;
-      askAgainAt = job.now() + ASK_AGAIN_MILLIS;
-      job.reviewSoon();
+    public boolean isRepeatable() {
+      return true;
     }
 
     @Override
+    public void forgotten() {}
+
+    @Override
     public void silent() {
-      counts = false;
+      isAway = true;
       job.reviewSoon();
     }
 
     @Override
     public void back() {
-      counts = true;
+      isAway = false;
       job.reviewSoon();
     }
   }

@@ -150,14 +150,16 @@ final class RootContext {
 
   /**
    * Whether a live checker that could begin at that moment has had long enough. In a busy pact it
-   * gets half of the time that was left, since more checkers would add to the queues.
+   * gets longer, since more checkers would add to the queues.
    */
   boolean isCheckOverdue(String checker, long since) {
     return stuck.contains(checker)
         || job.hasReached(
             since
                 + (job.context().admission().isBusy()
-                    ? (timetable.replyBy() - since) / 2
+                    ? Math.max(
+                        2 * Speculation.leastLagMillis(job.query()),
+                        (timetable.replyBy() - since) / 2)
                     : Speculation.patienceMillis(
                         job.query(), startedAt, since, timetable.replyBy())));
   }

@@ -50,7 +50,7 @@ final class Speculation {
     return Math.min(Math.max(leastLagMillis(query), since - startedAt), (deadline - since) / 3);
   }
 
-  private static long leastLagMillis(Query query) {
+  static long leastLagMillis(Query query) {
     return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);
   }
 

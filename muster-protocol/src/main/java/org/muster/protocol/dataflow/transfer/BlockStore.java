@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,7 +39,8 @@ public final class BlockStore implements Cancellable {
     void failed(String message);
   }
 
-  private record Name(String sender, long block) {}
+  /** Names one block of a store. */
+  public record Name(String sender, long block) {}
 
   private static final class Block {
     final int count;
@@ -71,6 +73,11 @@ public final class BlockStore implements Cancellable {
   public boolean has(String sender, long block) {
     Block held = blocks.get(new Name(sender, block));
     return held != null && held.chunks.size() == held.count;
+  }
+
+  /** The blocks that it has, in the order in which they began to arrive. */
+  public List<Name> names() {
+    return blocks.keySet().stream().filter(name -> has(name.sender(), name.block())).toList();
   }
 
   /** Only for a block that it {@link #has}. */
