@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import com.google.common.collect.Iterables;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -158,12 +160,8 @@ final class CheckTracker implements Cancellable {
 
   void review() {
     List<Destination> before = checkers();
-    if (!isCancelled
-        && steps.isEmpty()
-        && hasCandidates
-        && appointees.values().stream().noneMatch(Appointee::counts)) {
-      // So that the first step finds its checker ready.
-      var _ = appoint();
+    if (!isCancelled && steps.isEmpty()) {
+      keepOneReady();
     }
     for (Signed step : List.copyOf(steps.values())) {
       if (!step.hasPassed && !isCancelled) {
@@ -186,6 +184,21 @@ final class CheckTracker implements Cancellable {
     return !job.query().getScout();
   }
 
+  /**
+   * Until the first step, one checker waits. A burst of load makes many seem silent for a moment, so
+   * a stand-in is let go when the first is back. Each step would otherwise be checked twice.
+   */
+  private void keepOneReady() {
+    List<Appointee> ready = appointees.values().stream().filter(checker -> checker.session != null && checker.counts()).toList();
+    if (ready.isEmpty() && hasCandidates) {
+      var _ = appoint();
+    }
+    for (Appointee standIn : Iterables.skip(ready, 1)) {
+      standIn.hangUp();
+      appointees.remove(standIn.site());
+    }
+  }
+
   private boolean isBeyondChecking(Signed step, Manifest manifest) {
     return step.isOutOfCheckers
         && step.verdicts.isEmpty()
@@ -200,7 +213,14 @@ final class CheckTracker implements Cancellable {
     int dissent = step.verdicts.size() - inFavour.size();
     int against = dissent;
     List<String> hoped = new ArrayList<>(inFavour);
+    List<String> soFar = new ArrayList<>();
+    boolean hasMajority = false;
     for (Appointee checker : appointees.values()) {
+      if (inFavour.contains(checker.site())) {
+        // A checker that gives no verdict counts only against those who come after it in line.
+        soFar.add(checker.site());
+        hasMajority |= wouldPass(soFar, against);
+      }
       if (step.verdicts.containsKey(checker.site()) || !checker.counts()) {
         continue;
       }
@@ -217,14 +237,14 @@ final class CheckTracker implements Cancellable {
       return;
     }
     hasCandidates = true;
-    while (hasCandidates && against <= ENOUGH && !wouldPass(hoped, against)) {
+    while (!hasMajority && hasCandidates && against <= ENOUGH && !wouldPass(hoped, against)) {
       appoint().ifPresent(hoped::add);
     }
     step.isOutOfCheckers =
         !hasCandidates && hoped.size() == inFavour.size() && !mayOneComeBack(step);
     // Where members are few, the holder's own signature breaks a tie.
     step.hasPassed =
-        wouldPass(inFavour, against)
+        hasMajority
             || (step.isOutOfCheckers && inFavour.size() >= Math.max(1, dissent));
     if (step.hasPassed && dissent > 0) {
       var _ = publish(step);
