@@ -27,10 +27,10 @@ public final class Procedures {
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
 
   public static final Procedure<CheckRequest, CheckReport> CHECK =
-      new Procedure<>("check", CheckRequest.parser(), CheckReport.parser(), RenewalPolicy.NORMAL);
+      new Procedure<>("check", CheckRequest.parser(), CheckReport.parser(), RenewalPolicy.CLOSE);
 
   public static final Procedure<Exhibit, ExhibitReply> EXHIBIT =
-      new Procedure<>("exhibit", Exhibit.parser(), ExhibitReply.parser(), RenewalPolicy.NORMAL);
+      new Procedure<>("exhibit", Exhibit.parser(), ExhibitReply.parser(), RenewalPolicy.CLOSE);
 
   public static final Procedure<Dispute, Empty> DISPUTE =
       new Procedure<>("dispute", Dispute.parser(), Empty.parser(), RenewalPolicy.PATIENT);
