@@ -326,8 +326,7 @@ public final class Site {
           misconduct.contains(Misconduct.FALSIFIED_STEPS) ? new FalsifyingEngine(engine) : engine;
       EngineParts parts = new EngineParts(computing, engine, engine);
       var stack =
-          new ProtocolStack(
-              host.loop(), transport, directory, notary, parts, enforced, storage);
+          new ProtocolStack(host.loop(), transport, directory, notary, parts, enforced, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());

@@ -1,7 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
 import com.google.common.collect.Iterables;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -185,11 +184,14 @@ final class CheckTracker implements Cancellable {
   }
 
   /**
-   * Until the first step, one checker waits. A burst of load makes many seem silent for a moment, so
-   * a stand-in is let go when the first is back. Each step would otherwise be checked twice.
+   * Until the first step, one checker waits. A burst of load makes many seem silent for a moment,
+   * so a stand-in is let go when the first is back. Each step would otherwise be checked twice.
    */
   private void keepOneReady() {
-    List<Appointee> ready = appointees.values().stream().filter(checker -> checker.session != null && checker.counts()).toList();
+    List<Appointee> ready =
+        appointees.values().stream()
+            .filter(checker -> checker.session != null && checker.counts())
+            .toList();
     if (ready.isEmpty() && hasCandidates) {
       var _ = appoint();
     }
@@ -244,8 +246,7 @@ final class CheckTracker implements Cancellable {
         !hasCandidates && hoped.size() == inFavour.size() && !mayOneComeBack(step);
     // Where members are few, the holder's own signature breaks a tie.
     step.hasPassed =
-        hasMajority
-            || (step.isOutOfCheckers && inFavour.size() >= Math.max(1, dissent));
+        hasMajority || (step.isOutOfCheckers && inFavour.size() >= Math.max(1, dissent));
     if (step.hasPassed && dissent > 0) {
       var _ = publish(step);
     } else if (!step.hasPassed
