@@ -142,11 +142,10 @@ final class PolicyCheck implements SitePolicy.Check {
       Map<String, String> checkers) {
     Bundle bundle = rows.getBundle();
     long bytes = bundle.getSerializedSize();
-    ReleasedRows released = new ReleasedRows(site, query, bundle, aggregators, checkers);
     byte[] plan = query.getPlan().toByteArray();
     try {
       Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(bundle);
-      cost.put(Resource.TRANSIT_BYTES, bytes * released.prepaidReaders());
+      cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(bundle));
       // In Base64, three bytes take four.
       cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(plan.length, 3));
       take(cost);
@@ -170,6 +169,7 @@ final class PolicyCheck implements SitePolicy.Check {
             digest.toByteArray(),
             columns,
             plan);
+    ReleasedRows released = new ReleasedRows(site, query, bundle, aggregators, checkers);
     released.log(release, charged);
     return Optional.of(released);
   }

@@ -314,7 +314,7 @@ public final class PolicyLedger implements AutoCloseable {
         Disclosure disclosure = new Disclosure(query);
         cost.putAll(
             copy == Copy.SHOWN_TO_ASKER ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
-        cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize() * readers.size());
+        cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(rows));
       }
       cost = budgets().billFor(asker, query.getPlan(), cost);
     } catch (Declined no) {

@@ -47,9 +47,9 @@ final class ReleasedRows implements SitePolicy.Permit {
             .orElse(List.of());
   }
 
-  /** For how many readers the release must pay. */
-  int prepaidReaders() {
-    return named.isEmpty() ? 1 + Math.min(1, checkers.size()) : named.size();
+  /** What one copy costs. It does not rest on the aggregator's word that it has a checker. */
+  static long transitBytesOf(Bundle rows) {
+    return 2L * rows.getSerializedSize();
   }
 
   void log(Release release, Map<Resource, Long> charged) {

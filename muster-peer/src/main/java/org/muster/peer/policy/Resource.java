@@ -35,10 +35,11 @@ public enum Resource {
   WIDESPREAD_BYTES(Rule.WIDESPREAD_BYTES, 48_000, 300_000, 84_000),
 
   /**
-   * What leaves for aggregators, as it is encoded. Each copy counts. It alone bounds what an asker
-   * and an accomplice can collect: see journal/two-colluding-members.md.
+   * What leaves for aggregators, as it is encoded. Each copy counts twice, since a checker reads it
+   * too. It alone bounds what an asker and an accomplice can collect: see
+   * journal/two-colluding-members.md.
    */
-  TRANSIT_BYTES(Rule.TRANSIT_BYTES, 96L << 20, 512L << 20),
+  TRANSIT_BYTES(Rule.TRANSIT_BYTES, 96L << 20, 1L << 30),
 
   /** Milliseconds of one thread. */
   WORK_MILLIS(Rule.WORK_MILLIS, 60_000, 900_000),

@@ -275,7 +275,7 @@ class AuditedPolicyTest {
 
   @Test
   void everyCopyOfTheRowsIsLoggedWithItsRecipientAndCharged() throws IOException {
-    policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(1_000, 2_500));
+    policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(2_000, 5_000));
     start();
     scanned = rows(1, 990);
     Query query = question("isp");

@@ -14,7 +14,7 @@ public final class Charges {
     try {
       Disclosure disclosure = new Disclosure(query);
       Map<Resource, Long> cost = new EnumMap<>(disclosure.ofReleasing(sent));
-      cost.put(Resource.TRANSIT_BYTES, (long) sent.getSerializedSize());
+      cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(sent));
       disclosure.ofRunning().forEach((resource, amount) -> cost.merge(resource, amount, Long::sum));
       return cost;
     } catch (Declined malformed) {

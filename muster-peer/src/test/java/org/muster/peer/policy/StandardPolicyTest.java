@@ -39,7 +39,7 @@ class StandardPolicyTest {
         Bundle bundle = sent.getRows().getBundle();
         Disclosure disclosure = new Disclosure(query.build());
         Map<Resource, Long> cost = disclosure.ofReleasing(bundle);
-        cost.put(Resource.TRANSIT_BYTES, (long) bundle.getSerializedSize());
+        cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(bundle));
         disclosure
             .ofRunning()
             .forEach((resource, amount) -> cost.merge(resource, amount, Long::sum));

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Chain;
@@ -106,18 +107,9 @@ public final class AnswerInspector {
     if (!unmet.isEmpty()) {
       return unmet;
     }
-    if (!Chains.holds(chain, query.getPlan(), answer.manifest())) {
-      return List.of("Its steps did not read exactly what its seals and earlier steps wrote.");
-    }
-    // The root writes the lines of EXPLAIN ANALYZE itself, around the number that it was given.
-    if (!Efforts.areWanted(query.getPlan())
-        && !answer
-            .manifest()
-            .getStepsList()
-            .getLast()
-            .getOutputs()
-            .equals(Digests.ofResult(answer.rows()))) {
-      return List.of("Its rows are not those of its last step.");
+    if (!leadsToItsRows(chain, query.getPlan(), answer)) {
+      return List.of(
+          "Its steps did not read exactly what was written, from its seals to its rows.");
     }
     if (!query.getScout()
         && !answer.allSteps().allMatch(step -> isConfirmed(step, answer.manifest(), parties))) {
@@ -166,5 +158,17 @@ public final class AnswerInspector {
    */
   private static String asSent(String text) {
     return ByteString.copyFromUtf8(text).toStringUtf8();
+  }
+
+  private static boolean leadsToItsRows(Chain chain, Plan plan, SignedAnswer answer) {
+    Manifest manifest = answer.manifest();
+    // The root writes the lines of EXPLAIN ANALYZE itself, around the number that it was given.
+    return Chains.holds(chain, plan, manifest)
+        && (Efforts.areWanted(plan)
+            || manifest
+                .getStepsList()
+                .getLast()
+                .getOutputs()
+                .equals(Digests.ofResult(answer.rows())));
   }
 }

@@ -54,7 +54,8 @@ final class ModelPartitioner {
     Flow flow = plan.flows().get(exchange);
     Exchange.Distribution distribution = flow.distribution();
     int partitions = distribution == Exchange.Distribution.GATHER ? 1 : blocks.size();
-    List<Provenance> shares = provenance.deal(partitions, destination(exchange, layout));
+    List<Provenance> shares =
+        provenance.deal(partitions, query.getKey() ^ destination(exchange, layout));
     long first = destination(0, layout);
     for (int partition = 0; partition < partitions; partition++) {
       Volume part =

@@ -30,6 +30,16 @@ final class DeliberateBugs {
       return new Bug(name, other, caughtBy, edits);
     }
 
+    /** Also turns off the checks of steps, which would stop this bug before it showed. */
+    Bug unchecked() {
+      Stream<Edit> noChecks =
+          Stream.of(
+              give("CheckTracker", "isWanted", false),
+              give("AnswerInspector", "isConfirmed", true),
+              give("AnswerInspector", "leadsToItsRows", true));
+      return new Bug(name, scenario, caughtBy, Stream.concat(edits.stream(), noChecks).toList());
+    }
+
     @Override
     public String toString() {
       return name;
@@ -72,48 +82,55 @@ final class DeliberateBugs {
                 replace("Placement.readQuorum", "safeCopies", call -> call.<Integer>result() - 1))
             .under(Scenario.LOST_REPLICAS),
         bug(
-            "a seal is offered twice, and there is no disjointness check",
-            "counted once",
-            replace("Roots", "Root.start", DeliberateBugs::callTwice),
-            skip("Root.pack", "checkState"),
-            give("Choice.of", "noneMatch", true),
-            skip("ManifestRules", "checkSeals")),
+                "a seal is offered twice, and there is no disjointness check",
+                "counted once",
+                replace("Roots", "Root.start", DeliberateBugs::callTwice),
+                skip("Root.pack", "checkState"),
+                give("Choice.of", "noneMatch", true),
+                skip("ManifestRules", "checkSeals"))
+            .unchecked(),
         bug(
-            "an aggregator merges contributions twice",
-            "counted once",
-            replace(
-                "Aggregator",
-                "Engine.merge",
-                call -> call.with(1, eachTwice(call.argument(1))).proceed())),
+                "an aggregator merges contributions twice",
+                "counted once",
+                replace(
+                    "Aggregator",
+                    "Engine.merge",
+                    call -> call.with(1, eachTwice(call.argument(1))).proceed()))
+            .unchecked(),
         bug(
-            "a stale seal's rows are served for a later one",
-            "counted once|exact over the manifest",
-            replace("Aggregator", "Merged.rows", firstResult())),
+                "a stale seal's rows are served for a later one",
+                "counted once|exact over the manifest",
+                replace("Aggregator", "Merged.rows", firstResult()))
+            .unchecked(),
         bug(
-            "each reducer's block comes from another execution",
-            "exact over the manifest",
-            replace("SealedRows", "Engine.split", DeliberateBugs::mixTwoSplits)),
+                "each reducer's block comes from another execution",
+                "exact over the manifest",
+                replace("StepWork", "Engine.split", DeliberateBugs::mixTwoSplits))
+            .unchecked(),
         bug(
-            "rounds share their stages' outputs",
-            "counted once|exact over the manifest|site-\\d+ threw",
-            replace(ANYWHERE, "Topology.blockName", call -> call.with(0, 0).proceed()),
-            ROOT_SKIPS_CHAIN,
-            ASKER_SKIPS_CHAIN),
+                "rounds share their stages' outputs",
+                "counted once|exact over the manifest|site-\\d+ threw",
+                replace(ANYWHERE, "Topology.blockName", call -> call.with(0, 0).proceed()),
+                ROOT_SKIPS_CHAIN,
+                ASKER_SKIPS_CHAIN)
+            .unchecked(),
         bug(
-            "a backup's two partitions are taken for one",
-            "counted once|exact over the manifest|site-\\d+ threw",
-            replace(ANYWHERE, "Topology.blockName", call -> call.with(-1, 0).proceed()),
-            ROOT_SKIPS_CHAIN,
-            ASKER_SKIPS_CHAIN),
+                "a backup's two partitions are taken for one",
+                "counted once|exact over the manifest|site-\\d+ threw",
+                replace(ANYWHERE, "Topology.blockName", call -> call.with(-1, 0).proceed()),
+                ROOT_SKIPS_CHAIN,
+                ASKER_SKIPS_CHAIN)
+            .unchecked(),
         bug(
-            "a late seal is in the manifest, but not in the round",
-            "counted once",
-            replace(
-                "Choice.sources",
-                "getSealsList",
-                call -> call.<List<?>>result().stream().limit(1).toList()),
-            ROOT_SKIPS_CHAIN,
-            ASKER_SKIPS_CHAIN),
+                "a late seal is in the manifest, but not in the round",
+                "counted once",
+                replace(
+                    "Choice.sources",
+                    "getSealsList",
+                    call -> call.<List<?>>result().stream().limit(1).toList()),
+                ROOT_SKIPS_CHAIN,
+                ASKER_SKIPS_CHAIN)
+            .unchecked(),
         bug(
             "a cell that is cut off is left out of the members",
             "complete manifest|refused below coverage",
@@ -175,33 +192,40 @@ final class DeliberateBugs {
                 "hostile member",
                 give("OwnIncarnation.isOwn", "isSignedBy", true)),
             bug(
-                "the asking peer does not compare the answer with its question",
-                "complete manifest|exact over the manifest",
-                give("AnswerInspector", "answers", true)),
+                    "the asking peer does not compare the answer with its question",
+                    "complete manifest|exact over the manifest",
+                    give("AnswerInspector", "answers", true))
+                .unchecked(),
             bug(
-                "the asking peer does not check the terms",
-                "complete manifest|refused below coverage",
-                ASKER_SKIPS_TERMS),
+                    "the asking peer does not check the terms",
+                    "complete manifest|refused below coverage",
+                    ASKER_SKIPS_TERMS)
+                .unchecked(),
             bug(
-                "a manifest need not name the roster",
-                "complete manifest",
-                skip("ManifestRules", "checkNames")),
+                    "a manifest need not name the roster",
+                    "complete manifest",
+                    skip("ManifestRules", "checkNames"))
+                .unchecked(),
             bug(
-                "a seal in an answer may cover any cell",
-                "complete manifest",
-                give("ManifestRules", "areMates", true)),
+                    "a seal in an answer may cover any cell",
+                    "complete manifest",
+                    give("ManifestRules", "areMates", true))
+                .unchecked(),
             bug(
-                "a root takes a seal for sites of any cell",
-                "hostile member|complete manifest|site-\\d+ threw",
-                give("GroupTracker", "Groups.contains", true)),
+                    "a root takes a seal for sites of any cell",
+                    "hostile member|complete manifest|site-\\d+ threw",
+                    give("GroupTracker", "Groups.contains", true))
+                .unchecked(),
             bug(
-                "a contribution's signature is not checked",
-                "complete manifest",
-                give("Attestations.receiptFor", "isSigned", true)),
+                    "a contribution's signature is not checked",
+                    "complete manifest",
+                    give("Attestations.receiptFor", "isSigned", true))
+                .unchecked(),
             bug(
-                "a site whose rows were rejected stays in the seal",
-                "complete manifest",
-                give("Aggregator", "Merged.rejected", ImmutableMap.of())),
+                    "a site whose rows were rejected stays in the seal",
+                    "complete manifest",
+                    give("Aggregator", "Merged.rejected", ImmutableMap.of()))
+                .unchecked(),
             bug(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",
@@ -213,16 +237,21 @@ final class DeliberateBugs {
                 "an asker may appoint itself",
                 "hostile member",
                 give("Appointments.isRoot", "Appointments.members", 0),
-                give("Appointments.isBarred", "Appointments.members", 0)),
+                give("Appointments.mayCheck", "Appointments.members", 0)),
             bug(
                 "an aggregator pushes its rows wherever any caller says",
                 "hostile member",
                 give("Appointments.isRoot", "isSigned", true)),
             bug(
-                "nobody compares what a reducer read with what was written",
+                    "nobody compares what a reducer read with what was written",
+                    "exact over the manifest|counted once",
+                    ROOT_SKIPS_CHAIN,
+                    ASKER_SKIPS_CHAIN)
+                .unchecked(),
+            bug(
+                "a checker confirms whatever it is shown",
                 "exact over the manifest|counted once",
-                ROOT_SKIPS_CHAIN,
-                ASKER_SKIPS_CHAIN),
+                give("StepCheck", "hasWritten", true)),
             bug(
                 "one site's word fails a query",
                 "exact over the manifest",
@@ -274,10 +303,13 @@ final class DeliberateBugs {
    */
   private static @Nullable Object mixTwoSplits(InterceptedCall split) {
     Consumer<Computed<List<Bundle>>> done = split.argument(-1);
+    Query query = split.argument(0);
     Consumer<Computed<List<Bundle>>> again =
         first -> {
           Consumer<Computed<List<Bundle>>> mix = second -> done.accept(mixed(first, second));
-          var _ = split.with(-1, mix).proceed();
+          // The model deals the rows of another query differently.
+          Query other = query.toBuilder().setKey(query.getKey() + 1).build();
+          var _ = split.with(0, other).with(-1, mix).proceed();
         };
     return split.with(-1, again).proceed();
   }

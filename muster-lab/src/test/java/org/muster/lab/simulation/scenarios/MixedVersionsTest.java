@@ -2,22 +2,16 @@ package org.muster.lab.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
-import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
-import org.muster.protocol.dataflow.wire.ContributeRequest;
 
 /** Roles can fall on peers of the other version. In a small pact, all the roles of a cell can. */
 class MixedVersionsTest {
@@ -45,33 +39,6 @@ class MixedVersionsTest {
       assertThat(ask(trial, asker, Shape.TOP_TALKERS).missing()).isEmpty();
     }
     trial.healAndFinish();
-  }
-
-  @Test
-  void aPlainQuestionHasNoFieldThatTheSecondReleaseLacks() throws IOException {
-    assertThat(highestFieldOfAPlainQuery()).isLessThanOrEqualTo(Query.SERIES_FIELD_NUMBER);
-  }
-
-  /** A site that does not know a field of a query is outdated. */
-  private static int highestFieldOfAPlainQuery() throws IOException {
-    Trial trial = new Run(Setup.of(1), _ -> {}, false).found(7, 0.05);
-    List<ByteString> requests = new ArrayList<>();
-    trial
-        .world
-        .network()
-        .observe(
-            (_, _, frame) -> {
-              if (frame.getRequest().getProcedure().equals("contribute")) {
-                requests.add(frame.getRequest().getBody());
-              }
-            });
-    var _ = ask(trial, trial.pact.sites().getFirst(), Shape.HISTOGRAM);
-    Query query =
-        Query.parseFrom(ContributeRequest.parseFrom(requests.getFirst()).getQuery().getQuery());
-    return query.getAllFields().keySet().stream()
-        .mapToInt(field -> field.getNumber())
-        .max()
-        .orElseThrow();
   }
 
   private static SeenAnswer ask(Trial trial, Site asker, Shape shape) {

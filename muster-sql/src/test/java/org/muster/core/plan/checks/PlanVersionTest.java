@@ -57,14 +57,13 @@ class PlanVersionTest {
     assertThat(queries).hasSizeGreaterThan(100).noneMatch(query -> computes(NEW, query));
   }
 
-  /** Otherwise nobody could ask anything while a pact upgrades. */
   @Test
-  void theFieldsThatOnlyThePreviousReleaseSetsAreStillKnown() throws IOException {
-    ByteString shunsEarlyBuilds = ByteString.fromHex("c80201");
-    ByteString waitedMillis = ByteString.fromHex("800223");
-    Plan plan = Plan.parseFrom(WIDE.getPlan().toByteString().concat(shunsEarlyBuilds));
-    Query query = NEW.stamp(WIDE.toBuilder().setPlan(plan).build());
-    assertThat(computes(NEW, Query.parseFrom(query.toByteString().concat(waitedMillis)))).isTrue();
+  void aQueryOfAnotherVersionOfTheProtocolIsNotComputed() {
+    Query query = NEW.stamp(WIDE);
+    assertThat(computes(NEW, query)).isTrue();
+    for (int other : List.of(0, query.getProtocolVersion() + 1)) {
+      assertThat(computes(NEW, query.toBuilder().setProtocolVersion(other).build())).isFalse();
+    }
   }
 
   /** Earlier builds had such plans, and members with no role in them could hide an address. */
