@@ -4,9 +4,9 @@
 
 **How it shows.** Of three sites, one was upgraded from 0.1.0. Its `count(*)` was refused, with the other two `outdated`, though all compute that plan alike.
 
-**Cause.** Every query has `full_manifest`, and a site takes no part in a query with a field that it lacks. No field has been added since 0.2.0.
+**Cause.** Every query had `full_manifest`, and a site takes no part in a query with a field that it lacks.
 
-**Tests.** `MixedVersionsTest.aPlainQuestionHasNoFieldThatTheSecondReleaseLacks` keeps the same from happening to 0.2.0.
+**Tests.** A query now names its version of the protocol, so sites are `outdated` only on purpose: `PlanVersionTest.aQueryOfAnotherVersionOfTheProtocolIsNotComputed`.
 
 **Rejected.** A peer could ask again without the newer fields. That was not built, since the answer would lose the asker's warnings too, and an empty one could pass for an all-clear.
 

@@ -1,13 +1,13 @@
-# A member that holds a role can falsify an answer
+# A member that holds a role could falsify an answer
 
-**Open.** Security, and wrong answers. security.md has always admitted it.
+**Fixed.** Security, and wrong answers.
 
-**How it shows.** An aggregator, reducer or root changes the rows that it merges, and signs for them. Every signature and digest of the answer is in order.
+**How it showed.** An aggregator, reducer or root changed the rows that it merged, and signed for them. Every signature and digest of the answer was in order.
 In a pact of 3,000, a member aggregates its cell for one question in 32.
 
-**Cause.** Each step is computed by one member. The signatures say who made which rows, and not that they follow from the step's inputs.
+**Cause.** Each step was computed by one member. The signatures said who made which rows, and not that they follow from the step's inputs.
 
-**What was considered.** Two members could compute each step, and the root compare their digests. That doubles merging, transit and the members that see a site's rows,
-while 3,000 sites cannot yet carry their intended load. A command that redoes an answer's signed steps would find the culprit only afterwards. Neither was built.
+**Fix.** Another member does every step again, and the asking peer demands its signature: see [checking steps](../checking-steps.md).
+Members that collude can still falsify a step, as [docs/security.md](../../docs/security.md#what-a-liar-can-still-do) says.
 
-**Test.** `RoleScriptsTest.noAnswerHasRowsThatAnAggregatorInvented` is expected to fail.
+**Tests.** `RoleScriptsTest.noAnswerHasRowsThatAnAggregatorInvented` and the tests after it, `AnswerInspectorTest`, `FalsifiedStepsTest` and `FalsifyingMemberIT`.
