@@ -70,10 +70,10 @@ public final class CheckerPool {
   }
 
   /**
-   * Such a member is spared other roles too. Unlike those, a check needs no links to other cells.
+   * Such a member is spared other roles too. Unlike those, a check can move to the next cell.
    */
   private boolean isSlow(String site) {
-    return context.admission().hasSteppedDown(site) || context.admission().isBehindOthers(site);
+    return context.overlay().roster().find(site).filter(Cells::isFast).isEmpty() || context.admission().hasSteppedDown(site) || context.admission().isBehindOthers(site);
   }
 
   private Optional<String> first(long slot, Predicate<String> isWanted) {

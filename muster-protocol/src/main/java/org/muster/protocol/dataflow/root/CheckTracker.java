@@ -159,6 +159,9 @@ final class CheckTracker implements Cancellable {
 
   void review() {
     List<Destination> before = checkers();
+    if (!isCancelled) {
+      relieveSlowCheckers();
+    }
     if (!isCancelled && steps.isEmpty()) {
       keepOneReady();
     }
@@ -198,6 +201,20 @@ final class CheckTracker implements Cancellable {
     for (Appointee standIn : Iterables.skip(ready, 1)) {
       standIn.hangUp();
       appointees.remove(standIn.site());
+    }
+  }
+
+  /** A member that has stepped down since it was appointed would hold up every later step. */
+  private void relieveSlowCheckers() {
+    for (Appointee checker : List.copyOf(appointees.values())) {
+      if (checker.session != null
+          && job.context().admission().hasSteppedDown(checker.site())
+          && nextInLine().filter(site -> !job.context().admission().hasSteppedDown(site)).isPresent()) {
+        checker.hangUp();
+        checker.hasDeclined = true;
+        checker.askAgainAt = job.now();
+        var _ = appoint();
+      }
     }
   }
 
@@ -283,18 +300,21 @@ final class CheckTracker implements Cancellable {
   }
 
   private Optional<String> appoint() {
+    Optional<String> next = nextInLine();
+    hasCandidates = next.isPresent();
+    next.ifPresent(site -> appointees.put(site, new Appointee(site)));
+    return next;
+  }
+
+  private Optional<String> nextInLine() {
     CheckerPool pool = new CheckerPool(job.context(), job.query(), holder);
     String root = job.context().self();
     Predicate<String> mayBeAsked =
         site ->
             !rootContext.isOutdated(site)
                 && (!appointees.containsKey(site) || appointees.get(site).mayBeAskedAgain());
-    Optional<String> next =
-        pool.next(slot, root, site -> !appointees.containsKey(site) && mayBeAsked.test(site))
+    return pool.next(slot, root, site -> !appointees.containsKey(site) && mayBeAsked.test(site))
             .or(() -> pool.next(slot, root, mayBeAsked));
-    hasCandidates = next.isPresent();
-    next.ifPresent(site -> appointees.put(site, new Appointee(site)));
-    return next;
   }
 
   /** One member that has been asked to check the holder. */
@@ -307,9 +327,9 @@ final class CheckTracker implements Cancellable {
     @Nullable Session<CheckRequest> session;
 
     private boolean isAway;
-    private boolean hasDeclined;
+    boolean hasDeclined;
 
-    private long askAgainAt = Long.MAX_VALUE;
+    long askAgainAt = Long.MAX_VALUE;
     private List<Verdict> reported = List.of();
 
     Appointee(String site) {

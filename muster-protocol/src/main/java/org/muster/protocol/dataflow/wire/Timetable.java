@@ -43,7 +43,7 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
     return new Timetable(
         deadline - Math.min(total * 40 / 100, 5_000 + 500L * doublings),
         deadline - Math.min(total * 25 / 100, 3_500 + 250L * doublings),
-        deadline - Math.min(total * 32 / 100, 3_000 + 250L * doublings),
+        deadline - Math.min(total * 32 / 100, 2_750 + 250L * doublings),
         deadline - Math.min(total * 10 / 100, 1_000),
         deadline);
   }
