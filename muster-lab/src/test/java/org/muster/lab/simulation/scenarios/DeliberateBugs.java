@@ -32,12 +32,18 @@ final class DeliberateBugs {
 
     /** Also turns off the checks of steps, which would stop this bug before it showed. */
     Bug unchecked() {
-      Stream<Edit> noChecks =
-          Stream.of(
-              give("CheckTracker", "isWanted", false),
-              give("AnswerInspector", "isConfirmed", true),
-              give("AnswerInspector", "leadsToItsRows", true));
-      return new Bug(name, scenario, caughtBy, Stream.concat(edits.stream(), noChecks).toList());
+      return uncheckedByAsker().and(give("CheckTracker", "isWanted", false));
+    }
+
+    /** Honest roots still have steps checked, but the asking peer no longer demands it. */
+    Bug uncheckedByAsker() {
+      return and(give("AnswerInspector", "isConfirmed", true))
+          .and(give("AnswerInspector", "leadsToItsRows", true));
+    }
+
+    private Bug and(Edit more) {
+      return new Bug(
+          name, scenario, caughtBy, Stream.concat(edits.stream(), Stream.of(more)).toList());
     }
 
     @Override
@@ -195,37 +201,35 @@ final class DeliberateBugs {
                     "the asking peer does not compare the answer with its question",
                     "complete manifest|exact over the manifest",
                     give("AnswerInspector", "answers", true))
-                .unchecked(),
+                .uncheckedByAsker(),
             bug(
                     "the asking peer does not check the terms",
                     "complete manifest|refused below coverage",
                     ASKER_SKIPS_TERMS)
-                .unchecked(),
+                .uncheckedByAsker(),
             bug(
                     "a manifest need not name the roster",
                     "complete manifest",
                     skip("ManifestRules", "checkNames"))
-                .unchecked(),
+                .uncheckedByAsker(),
             bug(
                     "a seal in an answer may cover any cell",
                     "complete manifest",
                     give("ManifestRules", "areMates", true))
-                .unchecked(),
+                .uncheckedByAsker(),
             bug(
-                    "a root takes a seal for sites of any cell",
-                    "hostile member|complete manifest|site-\\d+ threw",
-                    give("GroupTracker", "Groups.contains", true))
-                .unchecked(),
+                "a root takes a seal for sites of any cell",
+                "hostile member|complete manifest|site-\\d+ threw",
+                give("GroupTracker", "Groups.contains", true)),
             bug(
-                    "a contribution's signature is not checked",
-                    "complete manifest",
-                    give("Attestations.receiptFor", "isSigned", true))
-                .unchecked(),
+                "a contribution's signature is not checked",
+                "complete manifest",
+                give("Attestations.receiptFor", "isSigned", true)),
             bug(
-                    "a site whose rows were rejected stays in the seal",
-                    "complete manifest",
-                    give("Aggregator", "Merged.rejected", ImmutableMap.of()))
-                .unchecked(),
+                "a site whose rows were rejected stays in the seal",
+                "complete manifest",
+                give("Aggregator", "Merged.rejected", ImmutableMap.of()),
+                give("StepCheck", "Merged.rejected", ImmutableMap.of())),
             bug(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",

@@ -209,7 +209,9 @@ final class CheckTracker implements Cancellable {
     for (Appointee checker : List.copyOf(appointees.values())) {
       if (checker.session != null
           && job.context().admission().hasSteppedDown(checker.site())
-          && nextInLine().filter(site -> !job.context().admission().hasSteppedDown(site)).isPresent()) {
+          && nextInLine()
+              .filter(site -> !job.context().admission().hasSteppedDown(site))
+              .isPresent()) {
         checker.hangUp();
         checker.hasDeclined = true;
         checker.askAgainAt = job.now();
@@ -314,7 +316,7 @@ final class CheckTracker implements Cancellable {
             !rootContext.isOutdated(site)
                 && (!appointees.containsKey(site) || appointees.get(site).mayBeAskedAgain());
     return pool.next(slot, root, site -> !appointees.containsKey(site) && mayBeAsked.test(site))
-            .or(() -> pool.next(slot, root, mayBeAsked));
+        .or(() -> pool.next(slot, root, mayBeAsked));
   }
 
   /** One member that has been asked to check the holder. */
