@@ -1,5 +1,7 @@
 package org.muster.core.attestation;
 
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -21,6 +23,10 @@ import org.muster.core.query.Layout;
  */
 public final class Digests {
   public static final int BYTES = 16;
+
+  /** By identity. A root works out the basis of each step of a query, and a plan can be large. */
+  private static final LoadingCache<Plan, HashCode> OF_PLAN =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(plan -> Hashing.sha256().hashBytes(plan.toByteArray())));
 
   private Digests() {}
 
@@ -45,12 +51,10 @@ public final class Digests {
     return ByteString.copyFrom(hasher.hash().asBytes(), 0, BYTES);
   }
 
-  /**
-   * Of all that decides a step's result, and of that result: the layout and the blocks' digests.
-   */
-  public static ByteString ofBasis(
-      Layout layout, List<ByteString> inputs, List<ByteString> outputs) {
+  /** Of all that decides a step's result, and of that result. With the plan in it, an asker cannot set honest members against each other by signing two plans under one key. */
+  public static ByteString ofBasis(Plan plan, Layout layout, List<ByteString> inputs, List<ByteString> outputs) {
     Hasher hasher = Hashing.sha256().newHasher();
+    hasher.putBytes(OF_PLAN.getUnchecked(plan).asBytes());
     hasher.putInt(layout.getPartitions()).putInt(layout.getHotKeysCount());
     layout.getHotKeysList().forEach(key -> hasher.putInt(key.getExchange()).putLong(key.getHash()));
     for (List<ByteString> digests : List.of(inputs, outputs)) {

@@ -62,6 +62,7 @@ class AnswerInspectorTest {
   private final Map<String, Overlay> overlays = new HashMap<>();
   private final Query query = query();
 
+  private Plan planOfLastStep = query.getPlan();
   private Layout sealsLayout = ONE_PARTITION;
   private ByteString checkedInput = BLOCK;
   private Finding finding = Finding.CONFIRMED;
@@ -108,6 +109,12 @@ class AnswerInspectorTest {
   }
 
   @Test
+  void itRejectsAStepOfAnotherPlanUnderTheSameKey() {
+    planOfLastStep = planOfLastStep.toBuilder().setResult(Relation.newBuilder().setReceive(0)).build();
+    assertThat(problems("b", "e")).singleElement().asString().contains("did not read exactly");
+  }
+
+  @Test
   void aStepCannotPassForOneFromBeforeThereWereChecks() {
     rootsEdit =
         manifest ->
@@ -124,7 +131,7 @@ class AnswerInspectorTest {
     ByteString evidence = Claim.evidenceOf(List.of());
     Step sealed = attestations("a").sealStep(query, covered, evidence, sealsLayout, List.of(BLOCK));
     List<ByteString> result = List.of(Digests.ofResult(ROWS));
-    ByteString basis = Digests.ofBasis(ONE_PARTITION, List.of(checkedInput), result);
+    ByteString basis = Digests.ofBasis(planOfLastStep, ONE_PARTITION, List.of(checkedInput), result);
     Step last = attestations("h").reducerStep(query, 1, 0, List.of(BLOCK), result, basis).build();
     Seal seal =
         Seal.newBuilder()

@@ -214,7 +214,7 @@ final class PartitionRun implements Cancellable {
                       partition,
                       newlyRead(read, allRead),
                       written,
-                      Digests.ofBasis(layout, allRead, written))
+                      Digests.ofBasis(job.query().getPlan(), layout, allRead, written))
                   .setRound(number());
           if (Efforts.areWanted(job.query().getPlan())) {
             step.setEffort(Efforts.of(stage, job.context().self(), millis, read, made));

@@ -213,7 +213,7 @@ final class RoundTracker {
             step.getAttestation().getStage(),
             partition,
             stage -> Lists.transform(byStage.get(stage), Producer::outputs));
-    return Digests.ofBasis(assignment.getLayout(), inputs, step.getOutputsList())
+    return Digests.ofBasis(topology.plan(), assignment.getLayout(), inputs, step.getOutputsList())
             .equals(step.getAttestation().getBasis())
         || blame(dismissal, "it has had other inputs checked than it has read");
   }

@@ -81,7 +81,7 @@ public final class Attestations {
         Attestation.newBuilder()
             .setEvidence(evidence)
             .setOutputs(Digests.sum(outputs))
-            .setBasis(Digests.ofBasis(layout, List.of(), outputs));
+            .setBasis(Digests.ofBasis(query.getPlan(), layout, List.of(), outputs));
     return Step.newBuilder()
         .addAllOutputs(outputs)
         .setAttestation(sign(seal, Claim.ofSeal(Subject.of(query), covered, seal)))
@@ -118,7 +118,7 @@ public final class Attestations {
         && given.getPartition() == 0
         && given
             .getBasis()
-            .equals(Digests.ofBasis(seal.getLayout(), List.of(), seal.getStep().getOutputsList()))
+            .equals(Digests.ofBasis(query.getPlan(), seal.getLayout(), List.of(), seal.getStep().getOutputsList()))
         && isSignedBy(
             aggregator,
             seal.getStep(),

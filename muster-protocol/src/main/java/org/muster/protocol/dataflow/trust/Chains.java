@@ -58,7 +58,7 @@ public final class Chains {
             || step.getPartition() != partition
             || digests.size() != blocks
             || !step.getOutputs().equals(Digests.sum(digests))
-            || !step.getBasis().equals(Digests.ofBasis(layout, read, digests))) {
+            || !step.getBasis().equals(Digests.ofBasis(plan, layout, read, digests))) {
           return false;
         }
         written.put(stage, digests);
