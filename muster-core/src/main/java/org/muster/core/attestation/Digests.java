@@ -26,7 +26,9 @@ public final class Digests {
 
   /** By identity. A root works out the basis of each step of a query, and a plan can be large. */
   private static final LoadingCache<Plan, HashCode> OF_PLAN =
-      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(plan -> Hashing.sha256().hashBytes(plan.toByteArray())));
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(plan -> Hashing.sha256().hashBytes(plan.toByteArray())));
 
   private Digests() {}
 
@@ -51,8 +53,12 @@ public final class Digests {
     return ByteString.copyFrom(hasher.hash().asBytes(), 0, BYTES);
   }
 
-  /** Of all that decides a step's result, and of that result. With the plan in it, an asker cannot set honest members against each other by signing two plans under one key. */
-  public static ByteString ofBasis(Plan plan, Layout layout, List<ByteString> inputs, List<ByteString> outputs) {
+  /**
+   * Of all that decides a step's result, and of that result. With the plan in it, an asker cannot
+   * set honest members against each other by signing two plans under one key.
+   */
+  public static ByteString ofBasis(
+      Plan plan, Layout layout, List<ByteString> inputs, List<ByteString> outputs) {
     Hasher hasher = Hashing.sha256().newHasher();
     hasher.putBytes(OF_PLAN.getUnchecked(plan).asBytes());
     hasher.putInt(layout.getPartitions()).putInt(layout.getHotKeysCount());

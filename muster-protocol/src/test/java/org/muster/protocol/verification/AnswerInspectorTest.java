@@ -110,7 +110,8 @@ class AnswerInspectorTest {
 
   @Test
   void itRejectsAStepOfAnotherPlanUnderTheSameKey() {
-    planOfLastStep = planOfLastStep.toBuilder().setResult(Relation.newBuilder().setReceive(0)).build();
+    planOfLastStep =
+        planOfLastStep.toBuilder().setResult(Relation.newBuilder().setReceive(0)).build();
     assertThat(problems("b", "e")).singleElement().asString().contains("did not read exactly");
   }
 
@@ -131,7 +132,8 @@ class AnswerInspectorTest {
     ByteString evidence = Claim.evidenceOf(List.of());
     Step sealed = attestations("a").sealStep(query, covered, evidence, sealsLayout, List.of(BLOCK));
     List<ByteString> result = List.of(Digests.ofResult(ROWS));
-    ByteString basis = Digests.ofBasis(planOfLastStep, ONE_PARTITION, List.of(checkedInput), result);
+    ByteString basis =
+        Digests.ofBasis(planOfLastStep, ONE_PARTITION, List.of(checkedInput), result);
     Step last = attestations("h").reducerStep(query, 1, 0, List.of(BLOCK), result, basis).build();
     Seal seal =
         Seal.newBuilder()

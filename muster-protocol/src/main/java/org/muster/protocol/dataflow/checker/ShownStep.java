@@ -93,7 +93,8 @@ record ShownStep(Context context, Query query, String holder, Exhibit exhibit) {
                         attestation().getPartition(),
                         digests.get(place)))
             .toList();
-    return Digests.ofBasis(query.getPlan(), exhibit.getLayout(), read, exhibit.getStep().getOutputsList())
+    return Digests.ofBasis(
+            query.getPlan(), exhibit.getLayout(), read, exhibit.getStep().getOutputsList())
         .equals(attestation().getBasis());
   }
 

@@ -118,7 +118,9 @@ public final class Attestations {
         && given.getPartition() == 0
         && given
             .getBasis()
-            .equals(Digests.ofBasis(query.getPlan(), seal.getLayout(), List.of(), seal.getStep().getOutputsList()))
+            .equals(
+                Digests.ofBasis(
+                    query.getPlan(), seal.getLayout(), List.of(), seal.getStep().getOutputsList()))
         && isSignedBy(
             aggregator,
             seal.getStep(),
