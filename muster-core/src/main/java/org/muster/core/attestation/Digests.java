@@ -1,13 +1,16 @@
 package org.muster.core.attestation;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Layout;
 
 /**

@@ -131,7 +131,7 @@ public final class AnswerInspector {
   private boolean isConfirmed(Attestation step, Manifest manifest, Confirmations parties) {
     List<String> checkers = Lists.transform(step.getChecksList(), Attestation::getSite);
     return parties.suffice(checkers, step.getSite())
-        || checkers.size() >= parties.possible(step.getSite(), manifest, new Appointments(overlay));
+        || checkers.size() >= parties.needed(step.getSite(), manifest, new Appointments(overlay));
   }
 
   /**

@@ -15,6 +15,7 @@ import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Chain;
 import org.muster.core.query.CoveredSite;
@@ -63,6 +64,7 @@ class AnswerInspectorTest {
   private final Query query = query();
 
   private Plan planOfLastStep = query.getPlan();
+  private String coveredSites = SITES;
   private Layout sealsLayout = ONE_PARTITION;
   private ByteString checkedInput = BLOCK;
   private Finding finding = Finding.CONFIRMED;
@@ -85,6 +87,14 @@ class AnswerInspectorTest {
   @CsvSource({"a, e", "b, ff", "b, hf"})
   void aMemberCountsOnlyOnceForAStep(String ofSeal, String ofRoot) {
     assertThat(problems(ofSeal, ofRoot)).singleElement().asString().contains("one step twice");
+  }
+
+  /** The expected checker e may be lying, and then nobody but a is left to confirm the root. */
+  @Test
+  void oneConfirmationIsEnoughWhereOnlyTwoMembersCouldCheck() {
+    coveredSites = "aceh";
+    assertThat(problems("h", "a")).isEmpty();
+    assertThat(problems("h", "")).containsExactly(UNCONFIRMED);
   }
 
   @Test
@@ -125,7 +135,7 @@ class AnswerInspectorTest {
 
   private List<String> problems(String checkersOfSeal, String checkersOfRoot) {
     List<CoveredSite> covered =
-        SITES
+        coveredSites
             .chars()
             .mapToObj(site -> CoveredSite.newBuilder().setSite(Character.toString(site)).build())
             .toList();
@@ -140,11 +150,16 @@ class AnswerInspectorTest {
             .addAllCovered(covered)
             .setStep(checked(sealed, covered, checkersOfSeal))
             .build();
+    Manifest.Builder named = Manifest.newBuilder().addAllCovered(covered);
+    SITES
+        .chars()
+        .filter(site -> coveredSites.indexOf(site) < 0)
+        .forEach(site -> named.addMissingBuilder().setSite(Character.toString(site)));
     Manifest manifest =
         attestations("h")
             .attested(
                 query,
-                Manifest.newBuilder().addAllCovered(covered).build(),
+                named.build(),
                 List.of(seal),
                 List.of(checked(last, List.of(), checkersOfRoot)),
                 ROWS);

@@ -223,8 +223,7 @@ final class CheckTracker implements Cancellable {
   private boolean isBeyondChecking(Signed step, Manifest manifest) {
     return step.isOutOfCheckers
         && step.verdicts.isEmpty()
-        && rootContext.confirmations().possible(holder, manifest, job.context().appointments())
-            == 0;
+        && rootContext.confirmations().needed(holder, manifest, job.context().appointments()) == 0;
   }
 
   private void review(Signed step) {

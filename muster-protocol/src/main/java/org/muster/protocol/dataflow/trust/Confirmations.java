@@ -34,15 +34,17 @@ public record Confirmations(Query query, String root, String expected) {
   }
 
   /**
-   * How many members could surely have checked that holder, counted up to two. A step does with
-   * fewer confirmations if there are no more. Only covered sites count, because they have signed
-   * for this query, and a root cannot leave those out and still meet the terms.
+   * How many confirmations a step needs if none is decisive. It is one fewer than the members that
+   * could have given one, since any of those may be the liar, but one if there is only one. Only
+   * covered sites count, because a root cannot leave those out and still meet the terms.
    */
-  public long possible(String holder, Manifest manifest, Appointments appointments) {
-    return manifest.getCoveredList().stream()
-        .map(CoveredSite::getSite)
-        .filter(site -> !site.equals(holder) && appointments.mayCheck(site, query))
-        .limit(WITHOUT_A_DECISIVE_ONE)
-        .count();
+  public long needed(String holder, Manifest manifest, Appointments appointments) {
+    long able =
+        manifest.getCoveredList().stream()
+            .map(CoveredSite::getSite)
+            .filter(site -> !site.equals(holder) && appointments.mayCheck(site, query))
+            .limit(WITHOUT_A_DECISIVE_ONE + 1)
+            .count();
+    return able > 1 ? able - 1 : able;
   }
 }
