@@ -9,6 +9,8 @@ import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.overlay.Links;
 
 /** The rules on dependencies that the Maven modules cannot express. */
 class ArchitectureTest {
@@ -41,7 +43,8 @@ class ArchitectureTest {
   void rolesAndAnswersReachOtherPeersOnlyThroughTheHashTable() {
     noClasses()
         .that()
-        .resideInAnyPackage("org.muster.protocol.dataflow..", "org.muster.protocol.answers..")
+        .resideInAnyPackage(
+            packages("protocol.dataflow protocol.health protocol.scheduling protocol.answers"))
         .should()
         .callMethodWhere(
             DescribedPredicate.describe(
@@ -50,6 +53,19 @@ class ArchitectureTest {
                     call.getTarget()
                         .getFullName()
                         .matches(".*\\.overlay\\.Calls\\.(call|open|serve)\\(.*")))
+        .check(CODE);
+  }
+
+  @Test
+  void rolesAskOnlyPeerHealthHowOtherPeersAre() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("protocol.dataflow"))
+        .should()
+        .accessClassesThat()
+        .belongToAnyOf(FailureDetector.class)
+        .orShould()
+        .callMethod(Links.class, "isStarved", String.class)
         .check(CODE);
   }
 
@@ -74,7 +90,9 @@ class ArchitectureTest {
 
   @Test
   void theReferenceSharesNoCodeWithWhatItChecks() {
-    forbid(packages("lab.reference"), packages("sql engine protocol.dataflow"));
+    forbid(
+        packages("lab.reference"),
+        packages("sql engine protocol.dataflow protocol.health protocol.scheduling"));
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.muster.protocol.dataflow.question.AnnouncedSize;
 import org.muster.protocol.dataflow.question.QuestionPlanner;
 import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.protocol.dataflow.wire.QueryResult.Refused;
+import org.muster.protocol.scheduling.AskerTimetable;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
@@ -42,9 +43,6 @@ import org.muster.sql.passes.PassPlanner;
  * not finish, it completes the question's verdict.
  */
 final class PeerPlanner implements QuestionPlanner, Cancellable {
-  /** A question that has waited for this share of its time to be planned gets a 429. */
-  private static final double PLANNING_SHARE = 0.5;
-
   private final PactInquiry.Asker asker;
   private final Loop loop;
   private final Question question;
@@ -162,7 +160,8 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
 
     Cancellable start() {
       Scope scope = new Scope();
-      waiting.add(loop.schedule((long) (PLANNING_SHARE * (deadline - loop.now())), this::shed));
+      waiting.add(
+          loop.schedule(AskerTimetable.planningWaitMillis(deadline - loop.now()), this::shed));
       scope.add(waiting);
       scope.add(asker.resources().planningThreads.submit(precedence, number, this));
       return scope;

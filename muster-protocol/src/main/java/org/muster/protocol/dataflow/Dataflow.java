@@ -29,7 +29,6 @@ import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.protocol.dataflow.role.HeldRoles;
-import org.muster.protocol.dataflow.role.Stragglers;
 import org.muster.protocol.dataflow.root.Roots;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.transfer.Transfers;
@@ -42,8 +41,10 @@ import org.muster.protocol.dataflow.trust.ReceiptLog;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.dht.Dht;
+import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
+import org.muster.protocol.scheduling.AskerTimetable;
 
 /**
  * One peer's part in all queries. It starts the queries that are asked here, and subscribes to the
@@ -74,12 +75,12 @@ public final class Dataflow {
     WatchedEngine watched = new WatchedEngine(parts.engine(), overlay.loop());
     Admission admission = new Admission(overlay, watched, parts.load());
 
-    Stragglers stragglers = new Stragglers(overlay);
+    PeerHealth health = new PeerHealth(overlay);
     Dht dht =
         new Dht(
             overlay,
             new Dht.Reputation(
-                stragglers::isMute, admission::hasSteppedDown, admission::isBehindOthers));
+                health.stragglers()::isMute, admission::hasSteppedDown, admission::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =
@@ -98,7 +99,7 @@ public final class Dataflow {
             new DisputeReports(overlay, dht),
             rosterSync,
             admission,
-            stragglers,
+            health,
             new Counters());
     this.answerCheck = answerCheck;
     this.archive = archive;
@@ -171,8 +172,8 @@ public final class Dataflow {
   }
 
   /**
-   * Starts a query. Unless it is cancelled, {@code done} gets a result within {@link
-   * Asking#longestMillis}.
+   * Starts a query. Unless it is cancelled, {@code done} gets a result by {@link
+   * AskerTimetable#giveUpAt}.
    */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<QueryResult> done) {
     Asking asking =

@@ -25,7 +25,6 @@ import org.muster.protocol.dataflow.role.Efforts;
 import org.muster.protocol.dataflow.role.Exhibits;
 import org.muster.protocol.dataflow.role.HeldRoles;
 import org.muster.protocol.dataflow.role.Job;
-import org.muster.protocol.dataflow.role.Stragglers;
 import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
@@ -34,9 +33,11 @@ import org.muster.protocol.dataflow.wire.Effort;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Standing;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.health.Stragglers;
 import org.muster.protocol.overlay.SessionResponder;
+import org.muster.protocol.scheduling.Patience;
+import org.muster.protocol.scheduling.Timetable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -229,11 +230,11 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private boolean shouldStopWaitingFor(List<String> awaited) {
-    Stragglers stragglers = context.stragglers();
+    Stragglers stragglers = context.health().stragglers();
     if (job.hasReached(startedAt + allowedMillis)
         && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
       // When the others were slow too, or many are late, it is the pact or this peer that is busy.
-      if (3 * (sites.lastArrivalAt() - startedAt) < allowedMillis
+      if (Patience.isPrompt(sites.lastArrivalAt() - startedAt, allowedMillis)
           && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
         for (String site : awaited) {
           if (stragglers.missed(site, allowedMillis)) {

@@ -42,8 +42,9 @@ import org.muster.protocol.dataflow.wire.FailureReport;
 import org.muster.protocol.dataflow.wire.Group;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Session;
+import org.muster.protocol.scheduling.Patience;
 
 /**
  * Asks every member of an aggregator's group for its contribution, and knows where each one stands.
@@ -52,17 +53,11 @@ import org.muster.protocol.overlay.Session;
  * had not heard of, or for one that was still starting.
  */
 final class ContributionTracker implements Cancellable {
-  private static final long SHORTEST_GAP_MILLIS = 200;
-  private static final long LONGEST_GAP_MILLIS = 1_000;
-
   /** If fewer have contributed, the cause is more likely a partition than churn. */
   private static final double NEARLY_ALL = 7 / 8.0;
 
   /** A site needs one, and another only if a frame is lost. */
   private static final int MOST_SMALL_BLOCKS = 3;
-
-  /** A site may wait for the query's turn during this share of the time for collecting. */
-  private static final double WAITING_SHARE = 0.8;
 
   /** Where one site stands. */
   private enum State {
@@ -86,6 +81,7 @@ final class ContributionTracker implements Cancellable {
   }
 
   private final Job job;
+  private final PeerHealth health;
   private final Group group;
   private final ContributeRequest request;
   private final BlockStore store;
@@ -104,6 +100,7 @@ final class ContributionTracker implements Cancellable {
       Job job, AggregateRequest order, BlockStore store, long storeNumber, long ceiling) {
 
     this.job = job;
+    this.health = job.context().health();
     this.group = order.getGroup();
     this.request =
         ContributeRequest.newBuilder()
@@ -116,7 +113,7 @@ final class ContributionTracker implements Cancellable {
             .setMayWaitMillis(
                 LookUps.isLookUp(job.query().getPlan())
                     ? 0
-                    : (long) (WAITING_SHARE * (ceiling - job.now())))
+                    : Patience.forSitesQueueMillis(ceiling - job.now()))
             .build();
     this.store = store;
     this.storeNumber = storeNumber;
@@ -129,10 +126,8 @@ final class ContributionTracker implements Cancellable {
   void askTheRest() {
     if (job.hasReached(askAgainAt)) {
       members().forEach(name -> sites.computeIfAbsent(name, Site::new).ask());
-      // Ask more often as the time to seal nears, when one more site may avert a refusal.
-      long gap = Math.clamp((ceiling - job.now()) / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
-      askAgainAt = job.now() + gap;
-      var _ = job.hasReached(askAgainAt);
+      askAgainAt = job.now() + Patience.beforeAskingAgainMillis(ceiling - job.now());
+      job.reviewAt(askAgainAt);
     }
   }
 
@@ -151,18 +146,15 @@ final class ContributionTracker implements Cancellable {
   }
 
   List<String> longSilent() {
-    return in(State.UNREACHABLE)
-        .map(site -> site.name)
-        .filter(job.context().overlay().detector()::isLongSilent)
-        .toList();
+    return in(State.UNREACHABLE).map(site -> site.name).filter(health::isLongSilent).toList();
   }
 
   /** Whether nearly every site has contributed, and none of the rest may be merely busy. */
   boolean lacksOnlyAbsentSites() {
-    FailureDetector detector = job.context().overlay().detector();
+
     return contributed() >= NEARLY_ALL * sites.size()
         && in(State.AWAITED).findAny().isEmpty()
-        && in(State.UNREACHABLE).allMatch(site -> detector.isAbsent(site.name));
+        && in(State.UNREACHABLE).allMatch(site -> health.isAbsent(site.name));
   }
 
   /**
@@ -234,7 +226,7 @@ final class ContributionTracker implements Cancellable {
 
   /** Has the site show, outside this query, whether it still answers requests. */
   void keepOnTrial(String site, long millis) {
-    job.context().stragglers().keepOnTrial(job.dht(), site, request, millis);
+    health.stragglers().keepOnTrial(job.dht(), site, request, millis);
   }
 
   boolean hasCredit(String name) {
@@ -353,7 +345,7 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void reported(ContributeReply offer) {
-      job.context().stragglers().replied(name);
+      health.stragglers().replied(name);
       // It may have been starting, or out of reach, when it was last asked.
       state = State.AWAITED;
       hasOffered = true;
@@ -366,7 +358,7 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void replied(ContributeReply reply) {
-      job.context().stragglers().replied(name);
+      health.stragglers().replied(name);
       session = null;
       hasOffered = false;
       hasReplied = true;
@@ -417,17 +409,15 @@ final class ContributionTracker implements Cancellable {
     @Override
     public void silent() {
       // A suspected asking peer is dialled again first, since it was alive when it sent the query.
-      FailureDetector detector = job.context().overlay().detector();
+
       if (!name.equals(job.query().getAskingSite())
-          || !detector.takeSecondLook(name, this::giveUpIfSuspected)) {
+          || !health.takeSecondLook(name, this::giveUpIfSuspected)) {
         giveUpIfSuspected();
       }
     }
 
     private void giveUpIfSuspected() {
-      if (state == State.AWAITED
-          && !hasReplied
-          && job.context().overlay().detector().suspects(name)) {
+      if (state == State.AWAITED && !hasReplied && health.isSuspected(name)) {
         state = State.UNREACHABLE;
         job.reviewSoon();
       }

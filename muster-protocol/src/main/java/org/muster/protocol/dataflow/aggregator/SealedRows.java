@@ -24,8 +24,8 @@ import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Exhibit;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Step;
-import org.muster.protocol.dataflow.wire.Timetable;
-import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.health.PeerHealth;
+import org.muster.protocol.scheduling.Patience;
 
 /** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */
 final class SealedRows {
@@ -67,7 +67,7 @@ final class SealedRows {
     store.add(job.context().self(), seal.getId(), merged);
     job.context().attestations().keep(job.query(), receipts, this::receiptsKept);
     if (!hasReceipts) {
-      long limit = Timetable.longestLogging(job.query());
+      long limit = Patience.forLoggingMillis(job.query());
       job.own(job.context().loop().schedule(limit, () -> receiptsKept(hasReceipts)));
     }
   }
@@ -116,10 +116,10 @@ final class SealedRows {
   }
 
   private long availableReducers() {
-    FailureDetector detector = job.context().overlay().detector();
+    PeerHealth health = job.context().health();
     return job.context().addressed(job.query()).stream()
         .map(Member::site)
-        .filter(site -> detector.isReachable(site) && !site.equals(job.query().getAskingSite()))
+        .filter(site -> health.isReachable(site) && !site.equals(job.query().getAskingSite()))
         .count();
   }
 

@@ -23,6 +23,7 @@ import org.muster.protocol.dataflow.wire.QueryResult.Refused;
 import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.scheduling.AskerTimetable;
 
 /**
  * One query at the peer where it was asked. It keeps the query at a live root, and has a result by
@@ -46,18 +47,6 @@ public final class Asking implements Cancellable {
     ENDED
   }
 
-  /**
-   * How long this peer waits after the root's deadline before it refuses by itself. The root's
-   * refusal is better, because it can name the missing sites.
-   */
-  private static final long GRACE_MILLIS = 400;
-
-  /**
-   * How far the grace period may run past the client's deadline. A reply may be a second late, and
-   * the rest of that second is left for a machine that stalls.
-   */
-  private static final long MOST_OVERRUN_MILLIS = 100;
-
   private static final long SEARCH_GAP_MILLIS = 250;
 
   private static final String NO_MAJORITY =
@@ -67,9 +56,7 @@ public final class Asking implements Cancellable {
   private final Archive archive;
   private final IssueDates dates;
   private final Query query;
-  private final long startedAt;
-  private final long deadline;
-  private final long giveUpAt;
+  private final AskerTimetable timetable;
   private final Consumer<QueryResult> done;
   private final Job job;
   private final RootSearch roots;
@@ -100,12 +87,10 @@ public final class Asking implements Cancellable {
     this.archive = archive;
     this.dates = dates;
     this.done = done;
-    this.startedAt = context.loop().now();
-    this.deadline = startedAt + rootsMillis(remainingMillis);
-    this.giveUpAt = startedAt + longestMillis(remainingMillis);
+    this.timetable = AskerTimetable.of(context.loop().now(), remainingMillis);
     this.query = queryFor(question);
     this.job = new Job(context, query, this::review, bug -> finish(new Failed(bug.getFailure())));
-    this.roots = new RootSearch(job, deadline, this::reported, this::replied);
+    this.roots = new RootSearch(job, timetable, this::reported, this::replied);
     this.reception = new AnswerReception(job, archive, answerCheck, roots, fallbacks, this::finish);
   }
 
@@ -129,19 +114,9 @@ public final class Asking implements Cancellable {
     return context.engine().planVersion().stamp(unstamped);
   }
 
-  /** The longest that a query with this much time left takes to give a result. */
-  public static long longestMillis(long remainingMillis) {
-    return Math.min(
-        rootsMillis(remainingMillis) + GRACE_MILLIS, remainingMillis + MOST_OVERRUN_MILLIS);
-  }
-
-  private static long rootsMillis(long remainingMillis) {
-    return remainingMillis - Math.min(GRACE_MILLIS, remainingMillis / 5);
-  }
-
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
-    job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
+    job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
     job.own(unled).add(context.admission().outsideTheQueue());
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
       // The sites that it covers may be few, and may all have missed a newcomer.
@@ -277,7 +252,8 @@ public final class Asking implements Cancellable {
   private boolean isBelieved(Holder root, QueryResult result) {
     return leadsToAnotherPass(result)
         // A second root would add to the load that this peer has seen for itself.
-        || (result instanceof Overloaded && context.admission().wasQueueLongSince(startedAt))
+        || (result instanceof Overloaded
+            && context.admission().wasQueueLongSince(timetable.startedAt()))
         || (root.site().equals(context.self()) && !roots.isLastResort(root))
         || fallbacks.confirms(result);
   }
@@ -292,7 +268,7 @@ public final class Asking implements Cancellable {
   }
 
   private boolean isTooLateForASecondOpinion() {
-    return job.now() - startedAt > Math.max(0, deadline - job.now());
+    return job.now() > timetable.secondOpinionUntil();
   }
 
   private void giveUp() {
@@ -300,18 +276,9 @@ public final class Asking implements Cancellable {
   }
 
   private Refused unanswered() {
-    var overlay = context.overlay();
-    var detector = overlay.detector();
-    // A peer never deals with most members, and knows nothing against them unless it is cut off.
-    boolean isCutOff = overlay.neighbours().stream().allMatch(detector::suspects);
     Refused refused =
         FallbackResults.withoutRoot(
-            overlay.roster(),
-            query.getTerms(),
-            site ->
-                site.equals(context.self())
-                    || detector.isReachable(site)
-                    || !(isCutOff || detector.suspects(site)));
+            context.overlay().roster(), query.getTerms(), context.health().presumedReachable());
     return state == State.LEARNING_ROSTER ? Refused.of(refused.refusal(), NO_MAJORITY) : refused;
   }
 
@@ -339,7 +306,7 @@ public final class Asking implements Cancellable {
         context
             .loop()
             .schedule(
-                Math.max(0, giveUpAt - job.now()),
+                Math.max(0, timetable.giveUpAt() - job.now()),
                 () -> refuse.accept("The answer could not be stored safely by the deadline.")));
     storage.add(
         archive.store(

@@ -25,22 +25,19 @@ import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.scheduling.AskerTimetable;
+import org.muster.protocol.scheduling.Timetable;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {
-  /** A root that has not taken the query on after this, or a sixth of its time, gets a backup. */
-  private static final long SHORTEST_PATIENCE_MILLIS = 2_000;
-
   private final Job job;
   private final Context context;
   private final Query query;
   private final SignedQuery signed;
-  private final long startedAt;
-  private final long deadline;
+  private final AskerTimetable timetable;
   private final BiConsumer<Holder, RootReport> reported;
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
@@ -60,15 +57,14 @@ final class RootSearch {
 
   RootSearch(
       Job job,
-      long deadline,
+      AskerTimetable timetable,
       BiConsumer<Holder, RootReport> reported,
       BiConsumer<Holder, RootReport> replied) {
     this.job = job;
     this.context = job.context();
     this.query = job.query();
     this.signed = context.signatures().sign(query);
-    this.startedAt = job.now();
-    this.deadline = deadline;
+    this.timetable = timetable;
     this.reported = reported;
     this.replied = replied;
     adoptRoster();
@@ -121,21 +117,23 @@ final class RootSearch {
    * since a root that only answers probes would never be suspected.
    */
   boolean hasWorkingRoot() {
-    long patience = Math.max(SHORTEST_PATIENCE_MILLIS, (deadline - startedAt) / 6);
     return others()
         .filter(Holder::isLive)
-        .anyMatch(root -> takenOn.contains(root) || !job.hasReached(root.since() + patience));
+        .anyMatch(
+            root ->
+                takenOn.contains(root) || !job.hasReached(timetable.backUpRootAt(root.since())));
   }
 
   /** A root that has just fallen silent may only have lost its direct link. */
   boolean mayAnotherAnswer() {
-    return !job.hasReached(deadline - (deadline - startedAt) / 3)
+    return !job.hasReached(timetable.ownAnswerAt())
         && others()
             .anyMatch(
                 root ->
                     root.isLive()
                         || (root.state() == Holder.State.SILENT
-                            && job.mayBeBusy(root.site(), startedAt, deadline)));
+                            && job.mayBeBusy(
+                                root.site(), timetable.startedAt(), timetable.rootsReplyBy())));
   }
 
   boolean isLastResort(Holder root) {
@@ -192,7 +190,7 @@ final class RootSearch {
     public RunRequest itemFor(Holder root) {
       context.counters().add(Counter.ROOT_FAILOVERS, put.appointed() > 1 ? 1 : 0);
       oneHasResigned |= isLastResort(root);
-      long remainingMillis = Math.max(0, deadline - job.now());
+      long remainingMillis = Math.max(0, timetable.rootsReplyBy() - job.now());
       long collectingMillis = Timetable.of(0, remainingMillis, query.getCellBits()).sealBy();
       return RunRequest.newBuilder()
           .setQuery(signed)
@@ -200,7 +198,7 @@ final class RootSearch {
           .setRemainingMillis(remainingMillis)
           .addAllRosterSummary(roster.summary())
           .setMayResign(!oneHasResigned)
-          .putAllMuteForMillis(context.stragglers().muteForMillis(collectingMillis))
+          .putAllMuteForMillis(context.health().stragglers().muteForMillis(collectingMillis))
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }

@@ -29,10 +29,10 @@ import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.FewSites;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.overlay.SoftTable;
+import org.muster.protocol.scheduling.Timetable;
 
 /**
  * This site's part in every query: one contribution, from one snapshot.

@@ -17,13 +17,11 @@ import org.muster.protocol.dataflow.wire.QueryResult.Answered;
 import org.muster.protocol.dataflow.wire.QueryResult.Failed;
 import org.muster.protocol.dataflow.wire.QueryResult.Overloaded;
 import org.muster.protocol.dataflow.wire.QueryResult.Refused;
+import org.muster.protocol.scheduling.AskerTimetable;
 import org.muster.protocol.verification.SignedAnswer;
 
 /** How the asking peer goes from one pass of a question to the next. */
 final class PassRules {
-  /** The share of the remaining time that a scout may take. The rest is for the later passes. */
-  private static final double SCOUTS_SHARE_OF_TIME = 0.6;
-
   /** A scout has at most 100,000 rows, of one integer each. */
   private static final int MOST_SCOUT_BYTES = 2 << 20;
 
@@ -31,13 +29,10 @@ final class PassRules {
 
   private PassRules() {}
 
-  /**
-   * How much of the question's remaining time this pass may take. Scouts go ahead of the passes
-   * that answer, so one that was slow to be planned must not take the time of those.
-   */
+  /** How much of the question's remaining time this pass may take. */
   static long millisFor(Pass pass, long remainingMillis, long planningMillis) {
     return pass instanceof Pass.Scout
-        ? (long) ((remainingMillis + planningMillis) * SCOUTS_SHARE_OF_TIME) - planningMillis
+        ? AskerTimetable.scoutMillis(remainingMillis, planningMillis)
         : remainingMillis;
   }
 

@@ -45,7 +45,7 @@ final class CheckerFeed implements Cancellable {
     this.root = root;
     this.checker = checker;
     this.store = store;
-    job.context().overlay().detector().suggestRelay(checker.getSite(), root);
+    job.context().health().suggestRelay(checker.getSite(), root);
   }
 
   /**

@@ -16,6 +16,7 @@ import org.muster.protocol.dataflow.trust.DisputeReports;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dht.Dht;
+import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 
@@ -35,7 +36,7 @@ public record Context(
     DisputeReports disputes,
     RosterSync rosterSync,
     Admission admission,
-    Stragglers stragglers,
+    PeerHealth health,
     Counters counters) {
 
   public Loop loop() {

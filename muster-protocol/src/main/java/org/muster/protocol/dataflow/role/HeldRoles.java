@@ -10,9 +10,9 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
+import org.muster.protocol.scheduling.Timetable;
 
 /** The roles of one kind that roots have given this peer. It decides whether to take one more. */
 public final class HeldRoles {

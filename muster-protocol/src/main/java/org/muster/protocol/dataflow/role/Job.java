@@ -19,6 +19,7 @@ import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dht.Dht;
+import org.muster.protocol.scheduling.Patience;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,12 +123,11 @@ public final class Job implements Cancellable {
 
   /**
    * Whether a suspected site should still be waited for, since it may merely be busy. If so, the
-   * role is reviewed when that ends. The last third of the time for collecting is not spent on such
-   * a site, and is left for failovers.
+   * role is reviewed when that ends.
    */
   public boolean mayBeBusy(String site, long collectingFrom, long collectingUntil) {
-    long limit = collectingUntil - (collectingUntil - collectingFrom) / 3;
-    return !hasReached(Math.min(limit, context.overlay().detector().mayBeBusyUntil(site)));
+    long limit = Patience.forBusySiteUntil(collectingFrom, collectingUntil);
+    return !hasReached(Math.min(limit, context.health().mayBeBusyUntil(site)));
   }
 
   /**

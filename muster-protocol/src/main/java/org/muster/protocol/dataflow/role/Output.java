@@ -47,7 +47,7 @@ public final class Output {
       Destination reducer = reducers.get(partition);
       if (pushed.add(reducer)) {
         // The root replaces a reducer that it cannot reach, so it can relay to any that it keeps.
-        job.context().overlay().detector().suggestRelay(reducer.getSite(), root);
+        job.context().health().suggestRelay(reducer.getSite(), root);
         Runnable done =
             () -> {
               delivered.add(reducer);

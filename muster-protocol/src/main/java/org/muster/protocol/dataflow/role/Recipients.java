@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.wire.Timetable;
+import org.muster.protocol.scheduling.Patience;
 
 /** The peers that may read the rows which one role passes on: those that the audit log names. */
 final class Recipients {
@@ -33,7 +33,7 @@ final class Recipients {
   private void log(List<String> sites) {
     Context context = job.context();
     Cancellable limit =
-        job.own(context.loop().schedule(Timetable.longestLogging(job.query()), this::resign));
+        job.own(context.loop().schedule(Patience.forLoggingMillis(job.query()), this::resign));
     context
         .policy()
         .forwarding(

@@ -33,7 +33,7 @@ import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.Step;
-import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Session;
 
 /**
@@ -277,11 +277,11 @@ final class CheckTracker implements Cancellable {
 
   /** Whether a suspected member that could check the step may only be busy. */
   private boolean mayOneComeBack(Signed step) {
-    FailureDetector detector = job.context().overlay().detector();
+    PeerHealth health = job.context().health();
     return job.context().addressed(job.query()).stream()
         .map(Member::site)
-        .filter(site -> detector.suspects(site) && !step.verdicts.containsKey(site))
-        .anyMatch(site -> !job.hasReached(detector.mayBeBusyUntil(site)));
+        .filter(site -> health.isSuspected(site) && !step.verdicts.containsKey(site))
+        .anyMatch(site -> !job.hasReached(health.mayBeBusyUntil(site)));
   }
 
   private boolean wouldPass(List<String> inFavour, int against) {

@@ -133,7 +133,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   private boolean isStarved(String site) {
-    return job.context().overlay().links().isStarved(site);
+    return job.context().health().isStarved(site);
   }
 
   private boolean isLeftToStarvedPeers() {
@@ -214,7 +214,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */
   boolean hasMetSilence() {
     return !silenced.isEmpty()
-        && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
+        && silenced.stream().noneMatch(job.context().health()::isLinkedDirectly);
   }
 
   /**
@@ -224,7 +224,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   boolean isLongSilent(String site) {
     return best()
         .map(attempt -> attempt.report.getLongSilentList().contains(site))
-        .orElseGet(() -> job.context().overlay().detector().isLongSilent(site));
+        .orElseGet(() -> job.context().health().isLongSilent(site));
   }
 
   /** How many running sites the group is waiting for, as far as the root can tell. */

@@ -36,7 +36,7 @@ import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Standing;
-import org.muster.protocol.dataflow.wire.Timetable;
+import org.muster.protocol.scheduling.Timetable;
 
 /**
  * Leads one attempt at a query. It has every cell collected, fixes the layout from the first seals,
@@ -166,7 +166,7 @@ final class Root implements Cancellable {
     if (state == State.TURNED_AWAY) {
       return;
     }
-    var _ = job.hasReached(job.now() + REVIEW_GAP_MILLIS);
+    job.reviewAt(job.now() + REVIEW_GAP_MILLIS);
     if (job.hasReached(timetable.replyBy())) {
       runOutOfTime();
     } else if (state != State.PACKING) {

@@ -23,12 +23,13 @@ import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.scheduling.Patience;
+import org.muster.protocol.scheduling.Timetable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -135,8 +136,8 @@ final class RootContext {
 
   /** Whether the site itself says that it gets no work done, which no holder can bring about. */
   boolean admitsToStandingStill(String site) {
-    return job.context().admission().standstillMillisOf(site) >= Speculation.LEAST_LAG_MILLIS
-        || job.context().overlay().links().isStarved(site);
+    return job.context().admission().standstillMillisOf(site) >= Patience.LEAST_LAG_MILLIS
+        || job.context().health().isStarved(site);
   }
 
   /** These peers have needed a backup in this query, so their verdicts are not waited for. */
@@ -148,20 +149,14 @@ final class RootContext {
     return confirmations;
   }
 
-  /**
-   * Whether a live checker that could begin at that moment has had long enough. In a busy pact it
-   * gets longer, since more checkers would add to the queues.
-   */
+  /** Whether a live checker that could begin at that moment has had long enough. */
   boolean isCheckOverdue(String checker, long since) {
-    return stuck.contains(checker)
-        || job.hasReached(
-            since
-                + (job.context().admission().isBusy()
-                    ? Math.max(
-                        2 * Speculation.leastLagMillis(job.query()),
-                        (timetable.replyBy() - since) / 2)
-                    : Speculation.patienceMillis(
-                        job.query(), startedAt, since, timetable.replyBy())));
+    long left = timetable.replyBy() - since;
+    long patience =
+        job.context().admission().isBusy()
+            ? Patience.forBusyCheckerMillis(job.query(), left)
+            : Patience.forLagMillis(job.query(), since - startedAt, left);
+    return stuck.contains(checker) || job.hasReached(since + patience);
   }
 
   /** Takes the role from a holder whose step two checkers could not reproduce. */

@@ -17,10 +17,10 @@ import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.QueryResult;
 import org.muster.protocol.dataflow.wire.RootReport;
 import org.muster.protocol.dataflow.wire.RunRequest;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SessionResponder;
+import org.muster.protocol.scheduling.Timetable;
 
 /** The queries that this peer leads. It decides whether to take one on, and passes calls to it. */
 public final class Roots {

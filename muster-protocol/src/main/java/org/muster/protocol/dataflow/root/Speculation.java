@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.scheduling.Patience;
 
 /**
  * Speculative execution, for a peer that answers probes but does not get on with its role. A role
@@ -15,17 +15,13 @@ import org.muster.protocol.dataflow.role.Job;
  * wins. A backup that is lost is replaced.
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
- * far. It gets its backup once it has been behind for as long as the query had run when it fell
- * behind, or for a third of the time that was left if that is less. While the pact is busy, falling
+ * far. It gets its backup after {@link Patience#forLagMillis}. While the pact is busy, falling
  * behind earns no backup, since that would add to the queues that are the likely cause.
  *
  * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
  * comparison. It gets a backup whatever the others do.
  */
 final class Speculation {
-  /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
-  static final long LEAST_LAG_MILLIS = 1_000;
-
   private static final int LEAST_BUDGET = 2;
   private static final int ROLES_PER_BACKUP = 8;
 
@@ -42,16 +38,7 @@ final class Speculation {
     this.deadline = deadline;
     this.job = job;
     this.startedAt = job.now();
-    this.leastLagMillis = leastLagMillis(job.query());
-  }
-
-  /** For how long work that has been behind since that moment may stay so. */
-  static long patienceMillis(Query query, long startedAt, long since, long deadline) {
-    return Math.min(Math.max(leastLagMillis(query), since - startedAt), (deadline - since) / 3);
-  }
-
-  static long leastLagMillis(Query query) {
-    return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);
+    this.leastLagMillis = Patience.leastLagMillis(job.query());
   }
 
   /**
@@ -79,7 +66,8 @@ final class Speculation {
         lag = new Lag(least, job.now());
         lags.put(role, lag);
       }
-      long patience = patienceMillis(job.query(), startedAt, lag.since(), deadline);
+      long patience =
+          Patience.forLagMillis(job.query(), lag.since() - startedAt, deadline - lag.since());
       long due = Math.max(lag.since(), role.appointedAt()) + patience;
       if (job.hasReached(due) && !job.context().admission().isBusy()) {
         backUp(role, budget);
@@ -87,9 +75,8 @@ final class Speculation {
     }
   }
 
-  /** One large merge also finishes nothing for a while, so it is given a third of the time. */
   private boolean standsStill(Role role) {
-    long patience = Math.max(leastLagMillis, (deadline - job.now()) / 3);
+    long patience = Patience.forStandstillMillis(job.query(), deadline - job.now());
     return job.now() - role.appointedAt() >= leastLagMillis
         && role.workers().stream()
             .allMatch(site -> job.context().admission().standstillMillisOf(site) >= patience);

@@ -7,17 +7,13 @@ import org.muster.core.query.MissingSite;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.Standing;
-import org.muster.protocol.dataflow.wire.Timetable;
+import org.muster.protocol.scheduling.Patience;
+import org.muster.protocol.scheduling.Timetable;
 
 /** A query's turn in the pact's queue, as its root sees it. */
 final class Turn {
-  /** Before this share of the time has passed, a cold pact cannot be told from a slow one. */
-  private static final double TRIAL_SHARE = 0.38;
-
   /** So many of the sites are only a few, and so is one. */
   private static final double FEW_SHARE = 0.01;
-
-  private static final long LAST_SEAL_MILLIS = 750;
 
   private final Job job;
   private final Admission admission;
@@ -33,17 +29,15 @@ final class Turn {
 
   /** Whether the root is to go on without the cells that have not sealed. */
   boolean isTimeToChoose() {
-    long lastSealMillis =
-        Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
     return job.hasReached(timetable.chooseBy())
-        && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
+        && (!isQueued() || job.hasReached(timetable.lastSealBy()));
   }
 
   /** Says who is at fault, if the turn cannot come in time. */
   Optional<Standing> foreseenMiss(LongSupplier lateSites) {
     long waited = job.now() - startedAt;
     long left = Math.max(0, timetable.coverBy() - job.now());
-    if (waited < TRIAL_SHARE * (waited + left) || !isQueued()) {
+    if (Patience.isTooEarlyToTurnAway(waited, left) || !isQueued()) {
       return Optional.empty();
     }
     return missedBy(lateSites.getAsLong())
@@ -66,7 +60,7 @@ final class Turn {
         .filter(
             site ->
                 site.getReason() == MissingSite.Reason.LATE
-                    && !job.context().overlay().links().isStarved(site.getSite()))
+                    && !job.context().health().isStarved(site.getSite()))
         .count();
   }
 

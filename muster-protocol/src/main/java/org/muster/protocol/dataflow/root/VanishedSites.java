@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.muster.core.query.MissingSite;
 import org.muster.protocol.dataflow.role.Job;
-import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.health.PeerHealth;
 
 /**
  * Tells a root when its query depends on sites that have been silent for minutes, and so is not
@@ -22,13 +22,14 @@ final class VanishedSites {
   private static final int SAMPLE = 16;
 
   private final Job job;
-  private final FailureDetector detector;
+  private final PeerHealth health;
   private List<String> dialled = List.of();
   private long dialledAt;
+  private long repliesDueAt;
 
   VanishedSites(Job job) {
     this.job = job;
-    this.detector = job.context().overlay().detector();
+    this.health = job.context().health();
   }
 
   /**
@@ -50,10 +51,10 @@ final class VanishedSites {
       Collections.shuffle(vanished, job.context().loop().random());
       dialled = List.copyOf(vanished.subList(0, Math.min(SAMPLE, vanished.size())));
       dialledAt = job.now();
-      dialled.forEach(detector::lookAfresh);
+      repliesDueAt = health.lookAfresh(dialled);
     }
-    if (!job.hasReached(dialledAt + FailureDetector.FRESH_LOOK_MILLIS)
-        || dialled.stream().anyMatch(site -> detector.hasHeardSince(site, dialledAt))) {
+    if (!job.hasReached(repliesDueAt)
+        || dialled.stream().anyMatch(site -> health.hasHeardSince(site, dialledAt))) {
       return Optional.empty();
     }
     return Optional.of(

@@ -1,4 +1,4 @@
-package org.muster.protocol.dataflow.role;
+package org.muster.protocol.health;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -55,7 +55,7 @@ public final class Stragglers {
   private final Map<String, Long> repliedAt = new HashMap<>();
   private final Map<String, Misses> misses = new HashMap<>();
 
-  public Stragglers(Overlay overlay) {
+  Stragglers(Overlay overlay) {
     this.overlay = overlay;
   }
 

@@ -1,4 +1,4 @@
-package org.muster.protocol.dataflow.wire;
+package org.muster.protocol.scheduling;
 
 import org.muster.core.query.Query;
 
@@ -20,7 +20,7 @@ import org.muster.core.query.Query;
 public record Timetable(long sealBy, long chooseBy, long queuedUntil, long coverBy, long replyBy) {
   public static final long LONGEST_MILLIS = 3_600_000;
 
-  private static final long LEAST_LOGGING_MILLIS = 1_500;
+  private static final long LAST_SEAL_MILLIS = 750;
 
   /**
    * A pact of up to eight cells is small. A larger one leaves more time for the last steps, since
@@ -48,11 +48,8 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
         deadline);
   }
 
-  /**
-   * How long the audit log has for a role's entry. To the root, a peer whose disk hangs looks like
-   * one that waits for others, so it must resign.
-   */
-  public static long longestLogging(Query query) {
-    return Math.max(LEAST_LOGGING_MILLIS, query.getTerms().getDeadlineMillis() / 5);
+  /** Takes the place of {@code chooseBy} in a long queue, if it is later. */
+  public long lastSealBy() {
+    return queuedUntil + Math.min(LAST_SEAL_MILLIS, (coverBy - queuedUntil) * 2 / 3);
   }
 }

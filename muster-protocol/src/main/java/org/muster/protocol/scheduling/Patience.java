@@ -1,0 +1,80 @@
+package org.muster.protocol.scheduling;
+
+import org.muster.core.query.Query;
+
+/** How long one role waits for another, as a share of the query's time. */
+public final class Patience {
+  private static final long LEAST_LOGGING_MILLIS = 1_500;
+
+  /** Any work may be behind that of others, or stand still, for this long. */
+  public static final long LEAST_LAG_MILLIS = 1_000;
+
+  private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
+  private static final long LONGEST_ASKING_GAP_MILLIS = 1_000;
+  private static final double SITES_QUEUE_SHARE = 0.8;
+  private static final double TRIAL_SHARE = 0.38;
+
+  private Patience() {}
+
+  /**
+   * How long the audit log has for a role's entry. To the root, a peer whose disk hangs looks like
+   * one that waits for others, so it must resign.
+   */
+  public static long forLoggingMillis(Query query) {
+    return Math.max(LEAST_LOGGING_MILLIS, query.getTerms().getDeadlineMillis() / 5);
+  }
+
+  /**
+   * The last moment, in this span, to wait for a suspected site that may only be busy. The last
+   * third is left for failovers.
+   */
+  public static long forBusySiteUntil(long from, long until) {
+    return until - (until - from) / 3;
+  }
+
+  /** How long a site may keep a request queued, out of the time that is left for collecting. */
+  public static long forSitesQueueMillis(long collectingMillis) {
+    return (long) (SITES_QUEUE_SHARE * collectingMillis);
+  }
+
+  /**
+   * How soon an aggregator asks its missing sites again. It asks more often as the time to seal
+   * nears, when one more site may avert a refusal.
+   */
+  public static long beforeAskingAgainMillis(long collectingMillis) {
+    return Math.clamp(collectingMillis / 10, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
+  }
+
+  /** Whether a reply took under a third of the time allowed, so that load delayed no other. */
+  public static boolean isPrompt(long tookMillis, long allowedMillis) {
+    return 3 * tookMillis < allowedMillis;
+  }
+
+  /** Whether it is too early to tell a cold pact from one that is too slow for the query. */
+  public static boolean isTooEarlyToTurnAway(long waitedMillis, long leftMillis) {
+    return waitedMillis < TRIAL_SHARE * (waitedMillis + leftMillis);
+  }
+
+  /** A role may always be behind for this long. */
+  public static long leastLagMillis(Query query) {
+    return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);
+  }
+
+  /**
+   * How long work may stay behind before it gets a backup: for as long as the query had run when it
+   * fell behind, or for a third of the time that was then left if that is less.
+   */
+  public static long forLagMillis(Query query, long ranMillis, long leftMillis) {
+    return Math.min(Math.max(leastLagMillis(query), ranMillis), leftMillis / 3);
+  }
+
+  /** A checker gets longer in a busy pact, since more checkers would add to the queues. */
+  public static long forBusyCheckerMillis(Query query, long leftMillis) {
+    return Math.max(2 * leastLagMillis(query), leftMillis / 2);
+  }
+
+  /** How long an engine may finish nothing. One large merge also finishes nothing for a while. */
+  public static long forStandstillMillis(Query query, long leftMillis) {
+    return Math.max(leastLagMillis(query), leftMillis / 3);
+  }
+}
