@@ -142,7 +142,6 @@ class RealRowsTest {
     for (int seed = 1; seed <= SEEDS; seed++) {
       new Simulation(seed, Limits.forHeap(1L << 30)).run(Simulation::inPasses);
     }
-    System.out.println(pathsTaken);
     assertThat(pathsTaken.elementSet())
         .contains(
             "Hinted after Scout",
