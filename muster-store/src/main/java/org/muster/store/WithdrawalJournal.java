@@ -45,7 +45,7 @@ public final class WithdrawalJournal {
   private volatile List<Stretch> formerStretches = List.of();
   private volatile List<String> uncarried = List.of();
 
-  /** No hash in the file expires before retention has passed this time. */
+  /** No entry expires before retention has passed this time. */
   private volatile long firstExpiryMillis = Long.MAX_VALUE;
 
   WithdrawalJournal(SiteStore store) {
@@ -181,7 +181,7 @@ public final class WithdrawalJournal {
     isSettled = true;
   }
 
-  /** Takes the hashes of records that retention has passed out of the file. */
+  /** Leaves only the IDs of the drops whose records retention has passed. */
   void expire(Connection connection) throws SQLException, StoreException {
     JournalFile journal = file;
     long retainedFrom = store.head().retainedFromMillis();
@@ -200,30 +200,22 @@ public final class WithdrawalJournal {
     }
   }
 
-  /** What is left still names the batches or the address, for a backup that is older yet. */
   private static SavedWithdrawal lessExpired(SavedWithdrawal entry, long retainedFromMillis) {
-    SavedWithdrawal.Builder rest = entry.toBuilder();
-    List<Bar.Builder> expired =
-        rest.getBarsBuilderList().stream()
-            .filter(bar -> bar.getUntilMillis() < retainedFromMillis)
-            .toList();
-    expired.forEach(Bar.Builder::clearHashes);
-    if (!expired.isEmpty() && expired.size() == rest.getBarsCount()) {
-      rest.clearRows().clearFirstSecond().clearLastSecond().clearReleased().clearDropped();
-    }
-    return rest.build();
+    return expiryOf(entry) < retainedFromMillis
+        ? SavedWithdrawal.newBuilder().setId(entry.getId()).build()
+        : entry;
+  }
+
+  /**
+   * Drops of held records may be routine, so they expire. Other removals never do, since a new disk
+   * takes records of any age, and its followers read their old files again.
+   */
+  private static long expiryOf(SavedWithdrawal entry) {
+    return entry.getDroppedCount() > 0 ? entry.getBars(0).getUntilMillis() : Long.MAX_VALUE;
   }
 
   private SavedWithdrawal noteExpiry(SavedWithdrawal entry) {
-    boolean hasRecords =
-        entry.getRowsCount() + entry.getReleasedCount() + entry.getDroppedCount() > 0;
-    long last =
-        entry.getBarsList().stream().mapToLong(Bar::getUntilMillis).max().orElse(Long.MAX_VALUE);
-    firstExpiryMillis =
-        entry.getBarsList().stream()
-            .filter(bar -> bar.getHashesCount() > 0)
-            .mapToLong(Bar::getUntilMillis)
-            .reduce(Math.min(firstExpiryMillis, hasRecords ? last : Long.MAX_VALUE), Math::min);
+    firstExpiryMillis = Math.min(firstExpiryMillis, expiryOf(entry));
     return entry;
   }
 

@@ -332,29 +332,24 @@ class WithdrawalTest {
     }
   }
 
+  /** A new disk keeps records of any age at first, and its followers read their old files again. */
   @Test
-  void anErasuresHashesLeaveTheJournalWithRetention(@TempDir Path outside) throws Exception {
+  void anErasureThatRetentionHasPassedStillHoldsForANewDisk(@TempDir Path outside)
+      throws Exception {
     Path journal = outside.resolve("withdrawals");
     store.withdrawals().open(journal);
-    IpAddress busy = IpAddress.parse("203.0.113.7");
+    IpAddress host = IpAddress.parse("203.0.113.7");
     LogBatch rows =
-        LogBatch.of(
-            Table.FLOWS,
-            LongStream.range(0, 5_000)
-                .mapToObj(time -> new Flow(time, 5, busy, busy, null, null, 1, 1, 1, null))
-                .toList());
-    try (SiteStore backup = SiteStore.open(outside.resolve("copy"), "site")) {
-      backup.append(rows);
-      store.append(rows);
-      store.withdraw(Withdrawal.ofAddress(busy));
-      assertThat(Files.size(journal)).isGreaterThan(80_000);
+        LogBatch.of(Table.FLOWS, List.of(new Flow(1, 5, host, host, null, null, 1, 1, 1, null)));
+    store.append(rows);
+    store.withdraw(Withdrawal.ofAddress(host));
+    store.retainFrom(System.currentTimeMillis() + 1);
 
-      store.retainFrom(System.currentTimeMillis() + 1);
-
-      assertThat(Files.size(journal)).isLessThan(200);
-      backup.withdrawals().open(journal);
-      assertThat(count(backup, Table.FLOWS)).isZero();
-      assertThat(backup.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
+    try (SiteStore empty = SiteStore.open(outside.resolve("new"), "site")) {
+      empty.withdrawals().open(journal);
+      empty.transact(null, again -> again.append(ErasedRows.leftOutOf(rows, again)));
+      assertThat(count(empty, Table.FLOWS)).isZero();
+      assertThat(empty.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
     }
   }
 
