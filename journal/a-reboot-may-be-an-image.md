@@ -54,3 +54,15 @@ All of this is counted from the code, not timed.
 
 A gap speaks of log records. Where the whole pact goes back, a lost withdrawal or blocklist is reported by nothing but that gap.
 A clone with the same machine ID still stands in while the site is down. [fault-model.md](../docs/fault-model.md) lists these limits.
+
+## An independent attempt
+
+An independent model tester ran three real peers through rolling reboots without a pause, a second reboot during the check, a reboot beside a stopped witness, a common loss of power, images of the whole pact, an unnoted batch across a kill, and a copy under another machine ID.
+No batch was lost without a gap, the pact came back by itself, and no question about the time after a start was warned. Real peers of 0.2.0 were refused by name in both logs, and their pact kept its logs and an answer's ID through a rolling upgrade.
+
+| found | what came of it |
+| --- | --- |
+| By reading: a site without logs never moves its mark of retention, so one reboot there would have warned every unbounded question for ever | Fixed. These gaps, and `lost_logs`, now go at the same age as stored ones |
+| One site rebooted while both of its witnesses were killed and started with it. Its gap had no start | Left, since it errs on the safe side. A witness that is still checking its own disk does not vouch |
+| The first start after 0.2.0 counts as a reboot, with a gap that has no start | Left, since that release kept nothing in `/dev/shm`. `accept-loss` shortens it |
+| After images of the whole pact, a question on `blocklist` alone has no gap | Left. A gap on the list would warn every hunt after a common loss of power, until each site had sent a new list |

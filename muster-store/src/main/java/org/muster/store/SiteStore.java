@@ -158,6 +158,7 @@ public final class SiteStore implements Closeable {
 
   /** Drops the held records and the gaps that have passed the age of retention. */
   void dropDoubtsBefore(long millis) throws StoreException {
+    unstoredGaps.dropLastingBefore(millis);
     if (head().heldRecords() > 0 || head().doubts().lastGapMillis() != Head.NEVER) {
       commit(
           null,

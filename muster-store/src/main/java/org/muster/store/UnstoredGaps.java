@@ -33,6 +33,7 @@ public final class UnstoredGaps {
   private final Path file;
   private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
   private final List<Supplier<List<Gap>>> lasting = new CopyOnWriteArrayList<>();
+  private volatile long lastingFromMillis = Head.NEVER;
   private @Nullable Gap noted;
 
   UnstoredGaps(Path file) {
@@ -61,7 +62,12 @@ public final class UnstoredGaps {
   }
 
   List<Gap> lasting() {
-    return gapsOf(lasting);
+    return gapsOf(lasting).stream().filter(gap -> gap.toMillis() >= lastingFromMillis).toList();
+  }
+
+  /** A site without logs has no mark of retention, which would otherwise end these gaps. */
+  void dropLastingBefore(long millis) {
+    lastingFromMillis = millis;
   }
 
   private static List<Gap> gapsOf(List<Supplier<List<Gap>>> sources) {

@@ -217,6 +217,18 @@ class RemarksTest {
   }
 
   @Test
+  void aGapThatNoBatchWillHaveGoesWithRetentionAtASiteWithoutLogs() throws Exception {
+    long now = System.currentTimeMillis();
+    store.unstoredGaps().showLasting(() -> List.of(gap(5, now, null)));
+    Retention retention = new Retention(store, Duration.ofDays(7), OptionalLong.empty());
+
+    retention.apply(now + 7 * DAY - 1);
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).hasSize(1);
+    retention.apply(now + 8 * DAY);
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+  }
+
+  @Test
   void aRecordOfTheRepeatedHourIsAGapOfBothItsTimes() throws Exception {
     long later = held("").times().max().orElseThrow() * 1000 + Period.HOUR_MICROS;
     remark("a", new HeldRecord(HoldCause.REPEATED_HOUR, "", "line", held("").rows()));
