@@ -18,3 +18,9 @@ Following, fetching and attaching it did the same. Each line is, by itself, an a
 A list of names with a few addresses among them is still loaded, with a `malformed` gap, because feeds of that kind exist.
 
 **Also.** A bad row in a CSV of networks left a gap on every table, since the importer cannot tell a bad row's table. It now sends no gap of logs for a file that gave entries. The list has its own, which goes with it.
+
+## An independent attempt
+
+An independent model tester imported 18 forms at a real peer. Three hosts files still replaced the list: one with a sinkhole in each family, one that named a machine of its own before the sinkhole, and one with `;` straight after each name.
+The rule had taken the first ordinary address for the sinkhole. It now takes the commonest of each family, among the first 1,000. Counting every address with three names would have refused real lists of shared servers.
+Files for dnsmasq, Unbound and response policy zones were refused already. A hosts file whose names have no dots is still read as a list.

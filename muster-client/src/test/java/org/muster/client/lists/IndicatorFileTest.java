@@ -61,6 +61,20 @@ class IndicatorFileTest {
   }
 
   @Test
+  void aHostsFileIsKnownWhereverItsSinkholesComeIn() {
+    String names = "@ a.example\n@ b.example\n@ c.example\n@ d.example\n";
+    for (String hosts :
+        List.of(
+            "192.168.1.5 printer.lan\n" + names.replace("@", "192.0.2.53"),
+            names.replace("@", "192.0.2.53") + names.replace("@", "2001:db8::53"),
+            "0.0.0.0 a.example;ads\n")) {
+      assertThatThrownBy(() -> IndicatorFile.parse(hosts)).hasMessageContaining("is a hosts file");
+    }
+    String sharedServers = names.replace("@", "192.0.2.1") + names.replace("@", "192.0.2.2");
+    assertThat(IndicatorFile.parse(sharedServers).table().rows()).isNotEmpty();
+  }
+
+  @Test
   void aUrlIsReadInOnePass() {
     assertThat(IndicatorText.addressIn("http://" + "a@".repeat(10_000) + "192.0.2.1/\u2028y"))
         .contains("192.0.2.1");

@@ -1,15 +1,19 @@
 package org.muster.core.schema;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.net.InetAddresses;
+import java.net.Inet4Address;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a hosts file from a list of addresses. Feeds publish both, and a line such as {@code
  * 0.0.0.0 bad.example} reads like an address with a remark. But in a hosts file the names are what
- * is listed, and the address is only where they are sent: nowhere, or all to one sinkhole.
+ * is listed, and the address is only where they are sent: nowhere, or all to one sinkhole, which
+ * may have an address in each family.
  */
 public final class HostsFile {
   /** Follows a file's name, in a refusal. */
@@ -20,12 +24,14 @@ public final class HostsFile {
       Pattern.compile(
           "[\\s\\uFEFF\"]*+(?<address>[\\p{XDigit}.:]++)(?:%\\w++)?+[\\h,\"]++"
               + "(?:localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.(?=[\\p{L}\\d_*-]))++\\p{L}[\\p{L}\\d-]++\\.?+)"
-              + "(?:[\\s,\"#]|$)");
+              + "(?:[\\s,;\"#]|$)");
 
-  private @Nullable InetAddress sinkhole;
+  /** A sinkhole comes early, though the machine's own names may come before it. */
+  private static final int MOST_ADDRESSES_COUNTED = 1_000;
+
+  private final Multiset<InetAddress> named = HashMultiset.create();
   private long lines;
   private long sentNowhere;
-  private long sentToSinkhole;
 
   /** Takes a line that begins with an address. */
   public void add(String line) {
@@ -40,14 +46,26 @@ public final class HostsFile {
         || address.isMulticastAddress()
         || InetAddresses.isMaximum(address)) {
       sentNowhere++;
-    } else if (sinkhole == null || sinkhole.equals(address)) {
-      sinkhole = address;
-      sentToSinkhole++;
+    } else if (named.contains(address) || named.elementSet().size() < MOST_ADDRESSES_COUNTED) {
+      named.add(address);
     }
   }
 
   /** Whether most lines are a hosts file's. A few such lines turn up in real lists too. */
   public boolean isLikely() {
-    return 2 * (sentNowhere + (sentToSinkhole > 2 ? sentToSinkhole : 0)) > lines;
+    return 2
+            * (sentNowhere
+                + sentToSinkhole(Inet4Address.class)
+                + sentToSinkhole(Inet6Address.class))
+        > lines;
+  }
+
+  private int sentToSinkhole(Class<? extends InetAddress> family) {
+    return named.elementSet().stream()
+        .filter(family::isInstance)
+        .mapToInt(named::count)
+        .filter(names -> names > 2)
+        .max()
+        .orElse(0);
   }
 }
