@@ -17,3 +17,7 @@ A blocklist or a STIX bundle now leaves out each entry that overlaps the exporti
 A wider network is left out whole. To cut the own networks out of it would list indicators that no answer had.
 
 **What it cost.** A site without `networks` must edit its file to upgrade. Two sites' exports of one answer can differ. `muster export` makes one more call, `GET /v1/networks`. A list of one's own infected hosts must be exported as CSV.
+
+## An independent attempt
+
+An independent model tester found that a real peer does not start with `networks = []`, and that a reload which removes the setting is refused, so its hosts stay masked.

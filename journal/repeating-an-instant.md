@@ -21,3 +21,8 @@ HTTP, the PostgreSQL port and the command line each have the term. The answer sa
 `muster replay` plans a question again without the bound once the audit log has dropped its plan. It then prints no hash, as for any such replay.
 
 **Tests.** `FollowUpsIT`, in a browser, and `LocalQuestionsIT` for each port.
+
+## An independent attempt
+
+An independent model tester asked real peers 13 shapes of question, with joins, subqueries, unions, windows and rankings. Each went to the pact, to one site, to the local logs and through the PostgreSQL port, and gave the rows of the same SQL with its bounds written out.
+`SET LOCAL`, `PREPARE`, `COPY`, the command line and `muster replay` kept the bound too.
