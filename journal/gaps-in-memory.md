@@ -25,3 +25,8 @@ Rounding each doubt up to the minute would have saved the update, but it claims 
 Gaps that no batch will ever have are now kept apart.
 
 **Cost.** About 120 lines, and up to 300 kB of heap at a site that has thousands of gaps.
+
+## An independent attempt
+
+An independent model tester held, stored and dropped records, and added and withdrew gaps, at a real peer while three clients kept asking. In 1,223 answers no held record lacked its gap, and the first questions after each change showed just the gaps that it left.
+One surprise is as old as 0.3.0: a shipped batch with a malformed line takes two numbers, and its reply gives the second. Withdrawing that takes the gap, and none of the rows.
