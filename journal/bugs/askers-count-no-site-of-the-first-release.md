@@ -6,7 +6,7 @@
 
 **Cause.** Every query had `full_manifest`, and a site takes no part in a query with a field that it lacks.
 
-**Tests.** A query now names its version of the protocol, so sites are `outdated` only on purpose: `PlanVersionTest.aQueryOfAnotherVersionOfTheProtocolIsNotComputed`.
+**Tests.** A query now names its version of the protocol, so sites are `outdated` only on purpose: `RoleScriptsTest.aPeerIsOutdatedForAQueryOfAnotherVersionOfTheProtocol`.
 
 **Rejected.** A peer could ask again without the newer fields. That was not built, since the answer would lose the asker's warnings too, and an empty one could pass for an all-clear.
 

@@ -324,6 +324,24 @@ class RoleScriptsTest {
     return peers.values().stream().mapToLong(peer -> counter(peer, counter)).sum();
   }
 
+  /** Release 0.3.0 names no version. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false", "2, true"})
+  void aPeerIsOutdatedForAQueryOfAnotherVersionOfTheProtocol(int version, boolean isOutdated) {
+    Overlay overlay = requireNonNull(peers.get("c")).overlay();
+    ByteString query =
+        Query.newBuilder().setAskingSite("c").setProtocolVersion(version).build().toByteString();
+    RunRequest.Builder request = RunRequest.newBuilder();
+    request.getQueryBuilder().setQuery(query).setSignature(overlay.notary().sign("query", query));
+
+    Outcome reply =
+        world.await(
+            1_000,
+            done -> overlay.calls().call("h", Procedures.RUN, request.build(), 0, done::accept));
+
+    assertThat(reply.getRefusal().getOutdated()).isEqualTo(isOutdated);
+  }
+
   /** Neither of the two is behind the other, so neither would be given a backup. */
   @Test
   void aggregatorsWhoseLogsHangAreReplaced() {

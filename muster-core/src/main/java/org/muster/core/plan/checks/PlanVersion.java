@@ -33,12 +33,6 @@ public record PlanVersion(int number) {
           new Change(1, "cast TEXT to TIMESTAMP"),
           new Change(1, "cast TEXT to INTERVAL"));
 
-  /**
-   * The version of what a query's roles say to each other. Raise it when a peer of the last release
-   * could not hold a role beside one of this build. The two are then outdated for each other.
-   */
-  private static final int PROTOCOL = 1;
-
   /** What this build computes. */
   public static final PlanVersion CURRENT = new PlanVersion(HISTORY.getLast().version());
 
@@ -49,17 +43,12 @@ public record PlanVersion(int number) {
 
   /** The query, marked with the version that it needs when a peer of this version asks it. */
   public Query stamp(Query query) {
-    return query.toBuilder()
-        .setPlanVersion(leastFor(PlanParts.of(query.toByteString())))
-        .setProtocolVersion(PROTOCOL)
-        .build();
+    return query.toBuilder().setPlanVersion(leastFor(PlanParts.of(query.toByteString()))).build();
   }
 
   /** Whether a peer of this version computes exactly what the query's asker means. */
   public boolean canCompute(Query query, PlanParts parts) {
-    return parts.allKnown()
-        && query.getProtocolVersion() == PROTOCOL
-        && query.getPlanVersion() == leastFor(parts);
+    return parts.allKnown() && query.getPlanVersion() == leastFor(parts);
   }
 
   int leastFor(PlanParts parts) {

@@ -27,6 +27,12 @@ import org.muster.protocol.overlay.Responder;
 public final class QuerySignatures {
   private static final String PURPOSE = "query";
 
+  /**
+   * The version of what a query's roles say to each other. Raise it when a peer of the last release
+   * could not hold a role beside one of this build. The two are then outdated for each other.
+   */
+  private static final int PROTOCOL = 1;
+
   private static final long MOST_REMEMBERED_BYTES = 1 << 20;
 
   private record Sound(
@@ -51,7 +57,7 @@ public final class QuerySignatures {
   }
 
   public SignedQuery sign(Query query) {
-    ByteString content = query.toByteString();
+    ByteString content = query.toBuilder().setProtocolVersion(PROTOCOL).build().toByteString();
     return SignedQuery.newBuilder()
         .setQuery(content)
         .setSignature(notary.sign(PURPOSE, content))
@@ -71,7 +77,8 @@ public final class QuerySignatures {
       return Optional.empty();
     }
     // The version comes first, because a later release's plan may look malformed to this one.
-    if (!version.canCompute(sound.get().query(), sound.get().parts())) {
+    if (sound.get().query().getProtocolVersion() != PROTOCOL
+        || !version.canCompute(sound.get().query(), sound.get().parts())) {
       responder.reply(outdated);
     } else if (!sound.get().wellFormed()
         || Audience.of(sound.get().query()).excludes(overlay.self(), overlay.roster())) {

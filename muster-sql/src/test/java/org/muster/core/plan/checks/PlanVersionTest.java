@@ -57,15 +57,6 @@ class PlanVersionTest {
     assertThat(queries).hasSizeGreaterThan(100).noneMatch(query -> computes(NEW, query));
   }
 
-  @Test
-  void aQueryOfAnotherVersionOfTheProtocolIsNotComputed() {
-    Query query = NEW.stamp(WIDE);
-    assertThat(computes(NEW, query)).isTrue();
-    for (int other : List.of(0, query.getProtocolVersion() + 1)) {
-      assertThat(computes(NEW, query.toBuilder().setProtocolVersion(other).build())).isFalse();
-    }
-  }
-
   /** Earlier builds had such plans, and members with no role in them could hide an address. */
   @Test
   void aPlanThatLetsSitesWithholdRowsUnderALeasedFilterIsNotComputed() throws IOException {

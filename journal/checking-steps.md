@@ -1,0 +1,82 @@
+# Checking every step
+
+## The problem
+
+An aggregator, reducer or root could change the rows that it merged, and every signature was then in order
+([the bug](bugs/role-holder-can-falsify-an-answer.md)). `RoleScriptsTest.noAnswerHasRowsThatAnAggregatorInvented` showed it.
+Now another member does each step again, and the asking peer demands its signature. [docs/security.md](../docs/security.md#checked-steps) has the rules.
+
+## Who checks
+
+| option | verdict |
+| --- | --- |
+| A hash of the signatures draws a cell-mate | No. A signer can try other signatures, and an asker other keys |
+| The root draws after the step is signed | Not built. Nobody can grind it, but a root has links to only two members of each cell. It would dial up to 128 more for a query, or take the holder's word that a checker is lost, and a holder could then shop for one. A random member may also have a thin link |
+| **The other owner of the holder's pair of slots, appointed by the root** | Chosen. It is linked to both, and the root sees for itself whether it is alive |
+
+The price is that pairs are fixed, so two members that are paired and collude can always lie. An asker that tries keys can pick a pair, as it could already pick an aggregator, but no holder's checker.
+
+The root holds steps too. The asking peer works out the same line of checkers, and one confirmation counts alone only if both expected that member.
+
+A holder can still keep its rows from a checker, and the root cannot tell that from a silent checker. So silence counts as a vote against, and a step needs a majority.
+
+## What is compared
+
+The plan was a digest of rows that ignores their order and packing, signed by the holder. That proves nothing unless every reader computes it too, from the rows that it was really sent.
+Holders already sign the digests of their blocks' bytes, and the engine is single-threaded, so the checker compares those. That costs nothing more.
+Only if they differ does it fetch the holder's blocks, and compare sums of SipHash under a key that it draws then (`RowDigests`). No step was disputed in the simulated bursts below.
+
+The chain of digests had a hole. It compared 128-bit sums, and a root that forges 64 inputs can match a sum with about 2^18 hashes (Wagner's algorithm). Its checker would have confirmed a step over forged inputs.
+Each step now also signs a hash of the lists, the layout and the plan. The root sends the lists to the asking peer: 66 kB at 64 seals and 64 partitions, by our count. They are not stored, so `muster verify` still has only sums.
+
+Ties under a `LIMIT` and sums of doubles can differ when one peer falls back to DuckDB. Calling such steps unchecked would have left out every ranking. Breaking all ties in the engine would have slowed every ranking.
+So such a step must be reproduced like any other, and only the accusation is withheld. To accuse a ranking, the checker runs it twice more, with ties broken in opposite directions, and sees whether that matters.
+
+## What it costs
+
+Real processes: 8 sites in one process on 4 cores, at a twentieth of full size, 80 questions one after another. It is one run of each, with tests beside it, so CPU and wait are rough. Frames and bytes are for the whole pact.
+
+| for one answer | CPU, ms | frames | kB | median wait, ms |
+| --- | --- | --- | --- | --- |
+| a look-up, without | 132 | 49 | 33 | 126 |
+| with | 132 | 85 | 46 | 124 |
+| a grouping by source, without | 86 | 53 | 280 | 87 |
+| with | 118 | 94 | 500 | 131 |
+
+The simulator: 100 sites at full size, and 200 flagships at once. Thin links are the limit there, and checks do not use them.
+
+| seed 1 | median, s | last, s | frames |
+| --- | --- | --- | --- |
+| without | 12.8 | 18.4 | 386,000 |
+| with, as first built | 13.1 | 18.9 | 430,000 |
+| without, and a fifth of the sites paused for 1.2 s | 16.4 | 18.8 | 480,000 |
+| with | 16.9 | 19.7 | 569,000 |
+
+Nothing was measured at 3,000 sites. Sampling was not built.
+
+## Wrong guesses, and what each change gained
+
+| what went wrong | change | gain |
+| --- | --- | --- |
+| Slow sites had stepped down from roles, but were still checkers. 8 cases of `SlowestSiteTest` failed | Spare them | 2 failed |
+| A site on a thin link was the only free cell-mate, and made 27 checks that cost 1,111 answers | Prefer the next cell to it | None lost, on seed 1 |
+| A checker stepped down after it was appointed | Replace it | 1,379 misses to none, on seed 2 |
+| A paused checker came back, and both it and its stand-in did every step | Let the stand-in go | 7,000 checks to 6,200, for 5,900 steps |
+| A burst's last questions had no time for their check | A long queue stops waiting for sites 250 ms sooner | 1 refusal in 200 to none. With 500 ms, a slow pact's coverage fell below 0.999 |
+| The version of the protocol was first part of `PlanVersion`, so `PlanMeaningsTest` skipped every recorded plan | It is set and checked with the query's signature | |
+| In a rolling upgrade, no member near the holder had its release | Any member may check what the root could see anyway | `MixedVersionsTest` passes |
+| Two plans under one key made honest checkers accuse an honest holder. A model reviewer found it | The plan is in the signed hash | |
+| With two possible checkers, the asker wanted both, so one liar stopped every question. The same reviewer found it | One is enough there | |
+
+**One cost is not mended.** `BreakingLinksTest` has chunks of 256 bytes, delays a fifth of all frames by up to 2 s, and breaks a link at every 17th. The last check is one more hop there.
+
+| 600 questions | unanswered | median, s | p99, s |
+| --- | --- | --- | --- |
+| without checks | 0 | 6.1 | 13.4 |
+| as first built | 11 | 9.1 | 19.3 |
+| a request that is overtaken no longer ends the checker's session | 5 | 9.1 | 18.6 |
+| large inputs go to the checker as they arrive | 6 | 8.4 | 18.8 |
+| a stand-in is let go, and silence counts only against later checkers | 6 | 8.3 | 18.7 |
+| checks are renewed as closely as other roles | 1 or 2 | 8.1 to 8.5 | 17 to 18.3 |
+
+A window of 32 chunks gained 0.6 s at the median, and was not kept, since it would mean 32 MB in flight. What is left to try is to have producers push the first partition to its checker themselves, or links that send lost frames again.
