@@ -195,8 +195,8 @@ record HeldArea(DuckDBConnection connection, String table) {
   void forgetLines(Filter filter) throws SQLException {
     Sql.update(
         connection,
-        "DELETE FROM record_hashes WHERE (batch, number) IN (SELECT batch, line FROM %s WHERE %s)"
-            .formatted(table, filter.condition()),
+        "DELETE FROM record_hashes WHERE %s AND (batch, number) IN (SELECT batch, line FROM %s WHERE %s)"
+            .formatted(isOfTheirBatches(filter), table, filter.condition()),
         filter.parameters().toArray());
   }
 
@@ -208,9 +208,16 @@ record HeldArea(DuckDBConnection connection, String table) {
         """
         UPDATE record_hashes SET batch = original
         FROM (SELECT batch AS holder, line, TRY_CAST(subject AS BIGINT) AS original FROM held WHERE %s)
-        WHERE batch = holder AND number = line"""
-            .formatted(repeats.condition()),
+        WHERE %s AND batch = holder AND number = line"""
+            .formatted(repeats.condition(), isOfTheirBatches(repeats)),
         repeats.parameters().toArray());
+  }
+
+  /** Spares a join with held records the scan of all other batches' hashes. */
+  private String isOfTheirBatches(Filter filter) throws SQLException {
+    String sql = "SELECT DISTINCT batch FROM %s WHERE %s".formatted(table, filter.condition());
+    return Sql.isAmong(
+        "batch", Sql.list(connection, sql, row -> row.getLong(1), filter.parameters().toArray()));
   }
 
   List<String> sources(HoldCause cause, String subject) throws SQLException {

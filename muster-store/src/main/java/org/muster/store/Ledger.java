@@ -2,6 +2,7 @@ package org.muster.store;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -210,19 +211,20 @@ final class Ledger {
 
   /** The last position of each of the sources that has one. */
   Map<String, String> positions(Collection<String> sources) throws SQLException {
-    String sql =
-        """
-        SELECT source, position FROM ledger WHERE source IS NOT NULL AND sequence IN
-          (SELECT max(sequence) FROM ledger WHERE source IN (SELECT unnest(?)) GROUP BY source)""";
+    // As one statement, this would read every position that the ledger has.
+    List<Long> last =
+        Sql.list(
+            connection,
+            "SELECT max(sequence) FROM ledger WHERE source IN (SELECT unnest(?)) GROUP BY source",
+            line -> line.getLong(1),
+            connection.createArrayOf("TEXT", sources.toArray()));
     Map<String, String> positions = new HashMap<>();
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setObject(1, connection.createArrayOf("TEXT", sources.toArray()));
-      try (ResultSet line = statement.executeQuery()) {
-        while (line.next()) {
-          positions.put(line.getString(1), line.getString(2));
-        }
-      }
-    }
+    Sql.list(
+            connection,
+            "SELECT source, position FROM ledger WHERE source IS NOT NULL AND "
+                + Sql.isAmong("sequence", last),
+            line -> Maps.immutableEntry(line.getString(1), line.getString(2)))
+        .forEach(line -> positions.put(line.getKey(), line.getValue()));
     String intact =
         """
         SELECT position FROM ledger WHERE source = $1 AND sequence < ALL

@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ final class Sql {
    */
   static String numbers(Collection<Long> values) {
     return "(SELECT unnest('" + List.copyOf(values) + "'::BIGINT[]))";
+  }
+
+  /** Tests a column for the numbers. The range lets DuckDB skip row groups, as no subquery does. */
+  static String isAmong(String column, Collection<Long> values) {
+    return values.isEmpty()
+        ? "false"
+        : "%s BETWEEN %d AND %d AND %1$s IN %4$s"
+            .formatted(column, Collections.min(values), Collections.max(values), numbers(values));
   }
 
   static <T> List<T> list(
