@@ -92,7 +92,18 @@ The statements and passes of 0.3.0, and the new ones with `column_lifetime` stil
 | upkeep | 970, 1,032, 939 | 979, 1,006, 919 |
 
 `FollowerBenchmark` with 20 million hashes, run alternately twice, followed 58,310 and 66,207 lines a second with the list, and 60,851 and 65,938 with the 30 passes. It imported 41,111 and 47,406 again, against 47,427 and 47,743.
-Running totals and shippers, whose statements also lose the join's filter, were not timed.
+
+Seventeen of ingest's statements were timed alone, on made-up tables of 3 million running totals, 1.2 million batches, 20 million hashes and 300,000 held records. Figures are the least of three runs, in ms of CPU.
+
+| statement | all passes | the list | with a range (`Sql.isAmong`) |
+| --- | --- | --- | --- |
+| a bookmark's look-up, under the store's lock | 8 | 128 and 186 | 7, as two statements |
+| forgetting or moving the hashes of dropped held lines | 4; 4 | 126; 102 | 2; 2, without the look-up of their batches |
+| the eight of running totals, together | 679 | 687 | |
+| a search of held records that finds none | 1 | 26 | unchanged |
+| a withdrawal's search of the hashes | 2 | 51 | unchanged |
+
+The shippers' statements already had ranges, and were not timed.
 
 The hunt's usual questions run in memory, and are not affected.
 

@@ -51,4 +51,17 @@ A file's birth is now part of its name only if `statx` says that there is one. T
 ## What no reader can know
 
 A file that is made and destroyed by hand between two looks, or within one stop, leaves no trace. Nor does what a writer adds to a file that was deleted during a stop.
-After a restart, a lost writer's gap ends when the live file has lines, though a second writer may go on. If a pattern's name has no file, it ends at once, or a retired host would leave a warning on every answer.
+After a restart, a lost writer's gap ends when the live file has lines, though a second writer may go on. If a pattern's name has no file, it ends a week after the last line, or a retired host would leave a warning for ever.
+
+## An independent attempt
+
+A model that had written none of this had the real rsyslog write 32 logs in neighbouring folders, and logrotate turn them five or six times. Eight rules (`create`, `nocreate`, `olddir`, `dateext`, compressors) each had a busy and a quiet log, followed by name and by pattern.
+The runs had reloads, stops, kills, rotations during a stop, an upgrade from 0.3.0, and a peer on ramfs that owned no file. All 39,968 lines were stored once. With `copytruncate` or `renamecopy`, 1 of 5,488 was lost, inside a gap.
+
+| found | cause | now |
+| --- | --- | --- |
+| A peer without leases lost lines outside any gap, if it restarted while a writer had the deleted file | "Unknown" was saved as "no writer" | Such a file may have a writer until a later one has lines. It costs that peer a gap if it restarts after `compress`, before the log's next line |
+| The same under a pattern whose name had no file, even with leases | The gap ended at the restart | It lasts until the name has lines, or a week. Without leases it is not stated, since names that go for good are ordinary |
+| Quiet logs got `missed_file` and a week's alarm in all four ordinary runs, with nothing lost | A neighbour's rotation passed for the log's own while the neighbour had no live file. And an empty rotation in `olddir` passed for an unread one | Both are ruled out. 0.3.0 raised such alarms too |
+
+A pattern of 2,600 logs in a heap of 1 GB stored each line once, but took 172 s over a rotation on four shared cores, and left a needless `unwatched` gap. After a rotation during a stop it had 38,478 of 39,000 lines at 241 s, with the rest in a `not_stored` gap, when the run was ended.

@@ -22,3 +22,7 @@ A digit that changes on the way gives another sound line, and no rule can see th
 
 Its lines were split at commas, so a spreadsheet's copy was refused for the wrong reason. They now go through the CSV reader that tables use.
 A file without `ts` was dated by the column of arrival. Its start is now its end less its duration, and without those the record is malformed.
+
+## An independent attempt
+
+A model that had written none of this sent eleven ordinary headers whose host is in capitals, such as `UDM` and `ASA`. None was held. Lines that 0.3.0 has held for a word after the time, or for a FortiGate's last number, stay held after the upgrade whatever is set or sent. They are a gap until the operator stores them.

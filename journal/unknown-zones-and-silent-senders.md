@@ -32,7 +32,7 @@ One more way to the same false answer turned up while writing this. Once the hel
 And a busy firewall would fill that area within minutes, which loses its lines and stops every follower. So once the site holds 150,000 records, such lines are stored with the doubt.
 
 **Cost.** A syslog sender in the peer's zone whose queue is over ten minutes long is held until `time_zone` is set. So is one whose clock is that far off.
-With `time_zone` set, a second sender of another zone on that port is believed. A followed file is not checked, since its lines have no arrival.
+With `time_zone` set, a second sender of another zone on that port is believed.
 
 ## The silence
 
@@ -56,3 +56,14 @@ It costs one step in the upgrade.
 ## Tests
 
 `SenderHistoriesTest` generates senders in three zones, with relays and backlogs. Their rows must be covered without the settings, and exact after them. `ExportersTest` has the silences.
+
+## An independent attempt
+
+A model that had written none of this sent 14 forms of line, of six kinds of firewall, from five hours west. All were held, and `time_zone` and a reload gave 13 their right time. The other also needed `header`. Silences by UDP, TCP, IPFIX and HTTP were gaps, which outlasted a kill and the removal of the source.
+
+- **A followed file had the same false all-clear**, as when rsyslog writes a remote firewall's local times. Only a file's last line has a known arrival, which is the file's last change. If it names no zone and is between ten minutes and 26 hours from that, it has the doubt `assumed_time`.
+  Holding would keep a copied file out of answers. It costs a needless doubt for a file that was copied within a day. An offset that rsyslog adds is believed.
+- **A device that is quiet each night was missed again after a week.** Only the two longest pauses were kept, so when they expired, a pause of the day became the usual one. In the test that was the tenth night. Now each day's two longest are kept.
+- Taking other messages for a sign of life was not built: a relay's own `MARK` lines would hide its dead firewall.
+- A followed file has no `silent_sender`. Its reader can prove that it is whole, and every log that is quiet after a scan would get a gap that stays. The source's health names it after ten minutes.
+- A backfill by HTTP that lasts five seconds makes its token a sender, which is then silent for a week. That is not mended.

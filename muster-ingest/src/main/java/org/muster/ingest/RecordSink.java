@@ -62,6 +62,9 @@ public interface RecordSink {
     return false;
   }
 
+  /** Tells an import that flows are stored without a rate, since the exporter has had none. */
+  default void withoutRate(long exporter) {}
+
   /** Tells of each message that an exporter has numbered, with how many numbers it takes. */
   default void numbered(long exporter, int number, int count, long sentMillis) {}
 

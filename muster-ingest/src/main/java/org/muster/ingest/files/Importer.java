@@ -393,11 +393,17 @@ public final class Importer implements RecordSink {
                 .clone()
                 .setLog(UUID.randomUUID().getLeastSignificantBits())
                 .setSampledExporter(exporter)
+                .setCaptures(CaptureRuns.newBuilder().setExporter(exporter))
                 .build());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  @Override
+  public void withoutRate(long exporter) {
+    captures.noteWithoutRate(exporter);
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.time.ZonedDateTime;
 import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.Setting;
 import org.muster.store.Gap;
-import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
 import org.muster.store.Settlement;
 
@@ -18,11 +17,6 @@ import org.muster.store.Settlement;
 final class LocalTimes {
   /** How far a line can be from the clock as it is written, or out of order. */
   private static final long SLACK_MILLIS = Duration.ofMinutes(5).toMillis();
-
-  /** Zones are a quarter of an hour apart at least, so a line that is nearer confirms its zone. */
-  private static final long PROMPT_MILLIS = Duration.ofMinutes(10).toMillis();
-
-  private static final long FURTHEST_ZONE_MILLIS = Duration.ofHours(26).toMillis();
 
   private final LineOptions options;
   private volatile long lastMillis;
@@ -65,17 +59,15 @@ final class LocalTimes {
   /** Checks a time that was read in the peer's own zone against its arrival, and returns it. */
   static long checkZone(long millis, LineOptions options, ParsedRecord parsed) {
     LateLines late = options.senders().lateLines();
-    long now = late == LateLines.STORED ? millis : options.clock().millis();
-    if (Math.abs(millis - now) <= PROMPT_MILLIS) {
-      return millis;
-    }
-    if (late == LateLines.HELD) {
-      parsed.awaits(Setting.TIME_ZONE);
-    } else {
-      long latest = Math.clamp(now, millis, millis + FURTHEST_ZONE_MILLIS);
-      parsed.assume(
-          new Gap(null, millis - FURTHEST_ZONE_MILLIS, latest, GapCause.ASSUMED_TIME, null),
-          Setting.TIME_ZONE);
+    if (late == LateLines.FOLLOWED) {
+      parsed.needs(Setting.TIME_ZONE);
+    } else if (late != LateLines.STORED) {
+      Gap doubt = AssumedZone.doubt(millis, options.clock().millis());
+      if (doubt != null && late == LateLines.HELD) {
+        parsed.awaits(Setting.TIME_ZONE);
+      } else if (doubt != null) {
+        parsed.assume(doubt, Setting.TIME_ZONE);
+      }
     }
     return millis;
   }

@@ -119,6 +119,11 @@ final class ParsedRecord {
     lacked = setting == null ? lacked : setting;
   }
 
+  /** Names a setting that the rows may need, and leaves the doubt to the sink. */
+  void needs(Setting setting) {
+    lacked = setting;
+  }
+
   boolean hasRows() {
     return !rows.isEmpty();
   }

@@ -43,6 +43,7 @@ final class SampledExporters {
     if (isSampled.asMap().computeIfAbsent(exporter, sink::wasSampled)) {
       return true;
     }
+    sink.withoutRate(exporter);
     changes += withoutRate.getIfPresent(exporter) == null ? 1 : 0;
     withoutRate.asMap().merge(exporter, at(header.exportMillis()), Gap::and);
     return false;

@@ -31,8 +31,9 @@ final class CaptureSeries {
       throws SQLException, StoreException {
     CaptureRuns files = request.captures();
     Offer offer = request.offer();
-    String name = "captures " + Long.toHexString(files.getExporter() ^ offer.scope());
-    List<CaptureRun> before = parse(transaction.position(name));
+    String name = nameOf(request);
+    CaptureRuns known = parse(transaction.position(name));
+    List<CaptureRun> before = known.getRunsList();
     // Raw sFlow is dated by its file, so a copy is known only by its numbers.
     if (request.mayBeRedated()
         && files.getRunsList().stream()
@@ -52,15 +53,47 @@ final class CaptureSeries {
         .forEach(changes::add);
     Origin origin = new Origin(name, offer.origin().importId());
     transaction.appendNewGaps(changes, origin);
-    if (!after.equals(before)) {
-      List<CaptureRun> kept =
-          after.subList(Math.max(0, after.size() - MOST_RUNS_KEPT), after.size());
-      byte[] saved = CaptureRuns.newBuilder().addAllRuns(kept).build().toByteArray();
+    CaptureRuns.Builder kept =
+        known.toBuilder()
+            .clearRuns()
+            .addAllRuns(after.subList(Math.max(0, after.size() - MOST_RUNS_KEPT), after.size()));
+    if (files.hasWithoutRate()) {
+      CaptureRun added = files.getWithoutRate();
+      CaptureRun old = known.hasWithoutRate() ? known.getWithoutRate() : added;
+      kept.getWithoutRateBuilder()
+          .setFirstMillis(Math.min(old.getFirstMillis(), added.getFirstMillis()))
+          .setLastMillis(Math.max(old.getLastMillis(), added.getLastMillis()));
+    }
+    if (!kept.build().equals(known)) {
+      byte[] saved = kept.build().toByteArray();
       transaction.append(
           LogBatch.of(Table.FLOWS, List.of())
               .withBookmark(new Bookmark(name, Base64.getEncoder().encodeToString(saved)))
               .from(offer.origin()));
     }
+  }
+
+  /** Puts in doubt the earlier captures without a rate, since their exporter has announced one. */
+  static void doubtLackOfRate(ImportedRecords request, Transaction transaction)
+      throws SQLException, StoreException {
+    CaptureRuns known = parse(transaction.position(nameOf(request)));
+    if (known.hasWithoutRate()) {
+      CaptureRun span = known.getWithoutRate();
+      Gap doubt =
+          new Gap(
+              Table.FLOWS,
+              span.getFirstMillis(),
+              span.getLastMillis(),
+              GapCause.ASSUMED_RATE,
+              null);
+      transaction.appendGaps(
+          List.of(doubt.reachingBack(Gap.LONGEST_LAG.toMillis())), request.offer().origin());
+    }
+  }
+
+  private static String nameOf(ImportedRecords request) {
+    return "captures "
+        + Long.toHexString(request.captures().getExporter() ^ request.offer().scope());
   }
 
   private static List<CaptureRun> joined(List<CaptureRun> pieces) {
@@ -119,9 +152,9 @@ final class CaptureSeries {
         .reachingBack(Gap.LONGEST_LAG.toMillis());
   }
 
-  private static List<CaptureRun> parse(String position) throws SQLException {
+  private static CaptureRuns parse(String position) throws SQLException {
     try {
-      return CaptureRuns.parseFrom(Base64.getDecoder().decode(position)).getRunsList();
+      return CaptureRuns.parseFrom(Base64.getDecoder().decode(position));
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("the bookmark of an exporter's captures is damaged", e);
     }

@@ -2,6 +2,7 @@ package org.muster.ingest.progress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +68,7 @@ public record FileRecord(
   }
 
   /** A flow is logged at its end, which may be days after its start. */
-  long writtenSeconds() {
+  public long writtenSeconds() {
     Integer duration =
         !rows.isEmpty() && rows.getFirst() instanceof Flow flow ? flow.durationMillis() : null;
     return Math.floorDiv(timeMillis() + (duration == null ? 0 : duration), 1_000);
@@ -100,6 +101,15 @@ public record FileRecord(
   Gap doubt(GapCause cause) {
     long second = Math.floorDiv(timeMillis(), 1_000) * 1_000;
     return new Gap(null, second, second + 999, cause, 1L);
+  }
+
+  public FileRecord with(Remark remark) {
+    return new FileRecord(
+        number,
+        text,
+        cut,
+        rows,
+        ImmutableList.<Remark>builder().addAll(remarks).add(remark).build());
   }
 
   FileRecord heldAs(HoldCause cause, String subject) {

@@ -103,6 +103,7 @@ public final class RecordIntake {
     } else if (request.captures().getRunsCount() > 0) {
       CaptureSeries.add(request, transaction);
     } else if (request.sampledExporter() != null) {
+      CaptureSeries.doubtLackOfRate(request, transaction);
       transaction.append(
           LogBatch.of(Table.FLOWS, List.of())
               .withBookmark(new Bookmark(request.sampledExporter(), "sampled"))

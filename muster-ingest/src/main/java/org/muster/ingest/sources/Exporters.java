@@ -1,8 +1,10 @@
 package org.muster.ingest.sources;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Ordering;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class Exporters {
   private static final long MINUTE = Duration.ofMinutes(1).toNanos();
   private static final long HOUR = Duration.ofHours(1).toNanos();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long DAY = Duration.ofDays(1).toNanos();
   private static final long WEEK = Duration.ofDays(7).toNanos();
 
   /**
@@ -184,7 +187,7 @@ public final class Exporters {
     private final String address;
     private final int number;
 
-    /** The longest pauses of the last week, by when they ended. */
+    /** The two longest pauses of each day in the last week, by when they ended. */
     private final TreeMap<Long, Long> pauses = new TreeMap<>();
 
     /** By the wall clock, when its last burst began. */
@@ -232,8 +235,9 @@ public final class Exporters {
     private void notePause(long now) {
       pauses.headMap(now - WEEK).clear();
       pauses.put(now, now - lastBurst);
-      if (pauses.size() > 2) {
-        pauses.values().remove(Collections.min(pauses.values()));
+      Collection<Long> ofToday = pauses.tailMap(now - Math.floorMod(now, DAY)).values();
+      if (ofToday.size() > 2) {
+        ofToday.remove(Collections.min(ofToday));
       }
       lastBurst = now;
       heardMillis = System.currentTimeMillis();
@@ -267,7 +271,7 @@ public final class Exporters {
 
     /** The second longest, so that a quiet night is usual and a single outage is not. */
     private long usualPause() {
-      return pauses.isEmpty() ? 0 : Collections.min(pauses.values());
+      return pauses.isEmpty() ? 0 : Ordering.natural().greatestOf(pauses.values(), 2).getLast();
     }
 
     Report report(long now) {

@@ -169,8 +169,7 @@ record FileChooser(
         if (!rotated.contains(file)
             && file.modifiedMillis() > since
             && isNew(file)
-            && rotations.isArchived(file)
-            && !isOfANamesake(file)
+            && isArchived(file)
             && !others.haveTakenOver(last.getFile(), latest(), opener)) {
           losses.accept(Loss.STRAYED);
         }
@@ -178,10 +177,11 @@ record FileChooser(
     }
   }
 
-  /** A log of this name may be followed in the stray's folder too, and be between two files. */
-  private boolean isOfANamesake(Rotated stray) throws IOException {
+  /** A stray is not this log's if one of this name is followed in its folder, between two files. */
+  private boolean isArchived(Rotated stray) throws IOException {
     Path namesake = stray.path().resolveSibling(Rotations.nameOf(live));
-    return store.position(Positions.sourceName(opener.format(), namesake)).isPresent();
+    return rotations.isArchived(stray)
+        && store.position(Positions.sourceName(opener.format(), namesake)).isEmpty();
   }
 
   private boolean isNew(Rotated file) {
@@ -267,7 +267,7 @@ record FileChooser(
         if (wasAway && haveSuccessors(List.of(file))) {
           losses.accept(Loss.STRAYED);
         }
-      } else if (rotations.isArchived(file)) {
+      } else if (isArchived(file)) {
         isGone = false;
         if (hasLines) {
           losses.accept(Loss.STRAYED);

@@ -124,7 +124,7 @@ final class FileFollower implements Closeable {
       SourceStatus status,
       Duration quietTime) {
     nanos = followed.nanos;
-    left = new LeftFiles(nanos, followed.leftFiles);
+    left = new LeftFiles(nanos, followed.leftFiles, followed.writersOf);
     this.live = live;
     this.store = store;
     this.status = status;
@@ -394,20 +394,48 @@ final class FileFollower implements Closeable {
    */
   private void watchDeletedFiles() throws IOException {
     if (hasLostAWriter()) {
-      if (!hasLiveLines() && !hasEnded()) {
+      if (!hasLiveLines() && !(hasEnded() && hasLongBeenSilent())) {
         return;
       }
       history.noteWriterOfDeleted(false);
       commitWith(List.of(unwatched(lastSeenMillis(), opener.options().clock().millis())));
     }
-    boolean hasWriter =
-        Stream.concat(left.paths().stream(), Stream.of(movedTo))
-            .anyMatch(
-                file -> LeftFiles.isDeleted(file) && LinuxFiles.writersOf(file) == Writers.SOME);
+    boolean hasWriter = deletedFileMayHaveAWriter();
     history.noteWriterOfDeleted(hasWriter || left.haveExcess());
     commitHistory();
     readsDeletedFile = hasWriter && !left.haveExcess();
     left.closeExcess();
+  }
+
+  /**
+   * If Linux does not tell, only a later file that has lines shows that the writer has moved on.
+   */
+  private boolean deletedFileMayHaveAWriter() throws IOException {
+    List<Path> files =
+        Stream.concat(left.paths().stream(), Stream.of(movedTo))
+            .filter(Files::isRegularFile)
+            .toList();
+    for (Path file : files.stream().filter(LeftFiles::isDeleted).toList()) {
+      Writers writers = sources.followed().writersOf.apply(file);
+      if (writers == Writers.SOME
+          || (writers == Writers.UNKNOWN
+              && !hasEnded()
+              && !hasLiveLines()
+              && !hasLinesAfter(file, files))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasLinesAfter(Path file, List<Path> others) {
+    return others.stream()
+        .map(Path::toFile)
+        .anyMatch(each -> each.length() > 0 && each.lastModified() > file.toFile().lastModified());
+  }
+
+  private boolean hasLongBeenSilent() throws IOException {
+    return opener.options().clock().millis() - lastSeenMillis() > LOSS_IS_REPORTED_FOR.toMillis();
   }
 
   private boolean hasLostAWriter() {

@@ -98,6 +98,9 @@ final class FollowedFile implements Closeable {
         lines++) {
       Line line = reading.next(ending);
       if (line == null) {
+        if (!records.isEmpty()) {
+          records.add(reading.checkZone(records.removeLast()));
+        }
         return new Batch(records, true);
       }
       FileRecord record = line.record();

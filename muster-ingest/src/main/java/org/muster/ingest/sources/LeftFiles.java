@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.muster.ingest.sources.LinuxFiles.Writers;
 
@@ -74,8 +75,10 @@ final class LeftFiles implements Closeable {
   private final List<Kept> excess = new ArrayList<>();
   private final LongSupplier nanos;
   private final Bound bound;
+  private final Function<Path, Writers> writersOf;
 
-  LeftFiles(LongSupplier nanos, Bound bound) {
+  LeftFiles(LongSupplier nanos, Bound bound, Function<Path, Writers> writersOf) {
+    this.writersOf = writersOf;
     this.nanos = nanos;
     this.bound = bound;
   }
@@ -143,7 +146,7 @@ final class LeftFiles implements Closeable {
       if (locate(file).isPresent()
           && (areStored || file.size == file.storedSize)
           && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
-        Writers writers = LinuxFiles.writersOf(file.path);
+        Writers writers = writersOf.apply(file.path);
         boolean isDeleted = isDeleted(file.path);
         long room = isDeleted && writers == Writers.UNKNOWN ? file.size : 0;
         if (file.channel.size() != file.size

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.AssumedZone;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.SenderMemory;
@@ -112,6 +114,16 @@ final class LogReading implements Closeable {
   private static final class CountingDraft extends RecordDraft {
     private @Nullable SourceStatus status;
     private long lostInLine;
+    private boolean lineLacksZone;
+
+    @Override
+    public void lacks(String sender, Setting setting) {
+      if (setting == Setting.TIME_ZONE) {
+        lineLacksZone = true;
+      } else if (status != null) {
+        status.lacks(sender, setting);
+      }
+    }
 
     @Override
     public void skipped() {
@@ -170,6 +182,7 @@ final class LogReading implements Closeable {
     }
     lines++;
     draft.lostInLine = 0;
+    draft.lineLacksZone = false;
     if (whole != null) {
       parser.accept(text, this::where, draft);
     } else {
@@ -177,6 +190,27 @@ final class LogReading implements Closeable {
     }
     lacksNewline = whole == null;
     return new Line(place, text, draft.end(lacksNewline));
+  }
+
+  /**
+   * Takes the record of a file's last line, which arrived at the file's last change. Adds a doubt
+   * if its time names no zone, and is far from that.
+   */
+  FileRecord checkZone(FileRecord last) throws IOException {
+    if (!draft.lineLacksZone || last.rows().isEmpty() || log.isCompressed()) {
+      return last;
+    }
+    long stated = 1_000 * last.writtenSeconds();
+    long arrival = log.writtenMillis();
+    Gap doubt = AssumedZone.doubt(stated, arrival);
+    // A file that is later than any zone explains was copied.
+    if (doubt == null || Math.abs(arrival - stated) > AssumedZone.FURTHEST_MILLIS) {
+      return last;
+    }
+    if (draft.status != null) {
+      draft.status.lacks("", Setting.TIME_ZONE);
+    }
+    return last.with(doubt);
   }
 
   boolean lastLineWasSound() {

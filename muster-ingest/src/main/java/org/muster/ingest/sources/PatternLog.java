@@ -89,7 +89,7 @@ final class PatternLog implements Closeable {
 
   /** A later run must look at the log again if it has anything to report or to retry. */
   long stampToCommit() {
-    return endsMalformed || hasTrouble() ? 0 : readStamp;
+    return endsMalformed || hasTrouble() || keepsDeletedFile() ? 0 : readStamp;
   }
 
   /** If its last step left lines unread, the time of the record that they follow. */

@@ -330,6 +330,7 @@ final class Rotations {
     return unread.stream()
         .filter(other -> other.path().resolveSibling(nameOf(stray.path())).equals(stray.path()))
         .filter(other -> !other.start().equals(stray.start()))
+        .filter(other -> !other.start().bytes().isEmpty())
         .filter(other -> other.modifiedMillis() > stray.modifiedMillis())
         .filter(other -> !fitsPattern.test(other.path()))
         .filter(other -> !isOfAnotherLog(other.path()))

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.sources.LinuxFiles.Writers;
 
 /**
  * The logs that a site follows, indexed so that a follower need not look at all the others. It also
@@ -23,6 +25,7 @@ final class SourceIndex {
   final FolderCache folders = new FolderCache();
   final LeftFiles.Bound leftFiles = new LeftFiles.Bound();
   final LongSupplier nanos;
+  final Function<Path, Writers> writersOf;
 
   /** By the names of their bookmarks. One path may be followed in several formats. */
   private final Map<String, Path> logs = new HashMap<>();
@@ -39,7 +42,12 @@ final class SourceIndex {
   private volatile int version;
 
   SourceIndex(LongSupplier nanos) {
+    this(nanos, LinuxFiles::writersOf);
+  }
+
+  SourceIndex(LongSupplier nanos, Function<Path, Writers> writersOf) {
     this.nanos = nanos;
+    this.writersOf = writersOf;
   }
 
   /** Returns false if another source follows the file in this format. */

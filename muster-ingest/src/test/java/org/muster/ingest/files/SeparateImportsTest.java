@@ -25,11 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -107,6 +109,31 @@ class SeparateImportsTest {
       assertThat(SampleRows.select(snapshot, "sampling", Table.FLOWS)).containsExactly("10", "10");
     }
     assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @ParameterizedTest(name = "the first import has the options \"{0}\"")
+  @ValueSource(strings = {"", "sampling=10"})
+  void anEarlierImportWithoutARateComesIntoDoubtWhenItsExporterAnnouncesOne(String settings)
+      throws Exception {
+    state(settings);
+    load(flow(0), flow(1));
+    assertThat(gapsOfFlowsAt(1)).isEmpty();
+    load(rate(2, 10), flow(3));
+    assertThat(gapsOfFlowsAt(1))
+        .isEqualTo(settings.isEmpty() ? List.of("assumed_rate") : List.of());
+    assertThat(gapsOfFlowsAt(3)).isEmpty();
+  }
+
+  private List<String> gapsOfFlowsAt(int number) throws Exception {
+    long micros = 1_000_000L * (NOON + 60L * number);
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot
+          .covered(() -> Map.of(Table.FLOWS, new Period(micros, micros + 1)))
+          .getGapsList()
+          .stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
   }
 
   @Test

@@ -53,11 +53,14 @@ import org.muster.core.query.CoveredSite;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.SenderSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Bookmark;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Period;
 import org.muster.store.SampleRows;
@@ -70,7 +73,11 @@ import org.muster.store.Withdrawal;
 class ChangedFilesTest {
   @TempDir Path top;
   private final AtomicLong nanos = new AtomicLong();
-  private final SourceIndex followed = new SourceIndex(() -> System.nanoTime() + nanos.get());
+  private boolean getsLeases = true;
+  private final SourceIndex followed =
+      new SourceIndex(
+          () -> System.nanoTime() + nanos.get(),
+          file -> getsLeases ? LinuxFiles.writersOf(file) : LinuxFiles.Writers.UNKNOWN);
   private SourceStatus status = new SourceStatus("test");
   private LineOptions options = Findings.OPTIONS;
   private String host = "gate";
@@ -289,6 +296,18 @@ class ChangedFilesTest {
           .extracting(CoveredSite.Gap::getCause, CoveredSite.Gap::getRecords)
           .containsExactly(tuple("possibly_repeated", (long) lines));
     }
+  }
+
+  @Test
+  void aLastSecondThatIsLeftInPlaceAtOnceDuringAStopIsInDoubt() throws Exception {
+    Files.writeString(live, burst(0, 1_000));
+    drain();
+    restart();
+    Files.copy(live, live.resolveSibling("fw.log.1"));
+    Files.writeString(live, burst(100, 1_000));
+    drain();
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(1_900);
+    assertThat(gapsAt(store, 0)).contains("possibly_repeated");
   }
 
   @ParameterizedTest(name = "it lacks a line: {0}")
@@ -1480,6 +1499,107 @@ class ChangedFilesTest {
     nanos.addAndGet(LeftFiles.KEPT_FOR.toNanos());
     drain();
     assertThat(follower.keepsDeletedFile()).isFalse();
+  }
+
+  @ParameterizedTest(name = "the peer gets leases: {0}")
+  @ValueSource(booleans = {true, false})
+  void aWriterThatKeepsADeletedFileOverARestartIsAGapUntilItMovesOn(boolean leases)
+      throws Exception {
+    getsLeases = leases;
+    write(5);
+    drain();
+    try (var _ = Files.newOutputStream(live, APPEND)) {
+      compress(rotate("fw.log.1"));
+      write(0);
+      drain();
+      restart();
+      drain();
+      assertThat(follower.unstoredGaps()).extracting(Gap::cause).contains(GapCause.UNWATCHED);
+    }
+    write(5);
+    assertEachLineOnce();
+    assertThat(follower.unstoredGaps()).isEmpty();
+    assertThat(gapsAt(store, 5)).containsExactly("unwatched");
+  }
+
+  @ParameterizedTest(name = "the new file has {0} lines")
+  @ValueSource(ints = {0, 5})
+  void withoutLeasesADeletedFileThatItsWriterHasLeftIsNoGapAtARestart(int lines) throws Exception {
+    getsLeases = false;
+    write(5);
+    drain();
+    compress(rotate("fw.log.2"));
+    write(5);
+    drain();
+    rotate("fw.log.1");
+    write(lines);
+    drain();
+    assertThat(follower.keepsDeletedFile()).isTrue();
+    restart();
+    assertEachLineOnce();
+    assertThat(follower.unstoredGaps()).isEmpty();
+    assertThat(gapsAt(store, 9)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0} minutes before the file''s time, ending in {1}: {2}")
+  @CsvSource({
+    "300, a local time, true",
+    "-60, a local time, true",
+    "9, a local time, false",
+    "3000, a local time, false",
+    "300, a zone, false",
+    "300, another message, false"
+  })
+  void aLastLineThatIsFarFromItsFilesTimeMayBeOfAnotherZone(
+      int minutes, String end, boolean isInDoubt) throws Exception {
+    options = options.withSenders(new SenderSettings(LateLines.FOLLOWED, null, Map.of()));
+    restart();
+    Files.writeString(
+        live,
+        switch (end) {
+          case "a zone" -> lines(0, 2);
+          case "a local time" -> traditional(0) + traditional(1);
+          default -> traditional(0) + traditional(1) + "Jan  3 23:13:20 gate cron: done\n";
+        });
+    Files.setLastModifiedTime(live, FileTime.fromMillis(1_799_000_001_000L + 60_000L * minutes));
+    drain();
+    assertStored(IntStream.range(0, 2));
+    assertThat(gapsAt(store, 60 * minutes).contains("assumed_time")).isEqualTo(isInDoubt);
+    assertThat(status.trouble().orElse("").contains("time_zone")).isEqualTo(isInDoubt);
+  }
+
+  @Test
+  void aQuietLogDoesNotTakeAFollowedNeighboursRotationForItsOwn() throws Exception {
+    Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
+    followBoth(live, other);
+    write(0);
+    drain();
+    dated(Files.writeString(other, lines(0, 5)));
+    written = 5;
+    try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
+      drain(second);
+    }
+    Files.move(other, other.resolveSibling("fw.log.1"));
+    rotate("fw.log.1");
+    write(5);
+    assertEachLineOnce();
+    assertThat(gapsAt(store, 5)).isEmpty();
+  }
+
+  @Test
+  void aQuietLogsEmptyRotationInAnotherFolderIsNoLoss() throws Exception {
+    write(5);
+    drain();
+    Path first = rotate("old/fw.log.1");
+    write(0);
+    drain();
+    Files.move(first, first.resolveSibling("fw.log.2"));
+    rotate("old/fw.log.1");
+    write(0);
+    drain();
+    write(5);
+    assertEachLineOnce();
+    assertThat(gapsAt(store, 5)).doesNotContain("missed_file");
   }
 
   @Test

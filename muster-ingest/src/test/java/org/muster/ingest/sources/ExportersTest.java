@@ -103,6 +103,17 @@ class ExportersTest {
   }
 
   @Test
+  void aDeviceThatIsQuietEachNightIsNotMissedOnceItsLongestNightsAreAWeekOld() {
+    for (int day = 0; day < 22; day++) {
+      sendEveryHalfMinute(2 * 60 * 10, "192.0.2.1");
+      seconds += (day < 2 ? 15 : 14) * 3_600;
+      assertThat(status.exporters().reports().getFirst().silent())
+          .as("night %d", day)
+          .isEqualTo(day < 2);
+    }
+  }
+
+  @Test
   void aSenderOfOneTestMessageIsNeverMissed() {
     sendEveryHalfMinute(1, "192.0.2.9");
     sendEveryHalfMinute(100, "192.0.2.2");

@@ -18,7 +18,7 @@ class LeftFilesTest {
   @Test
   void aDeletedFileIsKeptUntilItsWriterHasClosedIt() throws IOException {
     Path file = top.resolve("fw.log");
-    try (LeftFiles left = new LeftFiles(() -> nanos, bound)) {
+    try (LeftFiles left = new LeftFiles(() -> nanos, bound, LinuxFiles::writersOf)) {
       try (OutputStream writer = Files.newOutputStream(file)) {
         left.keep(OpenLog.inodeOf(file), file, true);
         Files.delete(file);
@@ -41,7 +41,7 @@ class LeftFilesTest {
   void aFullDiskKeepsOnlyAFileThatHasUnstoredLines() throws IOException {
     Path read = Files.writeString(top.resolve("read"), "x");
     Path grown = Files.createFile(top.resolve("grown"));
-    try (LeftFiles left = new LeftFiles(() -> nanos, bound)) {
+    try (LeftFiles left = new LeftFiles(() -> nanos, bound, LinuxFiles::writersOf)) {
       left.keep(OpenLog.inodeOf(read), read, true);
       left.keep(OpenLog.inodeOf(grown), grown, true);
       Files.writeString(grown, "x");
@@ -55,8 +55,8 @@ class LeftFilesTest {
   @Test
   void theBoundIsTheSitesAndTakesItsOldestFile() throws IOException {
     try (Closer writers = Closer.create();
-        LeftFiles first = new LeftFiles(() -> nanos, bound);
-        LeftFiles others = new LeftFiles(() -> nanos, bound)) {
+        LeftFiles first = new LeftFiles(() -> nanos, bound, LinuxFiles::writersOf);
+        LeftFiles others = new LeftFiles(() -> nanos, bound, LinuxFiles::writersOf)) {
       for (int count = 0; count <= LeftFiles.Bound.MOST_FILES; count++) {
         assertThat(first.haveExcess()).isFalse();
         Path file = top.resolve("fw.log");

@@ -36,6 +36,8 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -201,6 +203,27 @@ class PatternFollowerTest {
     folder = own;
     write("fw.log");
     assertComplete();
+  }
+
+  @Test
+  void aWriterThatKeepsADeletedFileOverARestartIsAGapThoughTheNameHasNoFile() throws Exception {
+    write("other.log");
+    try (var _ = Files.newOutputStream(write("fw.log"), APPEND)) {
+      run();
+      compress("fw.log", "fw.log.1.gz");
+      assertComplete();
+      for (int start = 0; start < 2; start++) {
+        stop();
+        run();
+        assertThat(requireNonNull(follower).unstoredGaps())
+            .extracting(Gap::cause)
+            .containsExactly(GapCause.UNWATCHED);
+      }
+    }
+    write("fw.log");
+    run();
+    assertThat(requireNonNull(follower).unstoredGaps()).isEmpty();
+    assertThat(gaps()).containsExactly("unwatched");
   }
 
   @Test

@@ -156,8 +156,8 @@ public record LogSource(
   }
 
   public SenderSettings senders() {
-    return settings(
-        listen != null && timeZone == null ? LateLines.HELD : LateLines.STORED, header, exporters);
+    LateLines unstated = listen != null ? LateLines.HELD : LateLines.FOLLOWED;
+    return settings(timeZone == null ? unstated : LateLines.STORED, header, exporters);
   }
 
   /** A source with a path or a listening address, and no setting but its senders' networks. */
