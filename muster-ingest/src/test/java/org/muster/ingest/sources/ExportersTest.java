@@ -106,7 +106,7 @@ class ExportersTest {
   void aDeviceThatIsQuietEachNightIsNotMissedOnceItsLongestNightsAreAWeekOld() {
     for (int day = 0; day < 22; day++) {
       sendEveryHalfMinute(2 * 60 * 10, "192.0.2.1");
-      seconds += (day < 2 ? 15 : 14) * 3_600;
+      seconds += (day < 2 ? 15 : 14) * 3_600L;
       assertThat(status.exporters().reports().getFirst().silent())
           .as("night %d", day)
           .isEqualTo(day < 2);
