@@ -19,7 +19,7 @@ import org.muster.engine.rows.ordering.SqlOrder;
 record WindowRows(Windows windows) implements Operator.InMemory {
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Window window = step.relation().getWindow();
-    if (planner.site().isEmpty() || window.getCallsList().stream().noneMatch(WindowTies::matter)) {
+    if (window.getCallsList().stream().noneMatch(WindowTies::matter)) {
       return inMemory(step, window, List.of());
     }
     Optional<WindowCall> numbering = WindowTies.numbering(window);

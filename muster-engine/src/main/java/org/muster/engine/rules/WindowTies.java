@@ -13,8 +13,9 @@ import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
 
 /**
- * Has a site's windows take tied rows in the order of all their columns. A replay must give the
- * same rows, in whatever order an engine happens to meet them.
+ * Has windows take tied rows in the order of all their columns. A site's replay, and a checker that
+ * has more or less memory than the reducer, must give the same rows in whatever order an engine
+ * happens to meet them.
  */
 final class WindowTies {
   private WindowTies() {}
