@@ -1,8 +1,11 @@
 package org.muster.core.attestation;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
 
 /** How many of an answer's seals and steps another member has confirmed, and of how many. */
 public record CheckedSteps(int steps, int of) {
@@ -28,5 +31,22 @@ public record CheckedSteps(int steps, int of) {
 
   public boolean areAll() {
     return steps == of;
+  }
+
+  /**
+   * What a reader must be told, since few clients show these numbers. The root that writes it may
+   * be the liar, so answers are verified against these very words, which must not change.
+   */
+  public List<Warning> warnings() {
+    return areAll()
+        ? List.of()
+        : List.of(
+            Warnings.of(
+                "unchecked",
+                "No other member could check "
+                    + (of - steps)
+                    + " of the "
+                    + of
+                    + " steps, so the peer that did them could have changed any site's rows. Address one more site to have them checked."));
   }
 }

@@ -2,6 +2,7 @@ package org.muster.protocol.answers;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -62,8 +63,10 @@ public final class AnswerJson {
       json.writeRawValue("");
       json.flush();
       rowsAt = output.size();
+      CheckedSteps checked = CheckedSteps.of(manifest);
       json.writeArrayFieldStart("warnings");
-      for (Warning warning : AnswerWarnings.of(query, manifest)) {
+      for (Warning warning :
+          Iterables.concat(AnswerWarnings.of(query, manifest), checked.warnings())) {
         json.writeStartObject();
         json.writeStringField("code", warning.getCode());
         json.writeStringField("message", warning.getMessage());
@@ -71,7 +74,6 @@ public final class AnswerJson {
       }
       json.writeEndArray();
       if (isSigned) {
-        CheckedSteps checked = CheckedSteps.of(manifest);
         json.writeObjectFieldStart("checked");
         json.writeNumberField("steps", checked.steps());
         json.writeNumberField("of", checked.of());

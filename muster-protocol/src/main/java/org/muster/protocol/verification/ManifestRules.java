@@ -166,8 +166,11 @@ public final class ManifestRules {
     boolean mustSay =
         answer.checked().isPresent()
             || answer.allSteps().anyMatch(step -> !step.getBasis().isEmpty());
-    if (mustSay && !answer.checked().equals(Optional.of(CheckedSteps.of(answer.manifest())))) {
+    CheckedSteps checked = CheckedSteps.of(answer.manifest());
+    if (mustSay && !answer.checked().equals(Optional.of(checked))) {
       problems.add("It does not say truly how many of its steps were checked.");
+    } else if (mustSay && !answer.warnings().containsAll(checked.warnings())) {
+      problems.add("It does not warn that some of its steps were not checked.");
     }
   }
 

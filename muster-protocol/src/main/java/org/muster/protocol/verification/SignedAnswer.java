@@ -22,6 +22,8 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
 import org.muster.core.schema.Timestamps;
 
 /**
@@ -36,7 +38,8 @@ public record SignedAnswer(
     List<Column> columns,
     Manifest manifest,
     ByteString rows,
-    Optional<CheckedSteps> checked) {
+    Optional<CheckedSteps> checked,
+    List<Warning> warnings) {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
@@ -51,7 +54,7 @@ public record SignedAnswer(
   /** For rows that bear no signatures. */
   public SignedAnswer(
       String id, Subject subject, List<Column> columns, Manifest manifest, ByteString rows) {
-    this(id, subject, columns, manifest, rows, Optional.empty());
+    this(id, subject, columns, manifest, rows, Optional.empty(), List.of());
   }
 
   public static SignedAnswer parse(ByteString text) throws IOException {
@@ -94,7 +97,8 @@ public record SignedAnswer(
               .map(
                   json ->
                       new CheckedSteps(
-                          json.required("steps").asInt(), json.required("of").asInt())));
+                          json.required("steps").asInt(), json.required("of").asInt())),
+          warnings(fields.path("warnings")));
     } catch (IOException | IllegalArgumentException e) {
       String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw new IOException("That is not an answer in JSON: " + problem, e);
@@ -106,6 +110,13 @@ public record SignedAnswer(
     return seal.getCoversList().stream()
         .filter(place -> place >= 0 && place < manifest.getCoveredCount())
         .map(manifest::getCovered)
+        .toList();
+  }
+
+  private static List<Warning> warnings(JsonNode json) {
+    return json.valueStream()
+        .map(
+            warning -> Warnings.of(warning.path("code").asText(), warning.path("message").asText()))
         .toList();
   }
 

@@ -3,10 +3,12 @@ package org.muster.protocol.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +71,7 @@ class AnswerInspectorTest {
   private ByteString checkedInput = BLOCK;
   private Finding finding = Finding.CONFIRMED;
   private UnaryOperator<Manifest> rootsEdit = UnaryOperator.identity();
+  private PackedAnswer answer = PackedAnswer.getDefaultInstance();
 
   @ParameterizedTest
   @CsvSource({"b, e", "hb, e", "b, fg"})
@@ -95,6 +98,20 @@ class AnswerInspectorTest {
     coveredSites = "aceh";
     assertThat(problems("h", "a")).isEmpty();
     assertThat(problems("h", "")).containsExactly(UNCONFIRMED);
+  }
+
+  /** The asker c may not see the rows of a, so nobody can check the seal. */
+  @Test
+  void anAnswerWithAnUncheckedStepMustWarnOfIt() throws IOException {
+    coveredSites = "ac";
+    assertThat(problems("", "a")).isEmpty();
+    String text = AnswerCodec.open(answer).toStringUtf8();
+    assertThat(text).contains("\"code\":\"unchecked\"", "could check 1 of the 2 steps");
+
+    SignedAnswer silent =
+        SignedAnswer.parse(ByteString.copyFromUtf8(text.replace("could check", "had to check")));
+    assertThat(ManifestRules.problems(silent, (_, _) -> true, (_, _, _) -> true, 0, Stream.empty()))
+        .containsExactly("It does not warn that some of its steps were not checked.");
   }
 
   @Test
@@ -163,7 +180,7 @@ class AnswerInspectorTest {
                 List.of(seal),
                 List.of(checked(last, List.of(), checkersOfRoot)),
                 ROWS);
-    PackedAnswer answer = AnswerCodec.draft(query, rootsEdit.apply(manifest), ROWS);
+    answer = AnswerCodec.draft(query, rootsEdit.apply(manifest), ROWS);
     Chain chain = Chains.of(ONE_PARTITION, List.of(sealed, last));
     AnswerInspector inspector = new AnswerInspector(overlay("c"), new SharedRoster());
     return world.await(
