@@ -56,3 +56,92 @@ The real run was of 71595edc, which ran trains in an idle pact. For the fit, we 
 **For the attack load**, these are the only changes: its own table, no floods, the number of machines, the length of the surge, and the protocol as it ships.
 Those real runs were of the first dataflow, which spent half as much, so their CPU for an answer is an input too. By the table we expect 21.5 ms, and so set `--cost-factor` to 0.49 and 0.62, for 10.6 and 13.3 ms.
 To save time their steady phases last 60 s, where the real ones had 150 and 180. The surges have their real lengths, 60 s and 90 s, of which the second is inferred.
+
+## Every run at 3,000 sites
+
+Each is of seed 1, on a protocol that does not yet check its steps. Waits are p50 and p99 in seconds, without the heavy questions.
+
+| run | without faults | its look-ups' p50 | steady | CPU ms; median machine idle | surge: answers/s, missed |
+| --- | --- | --- | --- | --- | --- |
+| **the real hunt** | 3.47, 7.43 | 2.26 | **3.72, 9.57** | 21.3; 39% | **5.24**, 91% |
+| 1. Nothing fitted: 1.7 times the table, tunnels at half, freezes of 250 ms a minute, no idle trains | 1.88, 5.28 | 1.32 | 2.44, 5.55 in 45 s | 18.9; 55% | stopped |
+| 2. 2.2 times, the tunnels, and idle trains | 2.62, 6.96 | 1.62 | 2.85, 6.52 in 60 s | 19.3; 48% | stopped, for a heap of 5 GB was full |
+| 3. 2.6 times, and freezes of 350 ms every 20 s | 4.48, 10.09 | 2.65 | stopped | | |
+| 4. **Freezes of 280 ms every 36 s** | 2.97, 7.93 | 2.00 | **3.59, 11.19** | 22.0; 38% | **6.96**, 92% |
+
+The first run used an earlier table, whose times were a tenth longer, and a guess at the flood's bytes.
+
+**The fourth is within a third, but its rate only just**: 3% low, 17% high and 33% high. Nothing was fitted to the surge. It gave 373 answers, and the real one 346.
+Most of the difference is the draining, which counts in the rate: 9 s against 21. A client of a stalled peer waits for 25 s, and that run left such clients out. They have been counted since.
+The classes' steady medians agree too, though none was fitted:
+
+| | look-up | breakdown | ranking | flagship | two steps | heavy |
+| --- | --- | --- | --- | --- | --- | --- |
+| real | 2.61 | 3.19 | 4.04 | 4.55 | 4.97 | 3.56 |
+| simulated | 2.44 | 3.33 | 4.09 | 4.51 | 4.97 | 3.47 |
+
+**Coverage is too good**: 99.995% and 99.98% of the healthy sites, where the real run had 99.96 and 99.69. Most real absences were restarts that took over 15 s. A simulated launch always takes 9.5, however full its machine is.
+
+### The attack load: a miss
+
+| real, then simulated | steady p50 | p99 | CPU ms | surge: answers/s | missed |
+| --- | --- | --- | --- | --- | --- |
+| 148 machines (fe71684) | 1.69, **2.47** | 3.00, **6.67** | 10.6, 11.2 | 16.1, not run to its end | 0.4% |
+| 125 machines (5078f2e) | 1.98, **2.76** | 4.25, **6.73** | 13.3, 14.0 | 12.0, not run to its end | 13% |
+
+**All four waits are too long, by 39 to 122%.** Both surges were stopped for lack of time, so their rates are unknown. Nothing was changed afterwards. We have not found which of these is to blame:
+
+- The freezes stand for whatever else was slow in the hunt's run. Those were other machines, and peers with other options of the JVM.
+- The real runs had the first dataflow, with other roles and failovers. We simulated today's.
+- Today's planner gives a tenth of the attack's questions a scout, which may set the p99. As far as we know, the real runs had one pass.
+- The loss of 150 sites weighs more in 60 s than in 150 or 180.
+
+A real run that records each peer's pauses would replace the one fitted wait by a measurement.
+
+## What checking every step costs
+
+This is one run of each, at 376 sites with one flooded, with `--seconds 45 --surge-seconds 30`. The second is of the commit "Let one confirmation do where only two members could check", and so has some other changes too.
+
+| | without faults | steady | its look-ups' p50 | CPU ms | MB | frames | surge: answers/s, missed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no checks | 1.61, 3.51 | 1.77, 5.25 | 1.12 | 21.5 | 39 | 2,178 | 9.0, 87% |
+| every step done again | 2.38, 9.25 | **7.46, 15.74** | 2.37 | **29.9** | 87 | 4,049 | 5.5, 91% |
+
+An answer costs 39% more, which leaves the busiest machine 12% idle at 7 questions a second. The steady phase is then near its limit. It has not been run at 3,000 sites.
+
+## Speed
+
+The profile at 3,000 sites is flat, and nearly all of it is the protocol's own code, waiting for memory. So there was little to cut, and the work was spread over cores instead.
+
+**Machines run side by side.** In each millisecond all machines run at once, and only note what they do to the world. That is then done in one order, so a seed gives one run on any number of threads, which `HuntTest` checks.
+
+| of the samples of four threads, under load | |
+| --- | --- |
+| machines, side by side | 50% |
+| links, observers and checkers, on one thread | 8% |
+| collecting | 8% |
+| waiting for the others | 33% |
+
+The whole scenario, with 41 million frames, took 16 minutes on four cores, which a build shared for six, on a machine with every core busy. The pact's start takes a minute of that.
+**That misses the aim of many runs an hour.** By those shares, many cores could give about seven times the speed of one. That is reasoned, and not measured.
+The next step is to run the links beside the machines, a millisecond behind them. The largest items in the protocol are `PactLoad` with 8%, `ContributionTracker.allIn` and `Recipients.admit`.
+
+**The suite is no quicker.** Ten seeds of `mixed` on contended cores, one run each:
+
+| JVM | CPU, s |
+| --- | --- |
+| G1 and the optimising compiler | 140 |
+| the serial collector, huge pages, compact headers, and much less inlining | 99 |
+| G1 and the quick compiler alone | 106 |
+| the quick compiler, with that collector and those pages | 107 |
+
+Short simulations already use the quick compiler. Less inlining may not pay over the 200 seeds of `ScenariosTest`, so the suite's options stay.
+`./muster simulate` now has the options of the runs above: the parallel collector, huge pages and compact headers. Their own gain was not measured.
+
+## Wrong guesses
+
+- **A flooded site's rows weigh what others' do.** They weigh under half, since a million spoofed sources lie close together. The first table doubled that site's traffic.
+- **The simulator's thin links were the benchmark's.** They were other sites, and one of those was flooded. The first small run therefore had a victim, and a p99 of 18 s.
+- **Freezes would add to the wait in proportion.** Four times as much frozen time, with a fifth more for the engine, took the median from 2.6 to 4.5 s. They also bring false suspicions, and a third more frames.
+- **A trail would explain every millisecond.** A held step that another question releases continues that question's trail. A seventh of the usual wait, and a quarter of the slowest, is lost that way or is in waits under 4 ms.
+- **Spinning helpers are harmless.** They kept the cores from the compilers, which take two fifths of the CPU in a run's second minute. They now yield.

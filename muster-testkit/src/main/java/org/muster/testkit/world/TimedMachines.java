@@ -62,6 +62,8 @@ final class TimedMachines {
   }
 
   /** Says whether there was a machine left to run. */
+  // A yield only lets the compilers have the core, and nothing depends on it.
+  @SuppressWarnings("ThreadPriorityCheck")
   private boolean runOne() {
     int left = unclaimed.get();
     if (left > 0 && unclaimed.compareAndSet(left, left - 1)) {

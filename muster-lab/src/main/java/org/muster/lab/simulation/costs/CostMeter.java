@@ -59,6 +59,8 @@ public final class CostMeter {
   }
 
   /**
+   * Measures so many of the load's questions, after half as many that warm the code up.
+   *
    * @param folder for the logs, which a later run of the same load and scale can use again
    * @param sites a multiple of six
    * @param scale of the logs; 1 is full size

@@ -25,6 +25,8 @@ public record CostTable(List<Question> questions) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
+   * One question of the load.
+   *
    * @param passes in the order in which they ran. All but the last are a scout or a failed proof
    * @param fallback the plan without a hint, if the first pass is a scout
    */
@@ -39,6 +41,8 @@ public record CostTable(List<Question> questions) {
   }
 
   /**
+   * One query of a question.
+   *
    * @param merge of a cell's contributions, by their rows
    * @param split of a seal into blocks, by its rows
    * @param stages those after the first
@@ -57,6 +61,8 @@ public record CostTable(List<Question> questions) {
   public record Stage(boolean single, List<Integer> reads, Cost cost) {}
 
   /**
+   * The rows that one stage sends to later ones.
+   *
    * @param siteRows what a site sends. It is null for the exchanges of later stages
    * @param cellRows what is left of one cell's contributions after their merge, or after the stage
    * @param kept the share that those are of the rows that the merge or the stage read
