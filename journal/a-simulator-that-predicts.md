@@ -93,7 +93,7 @@ The classes' steady medians agree too, though none was fitted:
 
 - The freezes stand for whatever else was slow in the hunt's run. Those were other machines, and peers with other options of the JVM.
 - The real runs had the first dataflow, with other roles and failovers. We simulated today's.
-- Today's planner gives a tenth of the attack's questions a scout, which may set the p99. As far as we know, the real runs had one pass.
+- Today's planner gives a tenth of the attack's questions a scout, which may set the p99. They are all flagships, and in the first run that class has a p99 of 7.3 s, where the others have at most 4.3. As far as we know, the real runs had one pass.
 - The loss of 150 sites weighs more in 60 s than in 150 or 180.
 
 A real run that records each peer's pauses would replace the one fitted wait by a measurement.
