@@ -80,3 +80,35 @@ Nothing was measured at 3,000 sites. Sampling was not built.
 | checks are renewed as closely as other roles | 1 or 2 | 8.1 to 8.5 | 17 to 18.3 |
 
 A window of 32 chunks gained 0.6 s at the median, and was not kept, since it would mean 32 MB in flight. What is left to try is to have producers push the first partition to its checker themselves, or links that send lost frames again.
+
+## An independent attempt
+
+A model tester that wrote none of this ran real processes, of which one had a patched build. It asked two groupings, and compared each answer with a model over its manifest.
+
+| the patched peer | pacts of 3, 4 and 6 |
+| --- | --- |
+| drops, repeats or swaps an input of a seal or a stage, or changes a digit of the answer | Every answer was exact. The evidence named only that peer, and `muster verify --evidence` agreed |
+| also keeps its rows from its checkers | The same, in up to 4.8 s |
+| as the root, leaves checks out, picks its own checker, or passes off a dissent as a confirmation | Exact |
+| as a checker, calls everything wrong or unconfirmed, or stays silent | Exact, in up to 1.3 s |
+| halts as it comes to a verdict (one run, with six sites) | Exact, in 0.8 s |
+
+In a pact of two, no answer was wrong, but a peer that falsified its steps had most questions refused.
+
+| what broke | change | afterwards |
+| --- | --- | --- |
+| In a pact of four, an asker led its own question and gave the checkers a plan without the seal's merge. Honest members then signed proof against all three honest members | Each step signs the plan | No evidence against anyone |
+| In a scope of three, one liar had all 6 questions from outside the scope refused. The asker rejected both honest roots for lack of a second confirmation | One is enough where only two members could check | 3 of 3 were answered |
+| In a scope of the asker and the liar, the asker's own rows were changed. Only `checked` showed it, which no client prints | The warning `unchecked`, whose words the asker verifies, since the root writes them | The rows are still wrong, and the answer says that they may be. A checker would have to be the asker, which may not see the other's rows, or a member outside the scope, which may not see the question |
+| With honest peers of 680 MB, 1 GB and 2 GB, `lag` over ties in 1.8 million rows was refused after 30 s, with 24 steps disputed | Reducers break a window's ties by all columns, as sites already did. The longer sort was not timed | Answered twice of two, in 9 and 12 s on a busy machine |
+
+Those last two runs still had 2 and 3 disputed steps, and a sum of doubles over a join with a hot key had 2 in two runs of three. Nobody was accused. For the window, the likely cause is that
+a peer with room cuts the stage into slices, each with partial sums of its own, and one without does not. That was not confirmed. A step that no two members can reproduce is refused, so this remains a way to lose an honest question.
+
+With 4,000 rows a site, the same unequal peers got 213 questions: ties under a `LIMIT`, doubles, windows, `string_agg`, lists, `checks/queries.sql` and the cookbook.
+Three were rightly rejected or failed. All 880 steps of the rest gave the same bytes at their checkers.
+
+The holder's audit log named its checker in 130 of 130 checks. A site's own log names only its aggregator's first checker, so 16 of 127 readings of a site's rows were in the aggregator's log alone.
+
+Six sites were upgraded from 0.3.0 under load, with kills, a cut link and two sites behind relays. All 887 answers were exact and were fetched again as the same bytes, and a sample of old and new ones verified.
+None of 273,163 records was lost or doubled. Each release named the other's sites as `outdated` within a second or two, but the only site of its release took its whole deadline to refuse.
