@@ -21,7 +21,7 @@ Each pair judges one record. Neither is the record of the first run, so its own 
 | The forgery `erased lines read again` was missed | It could name lines that the forged answer no longer had. It now forges the follower's batch instead | |
 
 **A wrong guess.** The repeated drops were expected to explain every answer that differed. But in the kept whole run no drop was repeated, and all 99 answers came from the one row of the import.
-In the first run both causes were at work. Its answers differed from 145 s on, after two drops had been repeated, and its import came only at 397 s.
+In the first run both causes seem to have been at work. Its answers differed from 145 s on, after two drops had been repeated, and its import came only at 397 s.
 The episode with drops had to be written, since they meet a restore only by chance.
 
 The mended checker is [checks/promises](../checks/promises). Its model now also knows that an erased record which is read in another zone is held, and that withdrawing rows which were once held drops them from a backup that still holds them.

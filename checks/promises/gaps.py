@@ -151,7 +151,7 @@ class Gaps:
                 "gap for an image",
                 spans(entry, "rebooted", lost, self.wall(era.start) - SLACK),
                 query,
-                f"{entry} lacks {era.lost_noted} noted batches since its machine was set back",
+                f"its machine was set back by {era.lost} batches, and it shows {entry}",
             )
 
     def owed_for_silence(self, query, entry):
