@@ -38,4 +38,6 @@ The last two runs had 264 starts, 89 losses of power and 41 lost or older disks.
 
 **Not reached.** Two images were rebooted behind a cut, but none of their lost batches had been noted. So `image noticed` was never tried, and `gap for an image` only twice. That gap is demanded of censuses alone.
 The logs give no cause for a doubt, so the runs show only that none comes needlessly. The starved cores also leave few questions that are owed an answer: 129 and 92.
-**The cores are the limit of these runs**: over a third of the second run's questions were refused, so it says little about how often a pact answers.
+**The cores are the limit of these runs**: over a third of the second run's questions got a 503, so it says little about how often a pact answers.
+
+The check `warning of unchecked steps` came after these runs, with that warning. It finds the two answers of the second run that lack it, and has not yet met a build that gives it.

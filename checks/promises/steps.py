@@ -1,5 +1,7 @@
 """The judge's part for the steps that other members do again, by docs/security.md."""
 
+from scopes import warnings
+
 
 class Steps:
     def checked(self, query):
@@ -20,6 +22,8 @@ class Steps:
             query,
             f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
         )
+        if confirmed < len(steps):
+            self.expect("warning of unchecked steps", warnings(answer, "unchecked"), query, "it has no warning")
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(
             "who checks",
