@@ -7,6 +7,7 @@ import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.scenarios.InterceptedCall.Replacement;
 import org.muster.lab.simulation.scenarios.Mutant.Calls;
+import org.muster.protocol.dataflow.wire.Step;
 
 /**
  * The bugs that {@link DeliberateBugsTest} plants. Each replaces some calls in the protocol, which
@@ -250,8 +252,10 @@ final class DeliberateBugs {
                     "nobody compares what a reducer read with what was written",
                     "exact over the manifest|counted once",
                     ROOT_SKIPS_CHAIN,
-                    ASKER_SKIPS_CHAIN)
-                .unchecked(),
+                    ASKER_SKIPS_CHAIN,
+                    replace(
+                        ANYWHERE, "CheckTracker.confirmed", DeliberateBugs::passIfItReadNothing))
+                .uncheckedByAsker(),
             bug(
                 "a checker confirms whatever it is shown",
                 "exact over the manifest|counted once",
@@ -285,6 +289,14 @@ final class DeliberateBugs {
 
   private static Edit skip(String caller, String callee) {
     return replace(caller, callee, _ -> null);
+  }
+
+  /** Spares only a forged step its check. With no checks at all, any false step would show. */
+  private static @Nullable Object passIfItReadNothing(InterceptedCall confirmation) {
+    Step step = confirmation.argument(0);
+    return step.getAttestation().getStage() > 0 && step.getInputsCount() == 0
+        ? Optional.of(step)
+        : confirmation.proceed();
   }
 
   private static @Nullable Object callTwice(InterceptedCall call) {
