@@ -95,6 +95,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [compiling-ahead.md](compiling-ahead.md): making a cold peer as cheap as a warm one
 - [manifests-by-columns.md](manifests-by-columns.md): manifests by columns
 - [scopes.md](scopes.md): local questions, and questions for some sites
+- [checking-steps.md](checking-steps.md): checking every step
+- [seams-of-the-query-path.md](seams-of-the-query-path.md): seams of the query path
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
@@ -204,6 +206,9 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [first-reading.md](first-reading.md): a newcomer follows a query and two failovers through the new dataflow
 - [two-seeds-that-failed.md](two-seeds-that-failed.md): two seeds of the simulator that failed
 - [one-pool-of-tests.md](one-pool-of-tests.md): where the test suite's time goes
+- [a-simulator-that-predicts.md](a-simulator-that-predicts.md): a simulator that predicts
+- [breaches-of-seed-8322.md](breaches-of-seed-8322.md): the breaches of seed 8322 were the checker's
+- [checking-gaps-by-their-causes.md](checking-gaps-by-their-causes.md): the check of promises demands a cause for every gap
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
 sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many

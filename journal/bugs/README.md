@@ -479,6 +479,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An own address before a word got another host's pseudonym, or none](own-address-before-a-word-was-misread.md)
 - [Free text lifted the limit on addresses](free-text-lifted-the-limit-on-addresses.md)
 - [A root could name itself the only reducer](root-could-name-itself-the-only-reducer.md)
+- [One member could make its own 429 believed](one-member-made-its-own-429-believed.md)
 - [Signing out left the last analyst's questions and rows](signing-out-left-questions-behind.md)
 - [A private draft came back addressed to the pact](private-draft-went-to-the-pact.md)
 - [An expired grant came back under a clock that was set back](expired-grant-came-back-under-a-slow-clock.md)
@@ -523,6 +524,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [On links that keep breaking, the last check can miss the deadline](last-check-misses-the-deadline.md)
+- [A site that is starting is asked for queries that no longer need it](starting-site-is-asked-in-vain.md)
 - [The latest 10,000 rows could not be had once the logs were compacted](sort-of-segments-ran-out-of-memory.md)
 - [A tick that stayed refused held up a standing question's other ticks](refused-tick-held-up-the-others.md)
 - [A new line with its file's date was held as erased](line-with-its-files-date-was-held-as-erased.md)

@@ -30,6 +30,16 @@ class KnownIssuesTest {
     String page = Files.readString(Path.of("docs/known-issues.md"));
 
     assertThat(linked(page, "../" + BUGS + "/")).isEqualTo(bugs(OPEN));
+    assertThat(Files.readString(Path.of("README.md"))).contains("](docs/known-issues.md)");
+  }
+
+  @Test
+  void theManualStatesEveryLimit() throws IOException {
+    String pages =
+        Files.readString(Path.of("docs/security.md"))
+            + Files.readString(Path.of("docs/fault-model.md"));
+
+    assertThat(linked(pages, "../" + BUGS + "/")).containsAll(bugs(status("A limit")));
   }
 
   @Test

@@ -120,7 +120,9 @@ final class Contributions {
       }
       Pseudonyms pseudonyms = earlier.getMasked() ? profile.pseudonyms() : Pseudonyms.NONE;
       // Old batches less later withdrawals are no state from which the shared copy can go on.
-      return rows(view(snapshot, pseudonyms, noMemory(), false), computation);
+      return rows(view(snapshot, pseudonyms, noMemory(), false), computation).toBuilder()
+          .mergeSnapshot(describe(snapshot, query))
+          .build();
     }
   }
 

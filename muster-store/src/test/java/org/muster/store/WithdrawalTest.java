@@ -351,6 +351,12 @@ class WithdrawalTest {
       assertThat(count(empty, Table.FLOWS)).isZero();
       assertThat(empty.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
     }
+    try (SiteStore backup = SiteStore.open(outside.resolve("backup"), "site")) {
+      backup.append(rows);
+      backup.withdrawals().open(journal);
+      assertThat(count(backup, Table.FLOWS)).as("in a backup from before the erasure").isZero();
+      assertThat(backup.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
+    }
   }
 
   @Test

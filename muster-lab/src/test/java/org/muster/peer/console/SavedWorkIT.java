@@ -315,7 +315,7 @@ class SavedWorkIT {
     pact.site(0).process().pause();
     try {
       browser.see("#library-items", "has not replied");
-      browser.see("#dialog", "timed out");
+      browser.see("#dialog", "has not replied in time");
     } finally {
       pact.site(0).process().resume();
     }

@@ -54,9 +54,15 @@ class GreedyAskerIT {
             folder.resolve("pact"),
             PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
     victim = pact.site(0);
-    Path file = ConfigurationFile.within(Path.of(victim.command().getLast())).getFirst();
-    Files.writeString(
-        file, Files.readString(file) + "\n[policy]\naudit_megabytes = " + AUDIT_MEGABYTES + "\n");
+    List<Path> files = ConfigurationFile.within(Path.of(victim.command().getLast()));
+    for (Path file : files) {
+      // The flood takes about as much as the default budget, and only the victim is to run out.
+      String rule =
+          file.equals(files.getFirst())
+              ? "audit_megabytes = " + AUDIT_MEGABYTES
+              : "per_hour = { audit_bytes = 8388608 }";
+      Files.writeString(file, Files.readString(file) + "\n[policy]\n" + rule + "\n");
+    }
     pact.start();
     StringBuilder csv = new StringBuilder("ts,src_ip,dst_ip,dst_port,proto,packets,bytes\n");
     long start = System.currentTimeMillis() - 60_000;
@@ -158,6 +164,7 @@ class GreedyAskerIT {
     for (int attempt = 0; attempt < 300; attempt++) {
       missing = flooder.client().ask(bulky).manifest().missing();
     }
+    assertThat(missing).extracting(Answer.Missing::site).containsExactly(victim.site());
     assertThat(missing).extracting(Answer.Missing::rule).containsExactly("audit_bytes");
     assertThat(
             pact.site(1)

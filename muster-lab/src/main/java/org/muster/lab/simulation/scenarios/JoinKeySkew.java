@@ -24,11 +24,11 @@ final class JoinKeySkew {
     Trial trial = run.found(run.sites(3_000), 1);
     List<Site> sites = trial.pact.sites();
     for (int query = 0; query < QUERIES; query++) {
-      long[] before = sites.stream().mapToLong(site -> site.model().rowsRehashed()).toArray();
+      long[] before = sites.stream().mapToLong(JoinKeySkew::rowsTakenIn).toArray();
       Reply reply = trial.ask(trial.anyServing(), Shape.SKEWED_JOIN);
       LongSummaryStatistics rows =
           IntStream.range(0, sites.size())
-              .mapToLong(index -> sites.get(index).model().rowsRehashed() - before[index])
+              .mapToLong(index -> rowsTakenIn(sites.get(index)) - before[index])
               .filter(taken -> taken > 0)
               .summaryStatistics();
       double imbalance = rows.getMax() / rows.getAverage();
@@ -44,5 +44,10 @@ final class JoinKeySkew {
           rows.getSum(), rows.getCount(), imbalance);
     }
     return trial.healAndFinish();
+  }
+
+  /** What the site has taken in as a reducer. Its engine also sees the rows that it checks. */
+  private static long rowsTakenIn(Site site) {
+    return site.counters().getOrDefault("rehashed_rows_in", 0L);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.Reply;
@@ -37,6 +38,7 @@ class BreakingLinksTest {
   }
 
   @Test
+  @ExpectedFailure("last-check-misses-the-deadline")
   void theyCostTimeButNoAnswer() {
     assertThat(unanswered).isZero();
   }

@@ -7,6 +7,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.CheckReport;
 
 /** Tests that a slow cell or a lost aggregator does not cost a heavy query a whole round. */
 class LostAggregatorTest {
@@ -88,12 +91,23 @@ class LostAggregatorTest {
   /** All its sites go down with it, but their rows are with the reducers, so they are covered. */
   @ParameterizedTest
   @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
-  void aCellThatIsLostOnceItsRowsAreOutCostsNothing(Shape shape) {
-    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+  void aCellThatIsLostOnceItsRowsAreOutAndCheckedCostsNothing(Shape shape) {
+    List<Site> lost = loseACellWhoseRowsAreChecked();
 
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
     assertThat(lost).isNotEmpty();
     assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
+  }
+
+  /** The seal's inputs went with the cell, so nobody can confirm it, and it must not count. */
+  @ParameterizedTest
+  @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
+  void aCellThatIsLostBeforeItsCheckCostsJustItsOwnSites(Shape shape) {
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
+    assertThat(lost).isNotEmpty();
+    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2);
   }
 
   /** These questions have a reducer in every cell, and only that peer of the cell survives. */
@@ -236,6 +250,49 @@ class LostAggregatorTest {
           }
         });
     return lost;
+  }
+
+  /** Strikes a cell without a reducer at the moment when the root has heard all that it needs. */
+  private List<Site> loseACellWhoseRowsAreChecked() {
+    List<Site> lost = new ArrayList<>();
+    Map<String, Integer> deliveredSeals = new TreeMap<>();
+    Map<String, Integer> verdicts = new TreeMap<>();
+    watch(
+        (from, to, purpose, frame) -> {
+          AggregateReport report = reportIn(purpose, frame);
+          if (purpose.equals("reduce")) {
+            reducers.add(to);
+          } else if (purpose.equals("check report")) {
+            verdicts.put(from, verdictsIn(frame));
+          } else if (report.getComplete() && report.getDelivered() > 0) {
+            deliveredSeals.put(from, report.getSealsCount());
+          }
+          Predicate<String> isInCell = site -> trial.pact.areCellMates(site, from);
+          int seals = sumOf(deliveredSeals, isInCell);
+          if (lost.isEmpty()
+              && isAway(from)
+              && reducers.stream().noneMatch(isInCell)
+              && seals > 0
+              && sumOf(verdicts, isInCell) >= seals) {
+            trial.pact.sites().stream()
+                .filter(site -> isInCell.test(site.name()))
+                .forEach(lost::add);
+            lost.forEach(site -> trial.faults.strike(site, Outage.POWER_LOSS));
+          }
+        });
+    return lost;
+  }
+
+  private static int sumOf(Map<String, Integer> bySite, Predicate<String> counts) {
+    return bySite.keySet().stream().filter(counts).mapToInt(bySite::get).sum();
+  }
+
+  private static int verdictsIn(Frame frame) {
+    try {
+      return CheckReport.parseFrom(frame.getReply().getBody()).getVerdictsCount();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static AggregateReport reportIn(String purpose, Frame frame) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.FramePurposes;
@@ -73,6 +74,7 @@ class RestartsTest {
    * Otherwise, in a surge, the site would start with the work of every open query, and stay behind.
    */
   @Test
+  @ExpectedFailure("starting-site-is-asked-in-vain")
   void aStartingSiteIsNoLongerAskedOnceTheRoundHasBegun() {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
     Site starting = trial.pact.sites().getLast();

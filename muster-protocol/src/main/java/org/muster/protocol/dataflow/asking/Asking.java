@@ -251,9 +251,11 @@ public final class Asking implements Cancellable {
 
   private boolean isBelieved(Holder root, QueryResult result) {
     return leadsToAnotherPass(result)
-        // A second root would add to the load that this peer has seen for itself.
+        // A second root would add to the load that this peer has seen for itself. A long queue
+        // alone does not show that, since one member can make it with its own questions.
         || (result instanceof Overloaded
-            && context.admission().wasQueueLongSince(timetable.startedAt()))
+            && context.admission().wasQueueLongSince(timetable.startedAt())
+            && context.admission().wasBusySince(timetable.startedAt()))
         || (root.site().equals(context.self()) && !roots.isLastResort(root))
         || fallbacks.confirms(result);
   }

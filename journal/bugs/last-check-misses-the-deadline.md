@@ -1,0 +1,13 @@
+# On links that keep breaking, the last check can miss the deadline
+
+**Open.** Owed answer. It came with [the checking of steps](../checking-steps.md). No row is wrong.
+
+**How it shows.** A fifth of all frames are delayed by up to 2 s, a link breaks at every 17th, and chunks have 256 bytes. One or two questions of 600 are then refused after 20 s, where none was. The median wait rose from 6.1 to 8.1 s.
+
+**Cause.** The root's last step must reach its checker, and the verdict must come back. Each frame that a broken link loses waits for its call's renewal.
+
+**What was tried.** Four changes took the refusals from 11 to 1 or 2, and [the entry on checks](../checking-steps.md#wrong-guesses-and-what-each-change-gained) has each one's gain.
+
+**Test.** `BreakingLinksTest.theyCostTimeButNoAnswer` is expected to fail, with its limits and seeds unchanged. Any change of timing draws the losses anew, so one pass does not show that this is mended: the slowest waits must fall too.
+
+**Still open.** Links that number their frames and send lost ones again would remove the waits. Producers could also push the first partition to its checker themselves.
