@@ -89,7 +89,7 @@ FLOWS = log("ts,src_ip,dst_ip,proto,packets,bytes\n", "%s,%s,192.0.2.1,6,1,60\n"
 DENIALS = log("ts,src_ip,dst_ip,proto,action\n", "%s,%s,192.0.2.1,6,deny\n")
 SHIPPED = log("", '{"ts":"%s","src_ip":"%s","dst_ip":"192.0.2.1","proto":6,"packets":1,"bytes":60}\n')
 WITHOUT_INPUT = """status members keys counters health roster roster/records sources imports held tables budgets audit
-    grants answers saved-questions standing-questions"""
+    grants answers saved-questions standing-questions networks"""
 
 # In this order, a call that reads something follows the one that stores it.
 REQUESTS = {

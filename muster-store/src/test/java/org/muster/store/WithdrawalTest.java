@@ -341,6 +341,9 @@ class WithdrawalTest {
     IpAddress host = IpAddress.parse("203.0.113.7");
     LogBatch rows =
         LogBatch.of(Table.FLOWS, List.of(new Flow(1, 5, host, host, null, null, 1, 1, 1, null)));
+    try (SiteStore backup = SiteStore.open(outside.resolve("backup"), "site")) {
+      backup.append(rows);
+    }
     store.append(rows);
     store.withdraw(Withdrawal.ofAddress(host));
     store.retainFrom(System.currentTimeMillis() + 1);
@@ -352,7 +355,6 @@ class WithdrawalTest {
       assertThat(empty.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
     }
     try (SiteStore backup = SiteStore.open(outside.resolve("backup"), "site")) {
-      backup.append(rows);
       backup.withdrawals().open(journal);
       assertThat(count(backup, Table.FLOWS)).as("in a backup from before the erasure").isZero();
       assertThat(backup.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
