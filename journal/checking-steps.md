@@ -52,6 +52,17 @@ The simulator: 100 sites at full size, and 200 flagships at once. Thin links are
 | without, and a fifth of the sites paused for 1.2 s | 16.4 | 18.8 | 480,000 |
 | with | 16.9 | 19.7 | 569,000 |
 
+The corner, on a machine of its own: 620402e02 against 177e68efb, three runs of each in turn. The later commit has other changes beside the checks, so this is not their cost alone. The host made the runs wait for a processor for 17 to 1,179 s in all, and the best and the worst rate came with the least and the most of that among the later commit's runs.
+
+| | 620402e02 | 177e68efb |
+| --- | --- | --- |
+| answers a second in the surge | 5.57, 5.50, 6.46 | 8.09, 4.91, 5.50 |
+| missed of 560, under the steady load | 116, 69, 0 | 0, 139, 41 |
+| CPU for an answer under the steady load, s | 2.75, 2.64, 2.45 | 2.60, 3.55, 2.87 |
+| MB for an answer under the steady load | 8.5, 9.1, 9.1 | 19.7, 22.3, 19.8 |
+
+The bytes have doubled. Three runs do not tell the rates apart.
+
 Nothing was measured at 3,000 sites. Sampling was not built.
 
 ## Wrong guesses, and what each change gained
