@@ -34,7 +34,7 @@ final class Compromise {
     HostileMember member = site.hostile().orElseThrow();
 
     Tally tally = new Tally(trial);
-    Load.regrouping(trial).openLoop(QUERIES_PER_SECOND, run.millis(SECONDS));
+    Load.scouting(trial).openLoop(QUERIES_PER_SECOND, run.millis(SECONDS));
     tally.close();
     trial.note("%s made %,d attempts at %s", site, member.attempts(), misconduct);
     tally.report("with a hostile member");

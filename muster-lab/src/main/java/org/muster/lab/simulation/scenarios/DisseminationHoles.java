@@ -32,7 +32,7 @@ final class DisseminationHoles {
   private static Tally underChurn(Trial trial, double sharePerMinute, long millis) {
     Cancellable churning = new SimulatedChurn(trial.pact, trial.faults).start(sharePerMinute);
     Tally tally = new Tally(trial);
-    Load.regrouping(trial).openLoop(QUERIES_PER_SECOND, millis);
+    Load.scouting(trial).openLoop(QUERIES_PER_SECOND, millis);
     tally.close();
     churning.cancel();
     tally.report(Math.round(100 * sharePerMinute) + "% churn a minute");

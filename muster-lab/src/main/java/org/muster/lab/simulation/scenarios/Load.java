@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.lab.simulation.model.ModelQuestion;
+import org.muster.lab.simulation.model.ScoutedShape;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 
@@ -37,6 +38,13 @@ final class Load {
     Load load = new Load(trial);
     Collections.replaceAll(load.deck, Shape.FLAGSHIP, Shape.REGROUPED);
     Collections.replaceAll(load.deck, Shape.FLAGSHIP_ANY_BLOCKLIST, Shape.REGROUPED_ANY_BLOCKLIST);
+    return load;
+  }
+
+  /** The load of {@link #regrouping}, and three rankings that take several passes. */
+  static Load scouting(Trial trial) {
+    Load load = regrouping(trial);
+    load.deck.addAll(List.of(ScoutedShape.values()));
     return load;
   }
 

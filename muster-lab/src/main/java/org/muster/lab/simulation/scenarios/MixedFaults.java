@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.lab.simulation.model.ModelQuestion;
+import org.muster.lab.simulation.model.ScoutedShape;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.SimulatedChurn;
@@ -19,6 +21,7 @@ final class MixedFaults {
   private static final double QUESTION_GAP_MILLIS = 270;
   private static final double FETCH_GAP_MILLIS = 1_000;
   private static final int SITES_TO_SPARE_FOUNDERS = 16;
+  private static final int SCOUTED_EVERY = 5;
   private static final double[] SCALES = {0.001, 0.05, 1};
   private static final double[] COVERAGES = {0, 0.3, 0.5, 0.5, 0.8, 0.9, 1};
   private static final long[] DEADLINES_MILLIS = {300, 1_500, 3_000, 5_000, 10_000, 20_000, 20_000};
@@ -95,11 +98,20 @@ final class MixedFaults {
     while (random.nextInt(6) == 0) {
       terms.addRequireSites(trial.pact.anySite(random).name());
     }
-    Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
+    ModelQuestion shape = drawShape(trial, random);
     trial
         .pact
         .anyServing(random)
         .ifPresent(asker -> trial.clients.ask(asker, shape, terms.build(), _ -> {}));
+  }
+
+  /** Every fifth question takes several passes. */
+  static ModelQuestion drawShape(Trial trial, RandomGenerator random) {
+    int draw = random.nextInt(Shape.values().length);
+    ScoutedShape[] scouted = ScoutedShape.values();
+    return trial.clients.asked() % SCOUTED_EVERY == SCOUTED_EVERY - 1
+        ? scouted[draw % scouted.length]
+        : List.of(Shape.values()).get(draw);
   }
 
   private static void fetch(Trial trial, RandomGenerator random) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
@@ -135,7 +136,7 @@ final class Scopes {
         termsFor(draw(SIZES[random.nextInt(SIZES.length)], random)).toBuilder()
             .setMinCoverage(random.nextInt(5) / 4.0)
             .build();
-    Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
+    ModelQuestion shape = MixedFaults.drawShape(trial, random);
     trial
         .pact
         .anyServing(random)
