@@ -1,6 +1,7 @@
 package org.muster.peer.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -15,6 +16,7 @@ import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
+import org.openqa.selenium.StaleElementReferenceException;
 
 /** A follow-up reads the time that its answer states, and goes no further than the form allows. */
 class FollowUpsIT {
@@ -123,8 +125,13 @@ class FollowUpsIT {
     browser.click("#dialog", "Close");
     assertThat(browser.count("#lists .chip")).isZero();
 
+    var firstOffer = browser.find("#ask-again");
     browser.ask("SELECT count(*) FROM firewall");
-    browser.see("#verdict", "Asking");
+    // Both refusals read the same, and what is shown between them may pass too quickly to be seen.
+    Browser.eventually(
+        () ->
+            assertThatThrownBy(firstOffer::getText)
+                .isInstanceOf(StaleElementReferenceException.class));
     browser.see("#verdict", "Refused");
     resume(2);
     browser.click("#whom option[value=local]");
