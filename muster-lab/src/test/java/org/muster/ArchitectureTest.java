@@ -44,7 +44,7 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            packages("protocol.dataflow protocol.health protocol.scheduling protocol.answers"))
+            packages("protocol.query protocol.health protocol.scheduling protocol.answers"))
         .should()
         .callMethodWhere(
             DescribedPredicate.describe(
@@ -60,7 +60,7 @@ class ArchitectureTest {
   void rolesAskOnlyPeerHealthHowOtherPeersAre() {
     noClasses()
         .that()
-        .resideInAnyPackage(packages("protocol.dataflow"))
+        .resideInAnyPackage(packages("protocol.query"))
         .should()
         .accessClassesThat()
         .belongToAnyOf(FailureDetector.class)
@@ -92,7 +92,7 @@ class ArchitectureTest {
   void theReferenceSharesNoCodeWithWhatItChecks() {
     forbid(
         packages("lab.reference"),
-        packages("sql engine protocol.dataflow protocol.health protocol.scheduling"));
+        packages("sql engine protocol.query protocol.health protocol.scheduling"));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package org.muster.protocol;
 
 import java.util.function.BooleanSupplier;
-import org.muster.protocol.dataflow.contributor.Witnesses;
+import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
 

@@ -32,7 +32,7 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
-import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.query.exchange.Limits;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.lists.NetworkDirectory;

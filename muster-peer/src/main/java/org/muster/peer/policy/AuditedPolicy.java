@@ -9,7 +9,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 
 /**
  * A real site's policy, with its budgets and its audit log.

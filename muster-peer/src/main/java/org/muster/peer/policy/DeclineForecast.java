@@ -9,7 +9,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
-import org.muster.protocol.dataflow.question.AnnouncedSize;
+import org.muster.protocol.query.question.AnnouncedSize;
 
 /**
  * Tells an analyst which sites would decline a question, if they had this site's policy and had

@@ -20,7 +20,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditEntry.Release;
-import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 
 /** Holds one query to the policy: its plan first, then its running time, then its rows. */
 final class PolicyCheck implements SitePolicy.Check {

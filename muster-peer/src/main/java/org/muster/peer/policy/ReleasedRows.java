@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.peer.audit.AuditEntry.Release;
-import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 
 /**
  * Rows whose first copy has been charged. If the entry of their release names its recipient, that

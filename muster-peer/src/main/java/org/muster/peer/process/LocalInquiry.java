@@ -27,7 +27,7 @@ import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
-import org.muster.protocol.dataflow.role.HeldQueries;
+import org.muster.protocol.query.role.HeldQueries;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;

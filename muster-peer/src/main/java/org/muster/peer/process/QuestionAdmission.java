@@ -11,7 +11,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.engine.lanes.Lanes;
 import org.muster.protocol.ProtocolStack;
-import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.protocol.query.wire.QueryResult;
 import org.muster.sql.InvalidQueryException;
 
 /**

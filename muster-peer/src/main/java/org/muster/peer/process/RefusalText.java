@@ -7,7 +7,7 @@ import org.muster.client.display.DeclineText;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.peer.api.Verdict;
-import org.muster.protocol.dataflow.wire.QueryResult.Refused;
+import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /** Adds to a refusal's message why sites have declined, so that every client shows it. */
 final class RefusalText {

@@ -34,7 +34,7 @@ import org.muster.engine.lanes.ThreadPriority;
 import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.peer.api.LargeRequests;
 import org.muster.peer.clients.ClientMemory;
-import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.query.exchange.Limits;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
 import org.muster.sql.Planner;

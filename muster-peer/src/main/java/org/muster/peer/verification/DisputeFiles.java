@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.query.Dispute;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.trust.Disputes;
+import org.muster.protocol.query.trust.Disputes;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -11,7 +11,7 @@ import java.util.List;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Dispute;
 import org.muster.core.query.Finding;
-import org.muster.protocol.dataflow.trust.Disputes;
+import org.muster.protocol.query.trust.Disputes;
 
 /**
  * A dispute as a file for the stewards. Only its field {@code signed} counts: the others repeat it

@@ -47,7 +47,7 @@ import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.audit.PackedSql;
 import org.muster.peer.policy.Policy.Allowance;
-import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
 

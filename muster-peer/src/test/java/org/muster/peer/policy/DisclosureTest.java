@@ -22,7 +22,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
-import org.muster.protocol.dataflow.question.AnnouncedSize;
+import org.muster.protocol.query.question.AnnouncedSize;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.PassPlanner;

@@ -22,11 +22,11 @@ import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
-import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
+import org.muster.protocol.query.engine.Archive;
 
 /** One peer's part in storing and fetching answers. */
 public final class Answers implements Archive {

@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.wire.ContributeRequest;
-import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.query.wire.ContributeRequest;
+import org.muster.protocol.query.wire.Procedures;
 
 /**
  * Remembers which sites of this cell an aggregator should wait for only briefly, since they would

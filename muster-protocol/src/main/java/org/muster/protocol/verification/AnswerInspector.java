@@ -21,12 +21,12 @@ import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.answers.AnswerCodec;
-import org.muster.protocol.dataflow.role.Efforts;
-import org.muster.protocol.dataflow.trust.Appointments;
-import org.muster.protocol.dataflow.trust.Chains;
-import org.muster.protocol.dataflow.trust.Confirmations;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
+import org.muster.protocol.query.role.Efforts;
+import org.muster.protocol.query.trust.Appointments;
+import org.muster.protocol.query.trust.Chains;
+import org.muster.protocol.query.trust.Confirmations;
 
 /**
  * The asking peer's check of an answer, before it gives out the ID. Besides the {@link

@@ -15,10 +15,10 @@ import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
-import org.muster.protocol.dataflow.wire.AggregateReport;
-import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.dataflow.wire.ReduceReport;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.query.wire.AggregateReport;
+import org.muster.protocol.query.wire.Procedures;
+import org.muster.protocol.query.wire.ReduceReport;
 
 /**
  * Wraps one peer's transport. It answers some requests with lies, leaves the rest to the peer, and

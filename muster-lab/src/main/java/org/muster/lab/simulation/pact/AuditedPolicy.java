@@ -6,8 +6,8 @@ import org.muster.core.execution.Computed;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.GroupCommit;
-import org.muster.protocol.dataflow.engine.OpenPolicy;
-import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.query.engine.OpenPolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.testkit.world.TimedProcess;
 
 /**

@@ -8,9 +8,9 @@ import org.muster.core.query.Cautions;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.lab.simulation.model.Passes;
-import org.muster.protocol.dataflow.question.AnnouncedSize;
-import org.muster.protocol.dataflow.question.QuestionPlanner;
-import org.muster.protocol.dataflow.wire.QueryResult.Refused;
+import org.muster.protocol.query.question.AnnouncedSize;
+import org.muster.protocol.query.question.QuestionPlanner;
+import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /** Gives a model question's passes. Only on a timed machine does that take any time. */
 record ModelPlanner(Site asker, Passes passes) implements QuestionPlanner {

@@ -4,12 +4,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import org.muster.core.query.Query;
 import org.muster.core.transport.Frame;
-import org.muster.protocol.dataflow.wire.AggregateRequest;
-import org.muster.protocol.dataflow.wire.CheckRequest;
-import org.muster.protocol.dataflow.wire.ContributeRequest;
-import org.muster.protocol.dataflow.wire.ReduceRequest;
-import org.muster.protocol.dataflow.wire.RunRequest;
-import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.query.wire.AggregateRequest;
+import org.muster.protocol.query.wire.CheckRequest;
+import org.muster.protocol.query.wire.ContributeRequest;
+import org.muster.protocol.query.wire.ReduceRequest;
+import org.muster.protocol.query.wire.RunRequest;
+import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.testkit.world.Network;
 
 /**

@@ -16,10 +16,10 @@ import org.muster.lab.simulation.pact.AskedQuestion;
 import org.muster.lab.simulation.pact.Auditor;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
-import org.muster.protocol.dataflow.wire.AggregateReport;
-import org.muster.protocol.dataflow.wire.AggregateRequest;
-import org.muster.protocol.dataflow.wire.ReduceRequest;
-import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.query.wire.AggregateReport;
+import org.muster.protocol.query.wire.AggregateRequest;
+import org.muster.protocol.query.wire.ReduceRequest;
+import org.muster.protocol.query.wire.SignedQuery;
 
 /**
  * Tells where the time of the slowest questions went, and of a typical one. It reads the frames

@@ -22,9 +22,9 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
-import org.muster.protocol.dataflow.engine.OpenPolicy;
-import org.muster.protocol.dataflow.engine.SitePolicy;
-import org.muster.protocol.dataflow.wire.ContributeReply;
+import org.muster.protocol.query.engine.OpenPolicy;
+import org.muster.protocol.query.engine.SitePolicy;
+import org.muster.protocol.query.wire.ContributeReply;
 import org.muster.testkit.world.World;
 
 /** Six sites, and an even sample of all scopes, askers and cut links. */

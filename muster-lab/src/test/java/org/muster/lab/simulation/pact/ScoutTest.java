@@ -9,8 +9,8 @@ import org.muster.core.query.Cautions;
 import org.muster.core.query.Terms;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
-import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.wire.QueryResult;
+import org.muster.protocol.query.asking.PlannedQuestion;
+import org.muster.protocol.query.wire.QueryResult;
 import org.muster.testkit.world.World;
 
 /** A scout has 12 s of its question's 20. The pass that answers needs what it leaves. */

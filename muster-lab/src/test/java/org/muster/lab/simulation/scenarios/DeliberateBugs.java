@@ -19,7 +19,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.scenarios.InterceptedCall.Replacement;
 import org.muster.lab.simulation.scenarios.Mutant.Calls;
-import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.query.wire.Step;
 
 /**
  * The bugs that {@link DeliberateBugsTest} plants. Each replaces some calls in the protocol, which

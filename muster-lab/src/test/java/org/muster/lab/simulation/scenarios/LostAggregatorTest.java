@@ -22,8 +22,8 @@ import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
-import org.muster.protocol.dataflow.wire.AggregateReport;
-import org.muster.protocol.dataflow.wire.CheckReport;
+import org.muster.protocol.query.wire.AggregateReport;
+import org.muster.protocol.query.wire.CheckReport;
 
 /** Tests that a slow cell or a lost aggregator does not cost a heavy query a whole round. */
 class LostAggregatorTest {

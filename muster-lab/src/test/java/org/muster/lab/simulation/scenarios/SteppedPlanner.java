@@ -9,9 +9,9 @@ import org.muster.core.plan.Pass;
 import org.muster.core.query.Cautions;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.question.AnnouncedSize;
-import org.muster.protocol.dataflow.question.QuestionPlanner;
-import org.muster.protocol.dataflow.wire.QueryResult.Refused;
+import org.muster.protocol.query.question.AnnouncedSize;
+import org.muster.protocol.query.question.QuestionPlanner;
+import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /**
  * Plans a question's passes on a simulated loop, and brings on retries. It loses findings of some

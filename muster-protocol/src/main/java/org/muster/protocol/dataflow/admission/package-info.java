@@ -1,9 +1,0 @@
-/**
- * Measures the pact's load, and decides whether it has time for a query.
- *
- * <p>Each peer counts its own queries ({@link org.muster.protocol.dataflow.admission.OwnLoad}), and
- * adds the counts to frames that it sends anyway. Each pools those that it hears ({@link
- * org.muster.protocol.dataflow.admission.PactLoad}), and judges the result by one rule ({@link
- * org.muster.protocol.dataflow.admission.Window}).
- */
-package org.muster.protocol.dataflow.admission;

@@ -1,5 +1,0 @@
-/**
- * What the roles of a query must agree on: their messages, their keys, their times, and who sends
- * to whom. The messages are generated from {@code dataflow.proto}.
- */
-package org.muster.protocol.dataflow.wire;

@@ -1,0 +1,401 @@
+package org.muster.protocol.query.aggregator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.query.Receipt;
+import org.muster.core.roster.Member;
+import org.muster.protocol.health.Stragglers;
+import org.muster.protocol.overlay.SessionResponder;
+import org.muster.protocol.query.exchange.BlockStore;
+import org.muster.protocol.query.role.Context;
+import org.muster.protocol.query.role.Counters.Counter;
+import org.muster.protocol.query.role.Efforts;
+import org.muster.protocol.query.role.Exhibits;
+import org.muster.protocol.query.role.HeldRoles;
+import org.muster.protocol.query.role.Job;
+import org.muster.protocol.query.wire.AggregateReport;
+import org.muster.protocol.query.wire.AggregateRequest;
+import org.muster.protocol.query.wire.Assignment;
+import org.muster.protocol.query.wire.Effort;
+import org.muster.protocol.query.wire.Ending;
+import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Standing;
+import org.muster.protocol.query.wire.Topology;
+import org.muster.protocol.scheduling.Patience;
+import org.muster.protocol.scheduling.Timetable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects the contributions of one group of sites, which is nearly always a whole cell.
+ *
+ * <p>It merges what has arrived into a seal, and pushes the seal's partitions to the reducers
+ * without waiting for the manifest. Sites that come later make further seals, so nothing is merged
+ * twice, and the bulk of the rows is on its way while a slow or stalled site is still awaited.
+ */
+public final class Aggregator implements BlockStore.Listener {
+  /** The aggregator's states. ARCHITECTURE.md draws them. */
+  private enum State {
+    /** It is waiting for sites. Its report is complete whenever every live site is sealed. */
+    COLLECTING,
+    /** It has stopped waiting. Its report is complete once what had arrived by then is sealed. */
+    CLOSED,
+    /** It has asked the root to divide the group, and does no more. */
+    SPLITTING
+  }
+
+  /**
+   * The least time that sites are given, even if the aggregator is appointed after the time to seal
+   * has passed.
+   */
+  private static final long SHORTEST_COLLECTION_MILLIS = 600;
+
+  /** The shortest pause in arrivals after which what has come is sealed without the rest. */
+  private static final long SHORTEST_PAUSE_MILLIS = 150;
+
+  /** How much longer than the others a straggler may take; or half as long again, if more. */
+  private static final long GRACE_MILLIS = 600;
+
+  private final Context context;
+  private final Job job;
+  private final SessionResponder<AggregateRequest, AggregateReport> root;
+  private final BlockStore store;
+  private final ContributionTracker sites;
+  private final Exhibits exhibits;
+  private final long startedAt;
+  private final long allowedMillis;
+  private final long queuedUntil;
+  private final Map<String, Long> muteByAsker;
+  private final List<SealedRows> seals = new ArrayList<>();
+  private final List<Effort> efforts = new ArrayList<>();
+  private State state = State.COLLECTING;
+  private Assignment assignment = Assignment.getDefaultInstance();
+
+  private boolean merging;
+  private Consumer<Standing> leaveQueue = _ -> {};
+  private long graceEndsAt = Long.MAX_VALUE;
+  private long lastMergeAt;
+
+  /** How many contributions have been merged or rejected. */
+  private int settled;
+
+  /** Once it is closed: how many contributions had arrived by then. */
+  private int owed;
+
+  private AggregateReport lastReport = AggregateReport.getDefaultInstance();
+
+  private Aggregator(
+      Context context,
+      Query query,
+      AggregateRequest request,
+      SessionResponder<AggregateRequest, AggregateReport> root) {
+    this.context = context;
+    this.root = root;
+    this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
+    this.startedAt = job.now();
+    this.lastMergeAt = startedAt;
+    this.allowedMillis =
+        Math.clamp(
+            request.getSealWithinMillis() - root.ageMillis(),
+            SHORTEST_COLLECTION_MILLIS,
+            Timetable.LONGEST_MILLIS);
+    this.queuedUntil =
+        startedAt
+            + Math.clamp(
+                request.getWantedWithinMillis() - root.ageMillis(), 0, Timetable.LONGEST_MILLIS);
+    this.muteByAsker = request.getMuteForMillisMap();
+    long storeNumber = context.loop().random().nextLong();
+    this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
+    this.exhibits = new Exhibits(job, root.caller(), store);
+    this.sites =
+        job.own(
+            new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
+  }
+
+  /** Takes up the role that a root offers, or tells the root why not. */
+  public static void take(
+      Context context,
+      HeldRoles held,
+      AggregateRequest request,
+      SessionResponder<AggregateRequest, AggregateReport> root) {
+    Optional<Query> query =
+        held.admit(request.getQuery(), request.getAppointment(), root, Aggregator::ended);
+    if (query.isEmpty()) {
+      return;
+    }
+    if (!Groups.liesInCellOf(request.getGroup(), context.self(), query.get().getCellBits())) {
+      root.reply(ended(HeldRoles.UNABLE));
+      return;
+    }
+    Query placed = Precedence.assign(query.get(), request.getPrecedence());
+    Aggregator aggregator = new Aggregator(context, placed, request, root);
+    context.counters().add(Counter.CELLS_COLLECTED, 1);
+    if (!request.getCountedElsewhere()) {
+      aggregator.leaveQueue = context.admission().aggregating(placed);
+      aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
+    }
+    root.onUpdate(aggregator::instructed);
+    aggregator.instructed(request);
+    held.start(aggregator.job, root, request.getSpentMillis());
+  }
+
+  @Override
+  public boolean accepts(String sender) {
+    return sites.hasCredit(sender);
+  }
+
+  @Override
+  public boolean admitsSmallBlock(String sender) {
+    return sites.admitsSmallBlock(sender);
+  }
+
+  @Override
+  public void changed() {
+    job.reviewSoon();
+  }
+
+  @Override
+  public void failed(String message) {
+    job.resign(message);
+  }
+
+  private void instructed(AggregateRequest request) {
+    if (request.getStanding() != Standing.IN_TIME) {
+      leaveQueue.accept(request.getStanding());
+    }
+    if (request.getTurnedAway()) {
+      job.cancel();
+      return;
+    }
+    exhibits.showTo(request.getCheckersList());
+    Assignment given = request.getAssignment();
+    int partitions = given.getLayout().getPartitions();
+    if (partitions == given.getReducersCount()
+        && partitions > 0
+        && partitions <= Topology.MOST_PARTITIONS
+        && given.getReducersList().stream()
+            .noneMatch(
+                reducer -> context.appointments().isBarred(reducer.getSite(), job.query()))) {
+      assignment = given;
+    }
+
+    job.reviewSoon();
+  }
+
+  private void review() {
+    if (state == State.SPLITTING) {
+      return;
+    }
+    collect();
+    if (state != State.SPLITTING) {
+      seals.forEach(seal -> seal.advance(assignment));
+      exhibits.advance(Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
+      report();
+    }
+  }
+
+  private void collect() {
+    sites.askTheRest();
+    int splitBits = sites.giveCredit();
+    if (splitBits > 0) {
+      // The requests stay open, so the sites go on computing for the new aggregators.
+      state = State.SPLITTING;
+      // A report that took back a seal would be a lie.
+      root.report(lastReport.toBuilder().setSplitBits(splitBits).build());
+      return;
+    }
+    List<String> awaited = sites.awaited();
+    if (state == State.COLLECTING && shouldStopWaitingFor(awaited)) {
+      state = State.CLOSED;
+      owed = sites.contributed();
+    }
+    List<ContributionTracker.Arrival> arrivals = sites.arrivals();
+    if (!merging && !arrivals.isEmpty() && shouldMerge(arrivals, awaited.size())) {
+      merge(firstSealOf(arrivals));
+    }
+  }
+
+  private boolean shouldStopWaitingFor(List<String> awaited) {
+    Stragglers stragglers = context.health().stragglers();
+    if (job.hasReached(startedAt + allowedMillis)
+        && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
+      // When the others were slow too, or many are late, it is the pact or this peer that is busy.
+      if (Patience.isPrompt(sites.lastArrivalAt() - startedAt, allowedMillis)
+          && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
+        for (String site : awaited) {
+          if (stragglers.missed(site, allowedMillis)) {
+            sites.keepOnTrial(site, allowedMillis);
+          }
+        }
+      }
+      return true;
+    }
+    // The root needs every cell to be complete at once. In a large pact sites come back all the
+    // time, so that moment would never come if each of them made its cell wait again.
+    if (sites.lacksOnlyAbsentSites()) {
+      return true;
+    }
+    if (awaited.isEmpty() || !stragglers.areAll(awaited, allowedMillis, muteByAsker)) {
+      graceEndsAt = Long.MAX_VALUE;
+      return false;
+    }
+    graceEndsAt =
+        Math.min(graceEndsAt, job.now() + Math.max(GRACE_MILLIS, (job.now() - startedAt) / 2));
+    boolean isOver = job.hasReached(graceEndsAt);
+    if (isOver) {
+      awaited.forEach(site -> sites.keepOnTrial(site, allowedMillis));
+    }
+    return isOver;
+  }
+
+  /**
+   * Each seal costs a block for every reducer, so contributions are merged only when no more are to
+   * come, when they take much room, or when most are here and the rest lag.
+   */
+  private boolean shouldMerge(List<ContributionTracker.Arrival> arrivals, int awaited) {
+    long bytes = arrivals.stream().mapToLong(ContributionTracker.Arrival::bytes).sum();
+    if (awaited == 0 || settled < owed || bytes >= context.transfers().limits().sealBytes()) {
+      return true;
+    }
+    if (state == State.CLOSED) {
+      return job.hasReached(lastMergeAt + SHORTEST_COLLECTION_MILLIS);
+    }
+    long last = sites.lastArrivalAt();
+    return sites.contributed() >= awaited
+        && job.hasReached(last + Math.max(SHORTEST_PAUSE_MILLIS, (last - startedAt) / 2));
+  }
+
+  /**
+   * The arrivals for the next merge: about {@code sealBytes} of them, which the engine can merge in
+   * memory. A larger merge would be many times slower.
+   */
+  private List<ContributionTracker.Arrival> firstSealOf(
+      List<ContributionTracker.Arrival> arrivals) {
+    long room = context.transfers().limits().sealBytes();
+    int count = 0;
+    while (count < arrivals.size() && room > 0) {
+      room -= arrivals.get(count++).bytes();
+    }
+    return arrivals.subList(0, count);
+  }
+
+  private void merge(List<ContributionTracker.Arrival> arrivals) {
+    merging = true;
+    lastMergeAt = job.now();
+    List<Submission> submissions = new ArrayList<>();
+    for (ContributionTracker.Arrival arrival : arrivals) {
+      sites.take(arrival);
+      Member site = arrival.site();
+      Bundle rows = store.get(site.site(), arrival.block());
+      submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));
+    }
+    context.counters().raise(Counter.WIDEST_FAN_IN, sites.contributed() - 1);
+
+    var _ =
+        job.<Merged>compute(
+            done -> context.engine().merge(job.query(), submissions, done),
+            merged -> seal(arrivals, merged));
+  }
+
+  private void seal(List<ContributionTracker.Arrival> arrivals, Merged merged) {
+    merging = false;
+    settled += arrivals.size();
+    List<Receipt> receipts = new ArrayList<>();
+    // These stay in the store, since a checker may need them until the role ends.
+    List<BlockStore.Name> contributions = new ArrayList<>();
+    for (ContributionTracker.Arrival arrival : arrivals) {
+      String site = arrival.site().site();
+      String objection = merged.rejected().get(site);
+      if (objection != null) {
+        LoggerFactory.getLogger(Aggregator.class)
+            .warn("{} rejected the rows of {}: {}", context.self(), site, objection);
+        sites.reject(site);
+        store.remove(site, arrival.block());
+        // A rejected site no longer counts as having contributed.
+        settled--;
+        owed = Math.max(0, owed - 1);
+      } else {
+        receipts.add(arrival.receipt());
+        contributions.add(arrival.name());
+        if (Efforts.areWanted(job.query().getPlan())) {
+          List<Bundle> sent = List.of(store.get(site, arrival.block()));
+          efforts.add(Efforts.of(0, site, arrival.afterMillis(), List.of(), sent));
+        }
+      }
+    }
+    if (!receipts.isEmpty()) {
+      context.counters().add(Counter.SEALS, 1);
+      seals.add(
+          new SealedRows(
+              job, root.caller(), store, exhibits, receipts, contributions, merged.rows()));
+    }
+  }
+
+  private void report() {
+    List<SealedRows> published = seals.stream().takeWhile(SealedRows::isPublished).toList();
+    Set<String> sealed = new HashSet<>();
+    for (SealedRows rows : published) {
+      for (CoveredSite site : rows.seal().getCoveredList()) {
+        checkState(sealed.add(site.getSite()), "%s is in two seals", site.getSite());
+      }
+    }
+    boolean hasEveryLiveSite = sealed.size() == sites.contributed() && sites.awaited().isEmpty();
+    int newlySilent = state == State.COLLECTING && hasEveryLiveSite ? sites.newlySilent() : 0;
+    boolean complete =
+        state == State.CLOSED ? sealed.size() >= owed : hasEveryLiveSite && newlySilent == 0;
+    boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
+
+    if (!complete
+        && published.isEmpty()
+        && sites.failures().isEmpty()
+        && !lastReport.getComplete()) {
+      return;
+    }
+    AggregateReport.Builder report =
+        AggregateReport.newBuilder()
+            .addAllSeals(Lists.transform(published, SealedRows::seal))
+            .addAllFailures(sites.failures())
+            .addAllLackingMemory(sites.lackingMemory())
+            .setComplete(complete)
+            .setNewlySilent(newlySilent)
+            .setDelivered(delivered ? assignment.getNumber() : 0);
+    List<MissingSite> missing = sites.missingBeside(sealed);
+    // While sites are awaited, a change in who is missing is not worth a message by itself.
+    if (report.getSealsList().equals(lastReport.getSealsList())
+        && report.getFailuresCount() == lastReport.getFailuresCount()
+        && report.getDelivered() == lastReport.getDelivered()
+        && complete == lastReport.getComplete()
+        && newlySilent == lastReport.getNewlySilent()
+        && (!complete || missing.equals(lastReport.getMissingList()))) {
+      return;
+    }
+
+    lastReport =
+        report
+            .addAllMissing(missing)
+            .addAllLongSilent(sites.longSilent())
+            .addAllOtherMembers(sites.otherMembers())
+            .addAllNewcomers(sites.newcomersForRoot())
+            .addAllEfforts(efforts)
+            .build();
+    root.report(lastReport);
+  }
+
+  private static AggregateReport ended(Ending ending) {
+    return AggregateReport.newBuilder().setEnding(ending).build();
+  }
+}

@@ -1,0 +1,319 @@
+package org.muster.protocol.query.contributor;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.execution.BatchCodec;
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.overlay.FairShare;
+import org.muster.protocol.overlay.SessionResponder;
+import org.muster.protocol.overlay.SoftTable;
+import org.muster.protocol.query.exchange.Transfers;
+import org.muster.protocol.query.role.Context;
+import org.muster.protocol.query.role.Counters.Counter;
+import org.muster.protocol.query.role.HeldQueries;
+import org.muster.protocol.query.trust.Appointments;
+import org.muster.protocol.query.wire.Appointment;
+import org.muster.protocol.query.wire.ContributeReply;
+import org.muster.protocol.query.wire.ContributeRequest;
+import org.muster.protocol.query.wire.FewSites;
+import org.muster.protocol.scheduling.Timetable;
+
+/**
+ * This site's part in every query: one contribution, from one snapshot.
+ *
+ * <p>It is kept for a while, so that an aggregator's successor gets it without a second scan. That
+ * is only for speed. A contribution made again may be of a later snapshot, but says so, and a
+ * manifest takes one aggregator's seals for each site.
+ */
+public final class Contributor {
+  private static final long KEPT_MILLIS = 8_000;
+  private static final long PUSHED_MILLIS = 20_000;
+  private static final long MOST_KEPT_BYTES = 32 << 20;
+  private static final int MOST_QUERIES = 4_096;
+
+  /** Requests that wait for a train are in no account of memory, so a larger one does not wait. */
+  private static final int LARGEST_WAITING_REQUEST_BYTES = 64 << 10;
+
+  private static final long RELAXED_MILLIS = 1_000;
+
+  /** Jobs that wait this long for a processor show that others want it. */
+  private static final long CONTENDED_MILLIS = 5;
+
+  /** A large pact's queries take this long with no queue, and batching would only add to that. */
+  private static final long LARGE_PACT_MILLIS = 2_000;
+
+  private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
+
+  private record Pushed(ByteString signature, String aggregator, long store) {}
+
+  /** A contribution that is being computed, or is kept. */
+  private static final class Entry {
+    final Query query;
+    final List<Waiter> waiting = new ArrayList<>();
+    final Map<String, String> checkersByAggregator = new HashMap<>();
+
+    /** The run, the room for its query, and the leases on its lists. */
+    final Scope work = new Scope();
+
+    ContributionRun.@Nullable Result result;
+    long keptBytes;
+
+    Entry(Query query) {
+      this.query = query;
+    }
+  }
+
+  private final Context context;
+  private final EngineLoad engineLoad;
+  private final Witnesses witnesses;
+
+  /** By signature, which has been checked, and so stands for the whole query. */
+  private final SoftTable<ByteString, Entry> entries;
+
+  /** The last replies for rows that have been pushed, which may outlast the rows here. */
+  private final SoftTable<Pushed, ContributeReply> pushed;
+
+  private final DeltaQueue queue;
+  private final Trains trains;
+  private final Pacing pacing;
+
+  private final MemoryAccount kept;
+  private IntConsumer counter = _ -> {};
+
+  public Contributor(
+      Context context, Witnesses witnesses, BatchCodec codec, EngineLoad engineLoad) {
+    this.witnesses = witnesses;
+    this.context = context;
+    this.engineLoad = engineLoad;
+    this.entries = new SoftTable<>(context.loop(), this::drop);
+    this.pushed = new SoftTable<>(context.loop(), _ -> {});
+    HeapAccounts heap = context.transfers().limits().accounts();
+    this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
+    this.queue = new DeltaQueue(context, codec);
+    this.trains =
+        new Trains(context.loop(), this::addedWaitMillis, engineLoad::processorWaitMillis);
+    this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
+    context.admission().watch(queue::backlogMillis);
+    context.admission().watch(pacing::backlogMillis);
+  }
+
+  public void countWith(IntConsumer bytes) {
+    counter = bytes;
+  }
+
+  public int size() {
+    return entries.size();
+  }
+
+  public void contribute(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    if (request.getTrial()) {
+      Cancellable emptyJob =
+          engineLoad.probe(() -> responder.reply(ContributeReply.getDefaultInstance()));
+      responder.onAbandoned(emptyJob::cancel);
+      return;
+    }
+    trains.coalesceEventsFor(
+        RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
+    if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
+      // Other sites' replies are slow too, and probing for each would cost what trains save.
+      context.overlay().calls().relaxFor(RELAXED_MILLIS);
+    }
+    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
+      // A full train leaves at once, and the handler that the step then sets must be the last.
+      Scope seat = new Scope();
+      responder.onAbandoned(seat::cancel);
+      seat.add(trains.takeUp(() -> pace(request, responder)));
+      if (isUrgent(request)) {
+        trains.departEarly();
+      }
+    } else {
+      pace(request, responder);
+    }
+  }
+
+  /** The part of the pact's usual wait that is a sign of load. */
+  private long addedWaitMillis() {
+    long idle = FewSites.isLarge(context.overlay().roster()) ? LARGE_PACT_MILLIS : 0;
+    return Math.max(0, context.admission().usualWaitMillis() - idle);
+  }
+
+  private static boolean isUrgent(ContributeRequest request) {
+    return request.getMayWaitMillis() == 0;
+  }
+
+  private void pace(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    Scope place = new Scope();
+    responder.onAbandoned(place::cancel);
+    place.add(
+        pacing.inTurn(
+            request.getPrecedence(),
+            Math.min(request.getMayWaitMillis(), Pacing.LONGEST_MILLIS) - responder.ageMillis(),
+            request.getSerializedSize(),
+            () -> open(request, responder)));
+  }
+
+  /** Contributions that wait for a link together take less of it, so those are best made early. */
+  private int earlyInAGap() {
+    boolean mayWorkAhead =
+        engineLoad.processorWaitMillis() < CONTENDED_MILLIS
+            || queue.backlogMillis() > Pacing.GAP_MILLIS;
+    return mayWorkAhead && !context.admission().isOnlyForLookUps()
+        ? Pacing.EARLY_IN_A_GAP
+        : Pacing.earlyIfContended(engineLoad.idlePercent());
+  }
+
+  private void open(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    context
+        .signatures()
+        .open(request.getQuery(), responder, absent(Reason.DECLINED), absent(Reason.OUTDATED))
+        .ifPresent(query -> consider(query, request, responder));
+  }
+
+  static ContributeReply absent(Reason reason) {
+    return ContributeReply.newBuilder().setContribution(ContributionRun.absent(reason)).build();
+  }
+
+  private void consider(
+      Query query,
+      ContributeRequest request,
+      SessionResponder<ContributeRequest, ContributeReply> responder) {
+    Appointments appointments = context.appointments();
+    Appointment appointment = request.getAppointment();
+    if (!appointments.agreesOnCells(query) || appointments.isBarred(responder.caller(), query)) {
+      // One of the two rosters will soon have caught up, or another aggregator will soon ask.
+      responder.putOff();
+    } else if (appointments.isAggregator(
+        responder.caller(), query, request.getQuery(), appointment)) {
+      serve(Precedence.assign(query, request.getPrecedence()), request, responder);
+    } else if (request.hasAppointment()
+        && !context.overlay().roster().knows(appointment.getRoot())) {
+      // A newcomer can lead a query before the news of its admission is here.
+      responder.putOff();
+    } else {
+      responder.reply(absent(Reason.DECLINED));
+    }
+  }
+
+  private void serve(
+      Query query,
+      ContributeRequest request,
+      SessionResponder<ContributeRequest, ContributeReply> responder) {
+    ByteString key = request.getQuery().getSignature();
+    Pushed name = new Pushed(key, responder.caller(), request.getStore());
+    ContributeReply lost = pushed.get(name);
+    if (lost != null) {
+      responder.reply(lost);
+      return;
+    }
+    Entry known = entries.get(key);
+    Optional<Query> admitted = context.queries().admit(query);
+    if (known == null
+        && (admitted.isEmpty()
+            || !FairShare.hasRoom(
+                MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite())))) {
+      responder.reply(absent(Reason.OVERLOADED));
+      return;
+    }
+    Cancellable lease = context.lists().hold(query, responder.caller());
+    Entry entry = known == null ? start(key, admitted.orElseThrow(), isUrgent(request)) : known;
+    entry.work.add(lease);
+    if (context.overlay().roster().knows(request.getChecker())) {
+      entry.checkersByAggregator.put(responder.caller(), request.getChecker());
+    }
+    Consumer<ContributionRun.Result> deliver =
+        result ->
+            new Delivery(
+                    context,
+                    entry.query,
+                    result,
+                    reply -> pushed.put(name, reply, PUSHED_MILLIS),
+                    request,
+                    responder)
+                .start(queue);
+    if (entry.result != null) {
+      deliver.accept(entry.result);
+      return;
+    }
+    Waiter waiter = new Waiter(responder.caller(), deliver);
+    entry.waiting.add(waiter);
+    responder.onAbandoned(
+        () -> {
+          if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
+            entries.expire(key);
+          }
+        });
+  }
+
+  private long underWayFor(String asker) {
+    return entries.count(
+        entry -> entry.result == null && entry.query.getAskingSite().equals(asker));
+  }
+
+  private Entry start(ByteString key, Query query, boolean isUrgent) {
+    Entry entry = new Entry(query);
+    entry.work.add(context.queries().hold(query));
+    entries.put(key, entry, Timetable.longestWork(query));
+    ContributionRun run =
+        new ContributionRun(
+            context,
+            witnesses,
+            trains,
+            query,
+            isUrgent,
+            () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
+            entry.checkersByAggregator,
+            result -> computed(key, entry, result));
+    entry.work.add(run);
+    run.start();
+    return entry;
+  }
+
+  private void computed(ByteString key, Entry entry, ContributionRun.Result result) {
+    Contribution contribution = result.contribution();
+    int bytes = contribution.getSerializedSize();
+    context.counters().add(Counter.CONTRIBUTIONS, 1);
+    context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
+    counter.accept(bytes);
+    entry.waiting.forEach(waiter -> waiter.deliver.accept(result));
+    entry.waiting.clear();
+    entry.work.cancel();
+    entries.remove(key, entry);
+    long onHeap =
+        Transfers.bytesOnHeap(contribution.getRows().getBundle())
+            + HeldQueries.countedBytesOf(entry.query);
+    // A second root asks again after a failure or a refusal, and must cost the site nothing more.
+    if ((!contribution.hasAbsent() || contribution.getAbsent() == Reason.DECLINED)
+        && onHeap <= Math.max(0, kept.spareRoom())
+        && entries.size() < MOST_QUERIES / 2) {
+      entry.result = result;
+      entry.keptBytes = onHeap;
+      kept.add(onHeap);
+      entries.put(key, entry, KEPT_MILLIS);
+    }
+  }
+
+  private void drop(Entry entry) {
+    entry.work.cancel();
+
+    kept.add(-entry.keptBytes);
+  }
+}

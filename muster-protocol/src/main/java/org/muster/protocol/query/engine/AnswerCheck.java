@@ -1,0 +1,24 @@
+package org.muster.protocol.query.engine;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.query.Chain;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.query.trust.Confirmations;
+
+/** How the asking peer finds out whether a root's answer may be given to the client. */
+public interface AnswerCheck {
+  /**
+   * Calls back on the loop, with what is wrong with the answer: nothing, if it is sound.
+   *
+   * @param asked the roster as it was when the query was asked
+   * @param parties has the query, and the root that was asked
+   */
+  void check(
+      Confirmations parties,
+      Roster asked,
+      Chain chain,
+      PackedAnswer answer,
+      Consumer<List<String>> problems);
+}

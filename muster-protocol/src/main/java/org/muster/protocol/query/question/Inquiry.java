@@ -1,0 +1,161 @@
+package org.muster.protocol.query.question;
+
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Pass;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Progress;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.query.Dataflow;
+import org.muster.protocol.query.asking.Asking;
+import org.muster.protocol.query.asking.IssueDates;
+import org.muster.protocol.query.asking.PlannedQuestion;
+import org.muster.protocol.query.question.QuestionPlanner.Planned;
+import org.muster.protocol.query.wire.QueryResult;
+import org.muster.protocol.query.wire.QueryResult.Failed;
+import org.muster.protocol.query.wire.QueryResult.Refused;
+
+/**
+ * One question at the peer where it was asked. It has each pass planned, runs it as a query, and
+ * goes on until {@link PassRules} finds a result final. A pass is asked again if its answer was
+ * larger than announced, or if sites took its date for a replay's.
+ */
+public final class Inquiry implements Cancellable {
+  private static final long PROGRESS_EVERY_MILLIS = 200;
+
+  /** How often a question is asked again with a larger size. The last time announces none. */
+  private static final int MOST_CORRECTIONS = 3;
+
+  private final Loop loop;
+  private final Dataflow dataflow;
+  private final ClientQuestion question;
+  private final QuestionPlanner planner;
+  private final long deadline;
+  private final Consumer<QueryResult> done;
+
+  private @Nullable Consumer<Progress> watcher;
+  private BiConsumer<PackedAnswer, Runnable> beforeStoring = (_, store) -> store.run();
+
+  /** The planning or the query that is under way. */
+  private Cancellable work = Cancellable.NOTHING;
+
+  private Cancellable progressTimer = Cancellable.NOTHING;
+  private long planningSince;
+  private long series;
+  private int corrections;
+  private boolean isRedated;
+
+  public Inquiry(
+      Loop loop,
+      Dataflow dataflow,
+      ClientQuestion question,
+      QuestionPlanner planner,
+      long deadline,
+      Consumer<QueryResult> done) {
+    this.loop = loop;
+    this.dataflow = dataflow;
+    this.question = question;
+    this.planner = planner;
+    this.deadline = deadline;
+    this.done = done;
+  }
+
+  public void start() {
+    plan(planner::planFirst);
+  }
+
+  /** Has each pass's progress polled for this listener. */
+  public void watch(Consumer<Progress> listener) {
+    watcher = listener;
+  }
+
+  /** See {@link Asking#storeOnlyIf}. */
+  public void storeOnlyIf(BiConsumer<PackedAnswer, Runnable> decider) {
+    beforeStoring = decider;
+  }
+
+  @Override
+  public void cancel() {
+    progressTimer.cancel();
+    work.cancel();
+  }
+
+  private void plan(Function<Consumer<Planned>, Cancellable> planning) {
+    Scope scope = new Scope();
+    work = scope;
+    planningSince = loop.now();
+    scope.add(dataflow.countPlanning());
+    scope.add(
+        planning.apply(
+            planned -> {
+              scope.cancel();
+              ask(planned, planned.size());
+            }));
+  }
+
+  private void ask(Planned planned, AnnouncedSize size) {
+    Pass pass = planned.pass();
+    if (series == 0 && pass instanceof Pass.Scout) {
+      series = loop.random().nextLong();
+    }
+    var query =
+        new PlannedQuestion(
+            question.sql(),
+            pass.plan(),
+            question.asOfMillis(),
+            size.addTo(PassRules.termsFor(pass, question.terms())),
+            question.analyst(),
+            pass instanceof Pass.Scout,
+            series,
+            planned.cautions(),
+            question.earlierTickMillis());
+    // The time left is negative if planning ran over, so that the two grace periods do not add up.
+    long millis = PassRules.millisFor(pass, deadline - loop.now(), loop.now() - planningSince);
+    Asking asking = dataflow.ask(query, millis, result -> afterPass(planned, size, result));
+    work = asking;
+    asking.storeOnlyIf(beforeStoring);
+    if (watcher != null) {
+      poll(asking, watcher);
+    }
+  }
+
+  /** The next request waits for the reply to the last one, or until that reply counts as lost. */
+  private void poll(Asking asking, Consumer<Progress> listener) {
+    progressTimer = loop.schedule(10 * PROGRESS_EVERY_MILLIS, () -> poll(asking, listener));
+    asking.progress(
+        progress -> {
+          listener.accept(progress);
+          progressTimer.cancel();
+          progressTimer = loop.schedule(PROGRESS_EVERY_MILLIS, () -> poll(asking, listener));
+        });
+  }
+
+  private void afterPass(Planned planned, AnnouncedSize size, QueryResult result) {
+    progressTimer.cancel();
+    Optional<AnnouncedSize> larger =
+        result instanceof Failed failed ? size.correctedBy(failed.cause()) : Optional.empty();
+    if (larger.isPresent() && ++corrections <= MOST_CORRECTIONS) {
+      ask(planned, corrections < MOST_CORRECTIONS ? larger.get() : AnnouncedSize.NONE);
+    } else if (result instanceof Refused refused
+        && IssueDates.namesAReplay(refused.refusal())
+        && !isRedated) {
+      isRedated = true;
+      planNext(planned::pass, result);
+    } else {
+      PassRules.after(planned.pass(), result)
+          .ifPresentOrElse(next -> planNext(next, result), () -> done.accept(result));
+    }
+  }
+
+  private void planNext(Supplier<Pass> next, QueryResult previous) {
+    Optional<Refused> earlier =
+        previous instanceof Refused refused ? Optional.of(refused) : Optional.empty();
+    plan(planned -> planner.planNext(next, earlier, planned));
+  }
+}

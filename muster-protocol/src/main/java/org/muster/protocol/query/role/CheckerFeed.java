@@ -1,0 +1,147 @@
+package org.muster.protocol.query.role;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Precedence;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.query.exchange.BlockStore;
+import org.muster.protocol.query.exchange.Limits;
+import org.muster.protocol.query.wire.Destination;
+import org.muster.protocol.query.wire.Exhibit;
+import org.muster.protocol.query.wire.ExhibitReply;
+import org.muster.protocol.query.wire.Procedures;
+
+/**
+ * What one holder has sent to one of its checkers. Inputs go in <em>parcels</em>, which are blocks
+ * that join many of them, so that a cell's small contributions take one frame and not one each. No
+ * input is sent twice, even if several steps read it.
+ */
+final class CheckerFeed implements Cancellable {
+  /** Parcels that are sent ahead can be under way together, so each has half a window. */
+  private static final int FELLOWS = 2;
+
+  private final Job job;
+  private final String root;
+  private final Destination checker;
+  private final BlockStore store;
+  private final Scope scope = new Scope();
+
+  /** Where the checker will find each input that has been sent. */
+  private final Map<BlockStore.Name, Exhibit.Part> sent = new HashMap<>();
+
+  private long parcels;
+  private long bytesAhead;
+
+  CheckerFeed(Job job, String root, Destination checker, BlockStore store) {
+    this.job = job;
+    this.root = root;
+    this.checker = checker;
+    this.store = store;
+    job.context().health().suggestRelay(checker.getSite(), root);
+  }
+
+  /**
+   * Sends inputs before their step is signed, if they fill a chunk and so cost no further frame.
+   * Any member can push blocks to a reducer, so the total is bounded.
+   */
+  void sendAhead(List<BlockStore.Name> inputs) {
+    Limits limits = job.context().transfers().limits();
+    List<BlockStore.Name> unsent = unsent(inputs);
+    long bytes = unsent.stream().mapToLong(name -> rowsOf(name).getSerializedSize()).sum();
+    if (bytes >= limits.chunkBytes() && bytesAhead + bytes <= limits.groupBytes()) {
+      bytesAhead += bytes;
+      send(unsent, FELLOWS);
+    }
+  }
+
+  /**
+   * Shows a step, and pushes its outputs too if the checker asks for them, until that is cancelled.
+   */
+  Cancellable show(Exhibit step, List<BlockStore.Name> inputs, List<Bundle> outputs) {
+    send(unsent(inputs), 1);
+    Exhibit.Builder exhibit = step.toBuilder().setRoot(root).setStore(checker.getStore());
+    for (int place = 0; place < inputs.size(); place++) {
+      exhibit.getInputsBuilder(place).mergeFrom(requireNonNull(sent.get(inputs.get(place))));
+    }
+    long ofOutputs = parcels++;
+    exhibit.addAllOutputs(partsOf(ofOutputs, outputs));
+    Scope showing = new Scope();
+    ReplyListener<ExhibitReply> listener =
+        reply -> {
+          if (reply.getWantsOutputs()) {
+            showing.add(push(ofOutputs, outputs, 1));
+          }
+        };
+    showing.add(
+        job.dht()
+            .call(
+                checker.getSite(),
+                Procedures.EXHIBIT,
+                exhibit.build(),
+                Precedence.of(job.query()),
+                listener));
+    scope.add(showing);
+    return showing;
+  }
+
+  @Override
+  public void cancel() {
+    scope.cancel();
+  }
+
+  private List<BlockStore.Name> unsent(List<BlockStore.Name> inputs) {
+    return inputs.stream().filter(name -> !sent.containsKey(name)).distinct().toList();
+  }
+
+  private Bundle rowsOf(BlockStore.Name name) {
+    return store.get(name.sender(), name.block());
+  }
+
+  private void send(List<BlockStore.Name> inputs, int fellows) {
+    if (!inputs.isEmpty()) {
+      long parcel = parcels++;
+      List<Bundle> rows = inputs.stream().map(this::rowsOf).toList();
+      Streams.forEachPair(inputs.stream(), partsOf(parcel, rows).stream(), sent::put);
+      scope.add(push(parcel, rows, fellows));
+    }
+  }
+
+  private static List<Exhibit.Part> partsOf(long parcel, List<Bundle> contents) {
+    List<Exhibit.Part> parts = new ArrayList<>();
+    int first = 0;
+    for (Bundle rows : contents) {
+      parts.add(
+          Exhibit.Part.newBuilder()
+              .setBlock(parcel)
+              .setFirstBatch(first)
+              .setBatches(rows.getBatchesCount())
+              .build());
+      first += rows.getBatchesCount();
+    }
+    return parts;
+  }
+
+  private Cancellable push(long parcel, List<Bundle> contents, int fellows) {
+    Bundle.Builder joined = Bundle.newBuilder();
+    contents.forEach(rows -> joined.addAllBatches(rows.getBatchesList()));
+    return job.context()
+        .transfers()
+        .push(
+            Precedence.of(job.query()),
+            root,
+            checker,
+            parcel,
+            joined.build(),
+            fellows,
+            () -> {},
+            job::resign);
+  }
+}

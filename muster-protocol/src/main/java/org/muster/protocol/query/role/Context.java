@@ -1,0 +1,54 @@
+package org.muster.protocol.query.role;
+
+import java.util.List;
+import org.muster.core.execution.Engine;
+import org.muster.core.query.Audience;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.dht.Dht;
+import org.muster.protocol.health.PeerHealth;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.RosterSync;
+import org.muster.protocol.query.engine.SitePolicy;
+import org.muster.protocol.query.exchange.Transfers;
+import org.muster.protocol.query.lists.ListStore;
+import org.muster.protocol.query.trust.Appointments;
+import org.muster.protocol.query.trust.Attestations;
+import org.muster.protocol.query.trust.DisputeReports;
+import org.muster.protocol.query.trust.FailureReports;
+import org.muster.protocol.query.trust.QuerySignatures;
+import org.muster.protocol.scheduling.admission.Admission;
+
+/** The services of one peer, which all its roles share. */
+public record Context(
+    Overlay overlay,
+    Dht dht,
+    Engine engine,
+    SitePolicy policy,
+    Transfers transfers,
+    ListStore lists,
+    QuerySignatures signatures,
+    HeldQueries queries,
+    Attestations attestations,
+    Appointments appointments,
+    FailureReports failures,
+    DisputeReports disputes,
+    RosterSync rosterSync,
+    Admission admission,
+    PeerHealth health,
+    Counters counters) {
+
+  public Loop loop() {
+    return overlay.loop();
+  }
+
+  public String self() {
+    return overlay.self();
+  }
+
+  /** The members that the query addresses. */
+  public List<Member> addressed(Query query) {
+    return Audience.of(query).among(overlay.roster().members());
+  }
+}

@@ -1,0 +1,520 @@
+package org.muster.protocol.query.root;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Snapshots;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.dht.Holder;
+import org.muster.protocol.dht.Key;
+import org.muster.protocol.dht.Put;
+import org.muster.protocol.query.role.Counters.Counter;
+import org.muster.protocol.query.role.Job;
+import org.muster.protocol.query.wire.AggregateReport;
+import org.muster.protocol.query.wire.AggregateRequest;
+import org.muster.protocol.query.wire.Assignment;
+import org.muster.protocol.query.wire.Group;
+import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Procedures;
+import org.muster.protocol.query.wire.RoleKeys;
+import org.muster.protocol.query.wire.Seal;
+import org.muster.protocol.query.wire.Standing;
+
+/**
+ * The root's state for one group of sites, which is nearly always a whole cell. It keeps the
+ * aggregator's role put at a live member, checks each report, and says whose seals to use.
+ */
+final class GroupTracker implements Role, Put.Listener<AggregateRequest, AggregateReport> {
+  private final RootContext rootContext;
+  private final Job job;
+  private final Group group;
+  private final Key key;
+  private final Put<AggregateRequest, AggregateReport> put;
+
+  /** Also those of aggregators that are lost, whose rounds may still finish. */
+  private final List<CheckTracker> checks = new ArrayList<>();
+
+  private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
+  private final Set<String> outdated = new HashSet<>();
+
+  /** The members that resigned the role because they had not caught up. */
+  private final Set<String> starting = new HashSet<>();
+
+  private final Set<String> silenced = new LinkedHashSet<>();
+  private Assignment assignment = Assignment.getDefaultInstance();
+
+  private @Nullable Holder firstHolder;
+  private long appointedAt;
+  private int splitBits;
+  private Standing standing = Standing.IN_TIME;
+  private boolean isTurnedAway;
+
+  GroupTracker(RootContext rootContext, Group group) {
+    this.rootContext = rootContext;
+    this.job = rootContext.job();
+    this.group = group;
+    this.key = RoleKeys.aggregator(job.query().getKey(), job.query().getCellBits(), group);
+    this.put = rootContext.put(key, Procedures.AGGREGATE, this);
+  }
+
+  Group group() {
+    return group;
+  }
+
+  /** Finds an aggregator if there is none, and lets go of a successor that is no longer needed. */
+  void review() {
+    put.review();
+    // Such a peer holds the role only for want of a better, and would leave even the asker out.
+    if (isLeftToStarvedPeers()) {
+      var _ = put.backUp();
+    }
+    boolean hasEarlier = false;
+    for (AggregatorAttempt attempt : attempts.values()) {
+      // An earlier aggregator is back, and this one has sealed nothing yet. A burst of load makes
+      // many seem silent for a moment, and each of their cells would otherwise send its rows twice.
+      if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
+        put.release(attempt.holder);
+        attempt.checks.cancel();
+      }
+      hasEarlier |=
+          attempt.holder.isLive()
+              && !attempt.isStuck(assignment)
+              && !isAsker(attempt)
+              && !isStarved(attempt.holder.site());
+    }
+  }
+
+  void reviewChecks() {
+    List.copyOf(checks).forEach(CheckTracker::review);
+  }
+
+  /** Tells the aggregators where to push. */
+  void assign(Assignment reducers) {
+    if (reducers.getNumber() != assignment.getNumber()) {
+      assignment = reducers;
+      put.update();
+    }
+  }
+
+  /** The aggregator whose seals would cover most of the healthy sites, if there is any. */
+  Optional<AggregatorAttempt> best() {
+    return widestOf(
+        attempts.values().stream()
+            .filter(attempt -> !isSuperseded(attempt) && !isTooLate(attempt, assignment)),
+        this::healthyIn);
+  }
+
+  /** The aggregator whose seals would make the widest manifest, if there is any. */
+  Optional<AggregatorAttempt> widest() {
+    return widestOf(attempts.values().stream(), AggregatorAttempt::covered);
+  }
+
+  private long healthyIn(AggregatorAttempt attempt) {
+    return attempt.coveredSites().stream().filter(site -> !isStarved(site)).count();
+  }
+
+  private boolean isStarved(String site) {
+    return job.context().health().isStarved(site);
+  }
+
+  private boolean isLeftToStarvedPeers() {
+    return put.isHeld()
+        && workers().stream().allMatch(this::isStarved)
+        && !job.context().admission().isBusy();
+  }
+
+  /**
+   * Whether the group has no healthy peer to take the role, and has had as long as any slow site
+   * gets. The time after that is for an aggregator's last steps, each of which may cost a stall.
+   */
+  private boolean hasStarvedTooLong() {
+    return isLeftToStarvedPeers() && rootContext.isTimeToSeal();
+  }
+
+  /** Whether waiting for those seals would risk the answer for the sake of starved sites alone. */
+  boolean isTooLate(AggregatorAttempt attempt, Assignment reducers) {
+    return attempt.progress(reducers) == AggregatorAttempt.SEALED
+        && hasStarvedTooLong()
+        && attempt.covered() > 0
+        && healthyIn(attempt) == 0;
+  }
+
+  private Optional<AggregatorAttempt> widestOf(
+      Stream<AggregatorAttempt> candidates, ToLongFunction<AggregatorAttempt> width) {
+    return candidates
+        .filter(attempt -> attempt.isUsable(assignment))
+        .max(
+            Comparator.<AggregatorAttempt, Boolean>comparing(
+                    attempt -> !attempt.isStuck(assignment))
+                .thenComparingLong(width)
+                .thenComparingInt(AggregatorAttempt::covered)
+                .thenComparing(attempt -> attempt.report.getComplete())
+                .thenComparingInt(attempt -> attempt.progress(assignment)));
+  }
+
+  /**
+   * Whether the aggregator fell silent while it still awaited sites, and a successor has finished
+   * with one of those. Its seals may cover more sites, but those have failed since, and the ones
+   * that it awaited are healthy.
+   */
+  private boolean isSuperseded(AggregatorAttempt attempt) {
+    return !attempt.holder.isLive()
+        && !attempt.report.getComplete()
+        && attempts.values().stream()
+            .filter(other -> other.holder.isLive() && other.report.getComplete())
+            .filter(other -> !other.isStuck(assignment) && !isAsker(other))
+            .anyMatch(other -> !attempt.coveredSites().containsAll(other.coveredSites()));
+  }
+
+  /** Whether an aggregator may yet give more than the best has. */
+  boolean isAwaited() {
+    if (best().filter(attempt -> attempt.report.getComplete() && !isAsker(attempt)).isPresent()) {
+      return false;
+    }
+    return put.isSeeking()
+        || (attempts.values().stream().anyMatch(this::mayGiveMore) && !hasStarvedTooLong());
+  }
+
+  /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
+  int newlySilent() {
+    return best()
+        .filter(attempt -> !isAsker(attempt))
+        .map(attempt -> Math.max(0, attempt.report.getNewlySilent()))
+        .orElse(0);
+  }
+
+  /** A silent aggregator may be the only one that its group can have. */
+  private boolean mayGiveMore(AggregatorAttempt attempt) {
+    return switch (attempt.holder.state()) {
+      case LIVE -> !attempt.report.getComplete();
+      case SILENT -> rootContext.mayBeBusy(attempt.holder.site());
+      case ENDED -> false;
+    };
+  }
+
+  /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */
+  boolean hasMetSilence() {
+    return !silenced.isEmpty()
+        && silenced.stream().noneMatch(job.context().health()::isLinkedDirectly);
+  }
+
+  /**
+   * Whether the group's aggregator, or this peer if there is none, has not heard the member for
+   * minutes.
+   */
+  boolean isLongSilent(String site) {
+    return best()
+        .map(attempt -> attempt.report.getLongSilentList().contains(site))
+        .orElseGet(() -> job.context().health().isLongSilent(site));
+  }
+
+  /** How many running sites the group is waiting for, as far as the root can tell. */
+  long lateSites() {
+    if (!isHeld() || !isAwaited() || hasBeenStarting()) {
+      return 0;
+    }
+    if (progress() > 0) {
+      return Turn.countLate(job, best().orElseThrow().report.getMissingList());
+    }
+
+    // An aggregator says nothing until half of its sites have replied. It may also be slow by
+    // itself.
+    return job.context().admission().wasBusySince(appointedAt)
+        ? Math.ceilDiv(
+            Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()))
+                .size(),
+            2)
+        : 1;
+  }
+
+  /**
+   * Whether the role has gone round sites that were starting, which no shorter queue would hasten.
+   */
+  boolean hasBeenStarting() {
+    return !starting.isEmpty();
+  }
+
+  /** Why a member of this group is missing, for as long as no report says so. */
+  Reason reasonFor(String site) {
+    if (outdated.contains(site)) {
+      return Reason.OUTDATED;
+    }
+    if (starting.contains(site)) {
+      return Reason.RECOVERING;
+    }
+    boolean isHeld =
+        put.holders().stream().anyMatch(one -> one.isLive() && !starting.contains(one.site()));
+    return isHeld && (isAwaited() || hasStarvedTooLong()) ? Reason.LATE : Reason.UNREACHABLE;
+  }
+
+  /** The parts into which its aggregator has asked for it to be divided; none if it has not. */
+  List<Group> parts() {
+    return splitBits == 0 ? List.of() : Groups.split(group, splitBits);
+  }
+
+  void dismiss(Holder holder, String reason) {
+    forget(holder);
+    rootContext.dismissLiar(put, holder, reason);
+  }
+
+  private void forget(Holder holder) {
+    AggregatorAttempt attempt = attempts.remove(holder);
+    if (attempt != null) {
+      attempt.checks.cancel();
+    }
+  }
+
+  /**
+   * Tells the aggregators that the query has left the pact's queue, and whether they are to stop.
+   */
+  void leaveQueue(Standing how, boolean stop) {
+    standing = how;
+    isTurnedAway = stop;
+    put.update();
+  }
+
+  void close() {
+    put.cancel();
+    checks.forEach(CheckTracker::cancel);
+  }
+
+  @Override
+  public boolean isHeld() {
+    return put.isHeld();
+  }
+
+  @Override
+  public int progress() {
+    return best().map(attempt -> attempt.progress(assignment)).orElse(0);
+  }
+
+  @Override
+  public long appointedAt() {
+    return appointedAt;
+  }
+
+  @Override
+  public List<String> workers() {
+    return put.holders().stream().filter(Holder::isLive).map(Holder::site).toList();
+  }
+
+  @Override
+  public boolean hasBackup() {
+    return put.hasBackup();
+  }
+
+  @Override
+  public boolean backUp() {
+    List<AggregatorAttempt> earlier = List.copyOf(attempts.values());
+    // The asking peer could cover only itself. Seals that are not delivered are worth more for as
+    // long as there is time, since the fault may lie with a reducer, which will get a backup too.
+    boolean found =
+        (progress() == 0 || rootContext.isTimeToSeal()) ? put.backUp() : put.backUpAtAnother();
+    if (found) {
+      rootContext.noteStuck(Lists.transform(earlier, attempt -> attempt.holder.site()));
+      earlier.forEach(attempt -> attempt.backedUpAt = attempt.progress(assignment));
+    }
+    return found;
+  }
+
+  @Override
+  public AggregateRequest itemFor(Holder holder) {
+    if (!attempts.containsKey(holder)) {
+      attempts
+          .values()
+          .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
+      checks.add(new CheckTracker(rootContext, holder.site(), key.slot(), new Checked(holder)));
+      attempts.put(holder, new AggregatorAttempt(holder, checks.getLast()));
+      firstHolder = requireNonNullElse(firstHolder, holder);
+      appointedAt = holder.since();
+      job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
+    }
+    return rootContext
+        .forAggregator(holder)
+        .setGroup(group)
+        .addAllCheckers(requireNonNull(attempts.get(holder)).checks.checkers())
+        .setCountedElsewhere(
+            !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
+        .setAssignment(assignment)
+        .setStanding(standing)
+        .setTurnedAway(isTurnedAway)
+        .build();
+  }
+
+  /**
+   * Checks a report. If it names members that this peer has not heard of, or that have departed and
+   * may have been admitted again, their signed records are first fetched from its sender.
+   */
+  @Override
+  public void reported(Holder holder, AggregateReport report) {
+    AggregatorAttempt attempt = requireNonNull(attempts.get(holder));
+    boolean isLearning = attempt.unchecked != null;
+    attempt.unchecked = report;
+    if (isLearning) {
+      return;
+    }
+    job.learnEnclosed(holder.site(), report.getNewcomersList(), () -> learnOrCheck(attempt));
+  }
+
+  private void learnOrCheck(AggregatorAttempt attempt) {
+    Roster roster = job.context().overlay().roster();
+    AggregateReport report = requireNonNull(attempt.unchecked);
+    List<String> doubtful = namesIn(report).filter(site -> roster.find(site).isEmpty()).toList();
+    if (doubtful.isEmpty() || Objects.equals(report, attempt.lookedUp)) {
+      check(attempt);
+      job.reviewSoon();
+      return;
+    }
+    job.learnFrom(
+        attempt.holder.site(),
+        learnt -> {
+          Roster now = job.context().overlay().roster();
+          if (doubtful.stream()
+              .allMatch(site -> learnt ? now.knows(site) : now.find(site).isPresent())) {
+            // The sender may have learned more by the time of a later report.
+            attempt.lookedUp = report;
+            learnOrCheck(attempt);
+          } else {
+            attempt.unchecked = null;
+            put.decline(attempt.holder);
+          }
+        });
+  }
+
+  @Override
+  public void replied(Holder holder, AggregateReport reply) {
+    if (reply.getEnding().hasOutdated()) {
+      outdated.add(holder.site());
+    } else if (reply.getEnding().getStarting()) {
+      starting.add(holder.site());
+    }
+    rootContext.ended(put, holder, reply.getEnding());
+  }
+
+  @Override
+  public void changed() {
+    put.holders().stream()
+        .filter(holder -> !holder.isLive())
+        .forEach(holder -> silenced.add(holder.site()));
+
+    job.reviewSoon();
+  }
+
+  /**
+   * Whether the aggregator is the asking peer. It can then cover only itself, because the other
+   * sites give it no rows.
+   */
+  private boolean isAsker(AggregatorAttempt attempt) {
+    return attempt.holder.site().equals(job.query().getAskingSite());
+  }
+
+  private void check(AggregatorAttempt attempt) {
+    AggregateReport report = requireNonNull(attempt.unchecked);
+    attempt.unchecked = null;
+    if (!isSound(attempt, report)) {
+      dismiss(attempt.holder, "it reported seals or sites that it may not");
+    } else {
+      attempt.report = report;
+      report.getSealsList().stream()
+          .filter(Seal::hasStep)
+          .forEach(seal -> attempt.checks.expect(seal.getStep(), seal.getCoveredList()));
+      int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
+      splitBits = Math.max(splitBits, Math.min(report.getSplitBits(), bitsLeft));
+      rootContext.heard(report);
+    }
+  }
+
+  private static Stream<String> namesIn(AggregateReport report) {
+    return Stream.concat(sitesOf(report), report.getOtherMembersList().stream());
+  }
+
+  /** Whether the report says only what this group's aggregator may, and takes back no seal. */
+  private boolean isSound(AggregatorAttempt attempt, AggregateReport report) {
+    List<Seal> before = attempt.report.getSealsList();
+    Set<Long> ids = new HashSet<>();
+    for (int place = 0; place < report.getSealsCount(); place++) {
+      Seal seal = report.getSeals(place);
+      Seal old = place < before.size() ? before.get(place) : null;
+      boolean isSame =
+          old != null
+              && old.getId() == seal.getId()
+              && old.getCoveredList().equals(seal.getCoveredList());
+      boolean isNew =
+          old == null
+              && seal.getCoveredCount() > 0
+              && seal.getCoveredList().stream()
+                  .allMatch(site -> Snapshots.isAcceptable(site, job.query()));
+      boolean isSigned =
+          !seal.hasStep()
+              || (old != null
+                  && old.getStep().equals(seal.getStep())
+                  && old.getLayout().equals(seal.getLayout()))
+              || job.context().attestations().isSignedBy(attempt.holder.site(), job.query(), seal);
+      if (!ids.add(seal.getId()) || !(isSame || isNew) || !isSigned) {
+        return false;
+      }
+    }
+    Set<String> named = new HashSet<>();
+    Audience audience = Audience.of(job.query());
+    Roster roster = job.context().overlay().roster();
+    return report.getSealsCount() >= before.size()
+        && sitesOf(report)
+            .allMatch(
+                site ->
+                    named.add(site)
+                        && !audience.excludes(site, roster)
+                        && Groups.contains(group, Member.idOf(site)));
+  }
+
+  private static Stream<String> sitesOf(AggregateReport report) {
+    return Stream.concat(
+        report.getSealsList().stream()
+            .flatMap(seal -> seal.getCoveredList().stream())
+            .map(CoveredSite::getSite),
+        report.getMissingList().stream().map(MissingSite::getSite));
+  }
+
+  /** Does what the checks of one aggregator demand. */
+  private final class Checked implements CheckTracker.Listener {
+    private final Holder holder;
+
+    Checked(Holder holder) {
+      this.holder = holder;
+    }
+
+    @Override
+    public void checkersChanged() {
+      put.update();
+    }
+
+    @Override
+    public boolean backUp() {
+      return holder.isLive() && GroupTracker.this.backUp();
+    }
+
+    @Override
+    public void overruled(boolean isProvedWrong) {
+      forget(holder);
+      rootContext.overrule(put, holder, isProvedWrong);
+    }
+  }
+}

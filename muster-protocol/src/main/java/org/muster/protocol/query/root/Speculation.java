@@ -1,0 +1,92 @@
+package org.muster.protocol.query.root;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.muster.protocol.query.role.Counters.Counter;
+import org.muster.protocol.query.role.Job;
+import org.muster.protocol.scheduling.Patience;
+
+/**
+ * Speculative execution, for a peer that answers probes but does not get on with its role. A role
+ * that stays behind the others of its kind gets one backup, within a budget, and the first result
+ * wins. A backup that is lost is replaced.
+ *
+ * <p>A role is behind while at least half of the others have got further, and none has got less
+ * far. It gets its backup after {@link Patience#forLagMillis}. While the pact is busy, falling
+ * behind earns no backup, since that would add to the queues that are the likely cause.
+ *
+ * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
+ * comparison. It gets a backup whatever the others do.
+ */
+final class Speculation {
+  private static final int LEAST_BUDGET = 2;
+  private static final int ROLES_PER_BACKUP = 8;
+
+  private record Lag(int progress, long since) {}
+
+  private final Job job;
+  private final long startedAt;
+  private final long deadline;
+  private final long leastLagMillis;
+  private final Map<Role, Lag> lags = new HashMap<>();
+  private final Set<Role> backedUp = new HashSet<>();
+
+  Speculation(Job job, long deadline) {
+    this.deadline = deadline;
+    this.job = job;
+    this.startedAt = job.now();
+    this.leastLagMillis = Patience.leastLagMillis(job.query());
+  }
+
+  /**
+   * Looks at all the roles of one kind.
+   *
+   * @param finished the progress from which a role has nothing left to do for now
+   */
+  void review(List<? extends Role> roles, int finished) {
+    List<? extends Role> held = roles.stream().filter(Role::isHeld).toList();
+    int least = held.stream().mapToInt(Role::progress).min().orElse(finished);
+    long ahead = held.stream().filter(role -> role.progress() > least).count();
+    boolean someLag = least < finished && 2 * ahead >= held.size() - 1;
+    int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
+    for (Role role : held) {
+
+      if (standsStill(role) && role.backUp()) {
+        job.context().counters().add(Counter.BACKUPS, 1);
+      }
+      Lag lag = lags.get(role);
+      if (!someLag || role.progress() > least) {
+        lags.remove(role);
+        continue;
+      }
+      if (lag == null || lag.progress() != least) {
+        lag = new Lag(least, job.now());
+        lags.put(role, lag);
+      }
+      long patience =
+          Patience.forLagMillis(job.query(), lag.since() - startedAt, deadline - lag.since());
+      long due = Math.max(lag.since(), role.appointedAt()) + patience;
+      if (job.hasReached(due) && !job.context().admission().isBusy()) {
+        backUp(role, budget);
+      }
+    }
+  }
+
+  private boolean standsStill(Role role) {
+    long patience = Patience.forStandstillMillis(job.query(), deadline - job.now());
+    return job.now() - role.appointedAt() >= leastLagMillis
+        && role.workers().stream()
+            .allMatch(site -> job.context().admission().standstillMillisOf(site) >= patience);
+  }
+
+  private void backUp(Role role, int budget) {
+    boolean isAllowed = backedUp.contains(role) ? !role.hasBackup() : backedUp.size() < budget;
+    if (isAllowed && role.backUp()) {
+      backedUp.add(role);
+      job.context().counters().add(Counter.BACKUPS, 1);
+    }
+  }
+}

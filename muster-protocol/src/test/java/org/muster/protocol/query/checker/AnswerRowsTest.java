@@ -1,0 +1,35 @@
+package org.muster.protocol.query.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.plan.Plan;
+
+class AnswerRowsTest {
+  private static final ByteString OWN = ByteString.copyFromUtf8("[[1,\"a\"],[2,[3]],[2,[3]]]");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "[[2,[3]],[1,\"a\"],[2,[3]]] | false | true",
+        "[[2,[3]],[1,\"a\"],[2,[3]]] | true | false",
+        "[[2,[3]],[1,\"a\"],[1,\"a\"]] | false | false",
+        "[[2,[3]],[1,\"a\"],[2,[3]], | false | false",
+        "[[2,[3]],[1,\"a\"],[2,[3]],[4]] | false | false"
+      })
+  void theOrderOfRowsCountsOnlyIfThePlanSortsThem(String other, boolean isSorted, boolean areSame) {
+    Plan.Builder plan = Plan.newBuilder();
+    if (isSorted) {
+      plan.getResultBuilder()
+          .getProjectBuilder()
+          .getInputBuilder()
+          .getSortBuilder()
+          .addKeysBuilder();
+    }
+    assertThat(AnswerRows.areSame(plan.build(), OWN, ByteString.copyFromUtf8(other)))
+        .isEqualTo(areSame);
+  }
+}
