@@ -56,6 +56,11 @@ public enum Profile {
     };
   }
 
+  /** One machine cannot carry 6,000 batches a second, which is what {@code wide} would commit. */
+  public boolean commitsEverySecond() {
+    return this != WIDE;
+  }
+
   /** The size of site 0's long history. */
   public double historyGigabytes() {
     return this == DEEP ? 50 : 0;

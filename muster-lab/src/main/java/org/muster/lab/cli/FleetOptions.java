@@ -61,6 +61,15 @@ final class FleetOptions {
           "Give every site that week. The median site has --history-gigabytes, and the others from a fifth to five times that.")
   private boolean historyEverywhere;
 
+  // Saves the cost of two batches a second at each site. It is off because a peer's own collectors
+  // commit that often. Turn it on to compare with 0.3.0 or earlier. See
+  // journal/committing-as-collectors-do.md.
+  @Option(
+      names = "--rare-commits",
+      description =
+          "Commit flows every 10 s and firewall rows every minute, as `wide` always does.")
+  private boolean rareCommits;
+
   @Option(
       names = "--flooded-sites",
       description = "In the hunt: how many sites are under a flood (3; corner: 1).")
@@ -171,7 +180,8 @@ final class FleetOptions {
           historyMinutes,
           profile.twoWay(requireNonNullElse(floodedSites, profile.floodedSites()), size),
           gigabytes,
-          historyEverywhere);
+          historyEverywhere,
+          profile.commitsEverySecond() && !rareCommits);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

@@ -1,5 +1,6 @@
 package org.muster.lab.testpact;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.common.net.HostAndPort;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.muster.lab.testpact.Founding.Endpoints;
+import org.muster.testkit.synthetic.LogDesign;
 
 /**
  * What {@code cluster.json} holds: the sites, and all that is needed to add another.
@@ -18,6 +20,13 @@ import org.muster.lab.testpact.Founding.Endpoints;
 record PactFile(List<PactSite> sites, PactDesign design, List<Integer> portBlocks) {
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  static {
+    // Another build's peers read this file, and need not know a setting that is left off.
+    JSON.configOverride(LogDesign.class)
+        .setInclude(JsonInclude.Value.construct(JsonInclude.Include.NON_DEFAULT, null));
+  }
+
   private static final int PORTS_PER_SITE = 3;
   private static final int SITES_PER_BLOCK = Ports.BLOCK_SIZE / PORTS_PER_SITE;
   private static final String LOOPBACK = "127.0.0.1";

@@ -1,10 +1,14 @@
 package org.muster.testkit.synthetic;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -34,6 +38,7 @@ public final class Feeder implements AutoCloseable {
   private final SiteLogs logs;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread thread;
+  private final Map<Batch, ListMultimap<Integer, Row>> generated = new HashMap<>();
   private long next;
 
   private Feeder(SiteStore store, SiteLogs logs) throws StoreException {
@@ -92,15 +97,35 @@ public final class Feeder implements AutoCloseable {
     if (batch.table() == Table.BLOCKLIST) {
       return Lists.transform(logs.blocklist(), Feeder::blocked);
     }
+    if (batch.second().isPresent()) {
+      return secondsOf(batch).get(batch.second().getAsInt());
+    }
     List<Long> slices = LongStream.range(batch.firstSlice(), batch.endSlice()).boxed().toList();
     return Iterables.concat(Iterables.transform(slices, slice -> slice(batch.table(), slice)));
   }
 
+  /** A slice is generated once for its ten batches, since that work counts as the peer's. */
+  private ListMultimap<Integer, Row> secondsOf(Batch batch) {
+    Batch whole = new Batch(batch.table(), batch.firstSlice(), batch.endSlice());
+    generated.keySet().removeIf(slice -> slice.firstSlice() < whole.firstSlice());
+    return generated.computeIfAbsent(
+        whole,
+        _ -> {
+          ListMultimap<Integer, Row> seconds = ArrayListMultimap.create();
+          logs.scan(
+              whole,
+              row -> seconds.put(logs.secondOf(row, whole.firstSlice()), row(whole.table(), row)));
+          return seconds;
+        });
+  }
+
+  private static Row row(Table table, Event row) {
+    return table == Table.FLOWS ? flow(row) : firewallEvent(row);
+  }
+
   private List<Row> slice(Table table, long slice) {
     List<Row> rows = new ArrayList<>();
-    logs.scan(
-        new Batch(table, slice, slice + 1),
-        row -> rows.add(table == Table.FLOWS ? flow(row) : firewallEvent(row)));
+    logs.scan(new Batch(table, slice, slice + 1), row -> rows.add(row(table, row)));
     return rows;
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param twoWay null for the one-way traffic of the attack load
  * @param longHistoryGigabytes the size of site 0's {@link LongHistory}; 0 for none
  * @param longHistoryEverywhere whether the other sites have one too, in proportion to their sizes
+ * @param commitsEverySecond whether live logs are committed as often as a peer's own collectors do
  */
 public record LogDesign(
     long seed,
@@ -21,7 +22,8 @@ public record LogDesign(
     int historyMinutes,
     @Nullable TwoWay twoWay,
     double longHistoryGigabytes,
-    boolean longHistoryEverywhere) {
+    boolean longHistoryEverywhere,
+    boolean commitsEverySecond) {
   public static final int FIRST_FLOODED_SITE = 1;
 
   /**
@@ -49,7 +51,7 @@ public record LogDesign(
   /** Without a long history. */
   public LogDesign(
       long seed, double scale, long originMillis, int historyMinutes, @Nullable TwoWay twoWay) {
-    this(seed, scale, originMillis, historyMinutes, twoWay, 0, false);
+    this(seed, scale, originMillis, historyMinutes, twoWay, 0, false, false);
   }
 
   /** One-way traffic. */
@@ -69,7 +71,14 @@ public record LogDesign(
 
   public LogDesign withLongHistory(double gigabytes) {
     return new LogDesign(
-        seed, scale, originMillis, historyMinutes, twoWay, gigabytes, longHistoryEverywhere);
+        seed,
+        scale,
+        originMillis,
+        historyMinutes,
+        twoWay,
+        gigabytes,
+        longHistoryEverywhere,
+        commitsEverySecond);
   }
 
   public boolean hasLongHistory(int site) {

@@ -2,6 +2,7 @@ package org.muster.testkit.synthetic;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Table;
@@ -84,7 +85,14 @@ public final class SiteLogs {
 
   /** When the last of a batch's rows has happened, so that it can be ingested. */
   public long dueMillis(Batch batch) {
-    return startOf(batch.endSlice());
+    return batch.second().isEmpty()
+        ? startOf(batch.endSlice())
+        : startOf(batch.firstSlice()) + (batch.second().getAsInt() + 1) * 1000L;
+  }
+
+  /** The second of its slice in which a row is committed. A reply can be dated after its slice. */
+  int secondOf(Event row, long slice) {
+    return Math.clamp((row.millis() - startOf(slice)) / 1000, 0, Batch.SECONDS_PER_SLICE - 1);
   }
 
   public List<Listing> blocklist() {
@@ -116,9 +124,11 @@ public final class SiteLogs {
   }
 
   private void scan(Batch batch, long fromMillis, Consumer<Event> visitor) {
-    Consumer<Event> lateEnough =
+    OptionalInt second = batch.second();
+    Consumer<Event> wanted =
         row -> {
-          if (row.millis() >= fromMillis) {
+          if (row.millis() >= fromMillis
+              && (second.isEmpty() || second.getAsInt() == secondOf(row, batch.firstSlice()))) {
             visitor.accept(row);
           }
         };
@@ -126,7 +136,11 @@ public final class SiteLogs {
       long start = startOf(slice);
       if (start + Batch.SLICE_MILLIS > fromMillis) {
         (slice < firstOrdinarySlice() ? longHistory : traffic)
-            .scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
+            .scan(
+                batch.table(),
+                slice,
+                start,
+                start >= fromMillis && second.isEmpty() ? visitor : wanted);
       }
     }
   }

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +101,30 @@ class SiteLogsTest {
       }
       assertThat(next).isEqualTo(12);
     }
+  }
+
+  @Test
+  void committingEverySecondGivesTheSameRowsInMoreBatches() {
+    var traffic = new LogDesign.TwoWay(0, 0);
+    LogDesign rare = new LogDesign(7, 0.1, ORIGIN, 5, traffic);
+    LogDesign often = new LogDesign(7, 0.1, ORIGIN, 5, traffic, 0, false, true);
+    long history = Batch.lastOfHistory(rare);
+    for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
+      List<String> expected = new ArrayList<>();
+      List<String> found = new ArrayList<>();
+      rare.site(3).scan(table, history + 7, 0, row -> expected.add(describe(row)));
+      often.site(3).scan(table, history + 120, 0, row -> found.add(describe(row)));
+      assertThat(found.stream().sorted().toList())
+          .isNotEmpty()
+          .isEqualTo(expected.stream().sorted().toList());
+    }
+    SiteLogs site = often.site(3);
+    assertThat(site.dueMillis(site.batch(history + 23)) - site.dueMillis(site.batch(history + 1)))
+        .isEqualTo(11_000);
+  }
+
+  private static String describe(Event row) {
+    return row.millis() + " " + row.source() + " " + row.destination() + " " + row.sourcePort();
   }
 
   @Test
