@@ -102,6 +102,13 @@ public final class DurableFiles {
     }
   }
 
+  /** Like {@link #sync}, but leaves out a file's times, which saves a write. */
+  static void syncContent(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(Files.isDirectory(path));
+    }
+  }
+
   private static void writeNew(Path file, ByteString content, FileAttribute<?>... attributes)
       throws IOException {
     FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), attributes);

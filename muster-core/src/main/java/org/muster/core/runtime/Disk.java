@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A folder of small, whole files. Every method blocks: call it at start or through offload. */
+/** A folder of small, whole files. Its methods block: call them at start or through offload. */
 public interface Disk {
   /** The {@link #stamp} of a file that is not there. */
   long NO_STAMP = 0;
@@ -20,6 +20,31 @@ public interface Disk {
   void write(String name, ByteString content) throws IOException;
 
   Optional<ByteString> read(String name) throws IOException;
+
+  /**
+   * Like {@link #write}, for a file that is rewritten all the time. It does not block, and the disk
+   * may let many saves share a sync. A file may have only one save under way.
+   *
+   * @param done hears on the loop why the save failed, or nothing once it is durable
+   */
+  default void save(
+      Loop loop, String name, ByteString content, Consumer<Optional<IOException>> done) {
+    loop.offload(
+        () -> {
+          try {
+            write(name, content);
+            return Optional.<IOException>empty();
+          } catch (IOException failure) {
+            return Optional.of(failure);
+          }
+        },
+        done);
+  }
+
+  /** Reads a file that was {@linkplain #save saved} or written. */
+  default Optional<ByteString> load(String name) throws IOException {
+    return read(name);
+  }
 
   /**
    * Reads a part of a file. It is shorter where the file ends, and empty if there is no such file.

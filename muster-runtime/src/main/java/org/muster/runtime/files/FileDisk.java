@@ -20,8 +20,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.files.Committer;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
 
 /** A disk that is one folder, which one peer owns. Thread-safe. */
 public final class FileDisk implements Disk {
@@ -40,10 +43,13 @@ public final class FileDisk implements Disk {
     default void beforeRead(Path file) throws IOException {}
   }
 
+  private record Saving(Committer committer, SlotFiles files) {}
+
   private final Path folder;
   private final List<Observer> observers;
   private final long boot;
-  private final AtomicLong writes = new AtomicLong();
+  private final AtomicLong writes;
+  private final @Nullable Saving saving;
 
   /** Makes the folder if need be, and removes what a crash left half written. */
   public FileDisk(Path folder) throws IOException {
@@ -54,12 +60,57 @@ public final class FileDisk implements Disk {
     this.folder = folder.toAbsolutePath();
     this.observers = observers;
     this.boot = boot;
+    writes = new AtomicLong();
+    saving = null;
     DurableFiles.createFolders(this.folder);
     try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
       for (Path file : unfinished) {
         Files.delete(file);
       }
     }
+  }
+
+  private FileDisk(FileDisk plain, Saving saving) {
+    folder = plain.folder;
+    observers = plain.observers;
+    boot = plain.boot;
+    writes = plain.writes;
+    this.saving = saving;
+  }
+
+  /** Returns this disk, with saves that overwrite their files and share the volume's syncs. */
+  public FileDisk savingOn(Volumes.Volume volume) {
+    return new FileDisk(
+        this, new Saving(volume.committer(), new SlotFiles(folder, volume.syncer())));
+  }
+
+  @Override
+  public void save(
+      Loop loop, String name, ByteString content, Consumer<Optional<IOException>> done) {
+    if (saving == null) {
+      Disk.super.save(loop, name, content, done);
+      return;
+    }
+    Path file = file(name);
+    SlotFiles files = saving.files();
+    saving
+        .committer()
+        .commit(
+            () -> {
+              beforeWrite(file, content);
+              return files.save(file, newDraft(), content, () -> afterWrite(file, content));
+            },
+            failure -> loop.execute(() -> done.accept(failure)));
+  }
+
+  @Override
+  public Optional<ByteString> load(String name) throws IOException {
+    Path file = file(name);
+    Optional<ByteString> content =
+        saving == null ? read(file).map(Slots::contentOf) : saving.files().load(file);
+    // The observers come second, so that they see nothing that has yet to be synced.
+    beforeRead(file);
+    return content;
   }
 
   @Override
@@ -69,11 +120,25 @@ public final class FileDisk implements Disk {
 
   /** Writes a file atomically and durably. The target may be in a folder inside this one. */
   void write(Path target, ByteString content) throws IOException {
-    for (Observer observer : observers) {
-      observer.beforeWrite(target, content);
-    }
+    beforeWrite(target, content);
     DurableFiles.replace(target, newDraft(), content);
-    observers.forEach(observer -> observer.afterWrite(target, content));
+    afterWrite(target, content);
+  }
+
+  private void beforeWrite(Path file, ByteString content) throws IOException {
+    for (Observer observer : observers) {
+      observer.beforeWrite(file, content);
+    }
+  }
+
+  private void afterWrite(Path file, ByteString content) {
+    observers.forEach(observer -> observer.afterWrite(file, content));
+  }
+
+  private void beforeRead(Path file) throws IOException {
+    for (Observer observer : observers) {
+      observer.beforeRead(file);
+    }
   }
 
   private Path newDraft() {
@@ -82,9 +147,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public Optional<ByteString> read(String name) throws IOException {
-    for (Observer observer : observers) {
-      observer.beforeRead(file(name));
-    }
+    beforeRead(file(name));
     return read(file(name));
   }
 

@@ -126,7 +126,7 @@ final class FolderMemory implements FileDisk.Observer {
   }
 
   private static String digest(Path file) throws IOException {
-    return FileDisk.read(file).map(FolderMemory::digest).orElse("missing");
+    return FileDisk.read(file).map(Slots::contentOf).map(FolderMemory::digest).orElse("missing");
   }
 
   private static String digest(ByteString content) {

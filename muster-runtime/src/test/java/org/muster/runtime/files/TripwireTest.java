@@ -1,6 +1,7 @@
 package org.muster.runtime.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -12,18 +13,28 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.files.Committer;
+import org.muster.core.files.Syncer;
+import org.muster.core.runtime.Loop;
+import org.muster.runtime.files.Volumes.Volume;
+import org.muster.testkit.world.World;
 
 class TripwireTest {
+  private static final Syncer NO_SYNCS = new CountedSyncs(0);
+
   @TempDir Path marks;
   @TempDir Path state;
   @TempDir Path backup;
   @TempDir Path memory;
 
+  private final World world = new World(1);
+  private final Loop loop = world.addHost("site").loop();
   private Tripwire tripwire;
   private long stamp;
 
@@ -35,12 +46,21 @@ class TripwireTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a mark", "a write to the state", "a start"})
+  @ValueSource(
+      strings = {
+        "a mark",
+        "a saved mark",
+        "a write to the state",
+        "a save to the state",
+        "a start"
+      })
   void aRestoreThatSkipsUnchangedFilesChangesTheStampOnce(String lost) throws Exception {
     copyChangedFiles(marks, backup);
     switch (lost) {
       case "a mark" -> tripwire.ownDisk().write("note", ByteString.EMPTY);
       case "a write to the state" -> tripwire.cover(state).write("notebook", ByteString.EMPTY);
+      case "a saved mark" -> save(saving(tripwire.ownDisk()), "1");
+      case "a save to the state" -> save(saving(tripwire.cover(state)), "1");
       default -> stampAtNextStart();
     }
     copyChangedFiles(backup, marks);
@@ -101,6 +121,48 @@ class TripwireTest {
     Files.writeString(marks.resolve("note"), found);
 
     assertThat(stampAtNextStart()).isEqualTo(stamp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cp note $0", "cp -l note $0"})
+  void aSavedMarkThatIsSetBackChangesTheStamp(String snapshot) throws Exception {
+    FileDisk disk = saving(tripwire.ownDisk());
+    save(disk, "1");
+    shell(snapshot);
+    save(disk, "2");
+    assertThat(stampAtNextStart()).isEqualTo(stamp);
+
+    shell("cat $0/note > note");
+
+    assertThat(stampAtNextStart()).isNotEqualTo(stamp);
+  }
+
+  @Test
+  void aSaveThatIsLostBeforeItsSyncIsNoRollback() throws Exception {
+    FileDisk disk = saving(tripwire.ownDisk());
+    save(disk, "1");
+    shell("cp note $0");
+    Committer neverSyncs = (first, _) -> assertThatNoException().isThrownBy(first::run);
+    disk = tripwire.ownDisk().savingOn(new Volume(neverSyncs, NO_SYNCS, _ -> {}, _ -> {}));
+    disk.load("note");
+    disk.save(loop, "note", ByteString.copyFromUtf8("2"), _ -> {});
+    assertThat(new FileDisk(marks).load("note")).contains(ByteString.copyFromUtf8("2"));
+    assertThat(stampAtNextStart()).isEqualTo(stamp);
+
+    shell("cat $0/note > note");
+
+    assertThat(stampAtNextStart()).isEqualTo(stamp);
+  }
+
+  private static FileDisk saving(FileDisk disk) {
+    return disk.savingOn(
+        new Volume(new GroupCommitter(Runnable::run, NO_SYNCS), NO_SYNCS, _ -> {}, _ -> {}));
+  }
+
+  private void save(FileDisk disk, String content) {
+    Optional<IOException> failure =
+        world.await(1_000, done -> disk.save(loop, "note", ByteString.copyFromUtf8(content), done));
+    assertThat(failure).isEmpty();
   }
 
   @Test

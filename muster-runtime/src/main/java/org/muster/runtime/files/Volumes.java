@@ -1,0 +1,104 @@
+package org.muster.runtime.files;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.muster.core.files.Committer;
+import org.muster.core.files.DurableFiles;
+import org.muster.core.files.FileSystemSync;
+import org.muster.core.files.Syncer;
+
+/**
+ * The file systems to which a process's sites write. Each has its own threads, so one that hangs
+ * holds up only the sites that use it. Thread-safe.
+ */
+public final class Volumes implements AutoCloseable {
+  /** Measured in journal/commit-log.md. */
+  private static final int MOST_ONE_BY_ONE = 4;
+
+  private static final Duration FINISHING_TIME = Duration.ofSeconds(2);
+
+  /**
+   * One file system.
+   *
+   * @param renewals one thread for {@link Tripwire}s, which must not wait for a sync
+   * @param chores one thread for slow work that nothing waits for
+   */
+  public record Volume(Committer committer, Syncer syncer, Executor renewals, Executor chores) {}
+
+  private final int mostOneByOne;
+  private final Map<Object, Volume> byDevice = new HashMap<>();
+
+  /** In the order of stopping. The commits come first, because renewals follow them. */
+  private final List<ExecutorService> threads = new ArrayList<>();
+
+  private final List<FileSystemSync> syncers = new ArrayList<>();
+
+  /** A lone site has few files, so its commits never wait for what other programs have written. */
+  public Volumes(int sites) {
+    mostOneByOne = sites == 1 ? Integer.MAX_VALUE : MOST_ONE_BY_ONE;
+  }
+
+  /** Returns the file system that holds a folder, which it makes if need be. It blocks. */
+  public Volume of(Path folder) throws IOException {
+    DurableFiles.createFolders(folder);
+    Object device = FileSystemSync.deviceOf(folder);
+    synchronized (this) {
+      Volume volume = byDevice.get(device);
+      if (volume == null) {
+        FileSystemSync syncer = new FileSystemSync(folder, mostOneByOne);
+        syncers.add(syncer);
+        ExecutorService commits = newThread("commit");
+        ExecutorService renewals = newThread("tripwire");
+        ExecutorService chores = newThread("chores");
+        threads.addFirst(commits);
+        threads.addAll(List.of(renewals, chores));
+        volume = new Volume(new GroupCommitter(commits, syncer), syncer, renewals, chores);
+        byDevice.put(device, volume);
+      }
+      return volume;
+    }
+  }
+
+  private ExecutorService newThread(String name) {
+    var thread =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            1,
+            MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-" + byDevice.size()).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    thread.allowCoreThreadTimeOut(true);
+    return thread;
+  }
+
+  /** Gives the work that has begun a moment to finish. */
+  @Override
+  public synchronized void close() {
+    long end = System.nanoTime() + FINISHING_TIME.toNanos();
+    boolean hasFinished = true;
+    for (ExecutorService thread : threads) {
+      thread.shutdown();
+      hasFinished &=
+          Uninterruptibles.awaitTerminationUninterruptibly(
+              thread, Duration.ofNanos(end - System.nanoTime()));
+    }
+    // Closing a syncer would wait for a sync that hangs.
+    if (hasFinished) {
+      syncers.forEach(FileSystemSync::close);
+    }
+  }
+}
