@@ -45,14 +45,6 @@ public interface Loop {
   <T> void offload(Supplier<T> work, Consumer<T> done);
 
   /**
-   * Like {@link #offload}, for files that every peer rewrites all the time. On a slow disk they
-   * would take all the threads that a process's peers share, so they have their own.
-   */
-  default <T> void offloadRoutine(Supplier<T> work, Consumer<T> done) {
-    offload(work, done);
-  }
-
-  /**
    * Like {@link #offload}, for slow work that needs only a processor. It has threads of its own, so
    * a disk that has stalled does not hold it up.
    */

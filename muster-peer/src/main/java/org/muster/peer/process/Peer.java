@@ -37,6 +37,7 @@ import org.muster.protocol.recovery.Recovery;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.files.Tripwire;
+import org.muster.runtime.files.Volumes.Volume;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Claim;
 import org.muster.runtime.transport.Credentials;
@@ -125,7 +126,9 @@ final class Peer implements Closeable {
           store.unstoredGaps().showLasting(() -> RecoveryGaps.of(stack.recovery(), store.head()))
               ::run);
       stack.keepReceiptsWith(ledger::sealed);
-      stack.keepDisputesWith(new DisputeFiles(configuration.stateDir()).keeperFor(loop));
+      Path state = configuration.stateDir();
+      stack.keepDisputesWith(
+          new DisputeFiles(state).keeperOn(resources.volumes.of(state).chores()));
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
           closer.register(
@@ -282,13 +285,15 @@ final class Peer implements Closeable {
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, SitePolicy policy)
       throws IOException {
     Path state = configuration.stateDir();
-    Tripwire tripwire = new Tripwire(marks);
+    Path recovery = state.resolve("recovery");
+    Volume ofMarks = resources.volumes.of(marks);
+    Tripwire tripwire = new Tripwire(marks, ofMarks.renewals());
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             tripwire.cover(state.resolve("roster")),
             new FannedDisk(state.resolve("answers")),
-            tripwire.cover(state.resolve("recovery")),
-            tripwire.ownDisk(),
+            tripwire.cover(recovery).savingOn(resources.volumes.of(recovery)),
+            tripwire.ownDisk().savingOn(ofMarks),
             new StoreHistory(store),
             answerLimits(),
             resources.limits);

@@ -35,6 +35,7 @@ import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.peer.api.LargeRequests;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.protocol.query.exchange.Limits;
+import org.muster.runtime.files.Volumes;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
 import org.muster.sql.Planner;
@@ -63,6 +64,7 @@ final class SharedResources implements Closeable {
   final Planner planner = new Planner(PhysicalPlanner::explain);
   final Tls tls;
   final EventLoops loops;
+  final Volumes volumes;
   final EventLoopGroup httpThreads;
   final PauseDetector pauseDetector;
   final Workers workers;
@@ -120,6 +122,7 @@ final class SharedResources implements Closeable {
     tls = Tls.create();
     workers = new Workers(cores, Math.min(cores, scanCores), spillFolder);
     loops = new EventLoops(peers);
+    volumes = new Volumes(peers);
     httpThreads =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), EventLoops.sockets());
@@ -146,6 +149,7 @@ final class SharedResources implements Closeable {
     closer.register(housekeeping::shutdown);
     closer.register(logKeeping::shutdown);
     closer.register(planningThreads::close);
+    closer.register(volumes::close);
     closer.register(loops::close);
     closer.register(workers::close);
     closer.register(

@@ -14,13 +14,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.query.Dispute;
-import org.muster.core.runtime.Loop;
 import org.muster.protocol.query.trust.Disputes;
 import org.slf4j.LoggerFactory;
 
@@ -49,19 +49,21 @@ public final class DisputeFiles {
   }
 
   /**
-   * Takes disputes on the loop, and keeps them off it. It drops those that the disk has no time
-   * for.
+   * Takes disputes on the loop, and keeps them on that thread. It drops those that the disk has no
+   * time for.
    */
-  public Consumer<Dispute> keeperFor(Loop loop) {
+  public Consumer<Dispute> keeperOn(Executor thread) {
     Semaphore room = new Semaphore(MOST_WAITING);
     return dispute -> {
       if (room.tryAcquire()) {
-        loop.offloadRoutine(
+        thread.execute(
             () -> {
-              keep(dispute);
-              return dispute;
-            },
-            _ -> room.release());
+              try {
+                keep(dispute);
+              } finally {
+                room.release();
+              }
+            });
       }
     };
   }

@@ -34,7 +34,7 @@ public final class SavedFile {
 
   /** Reads the file, and blocks. A damaged file counts as lost. */
   public <T> Optional<T> load(Parser<T> parser) throws IOException {
-    Optional<ByteString> bytes = disk.read(name);
+    Optional<ByteString> bytes = disk.load(name);
     try {
       return bytes.isEmpty() ? Optional.empty() : Optional.of(parser.parseFrom(bytes.get()));
     } catch (InvalidProtocolBufferException damaged) {
@@ -50,9 +50,10 @@ public final class SavedFile {
   }
 
   private void writeFor(List<Consumer<Boolean>> served, Runnable finished) {
-    ByteString bytes = content.get();
-    loop.offloadRoutine(
-        () -> write(bytes),
+    disk.save(
+        loop,
+        name,
+        content.get(),
         problem -> {
           if (problem.isPresent() && !failing) {
             LOG.warn("Cannot write the file '{}': {}", name, problem.get().toString());
@@ -62,14 +63,5 @@ public final class SavedFile {
           served.forEach(saved -> saved.accept(problem.isEmpty()));
           finished.run();
         });
-  }
-
-  private Optional<IOException> write(ByteString bytes) {
-    try {
-      disk.write(name, bytes);
-      return Optional.empty();
-    } catch (IOException e) {
-      return Optional.of(e);
-    }
   }
 }

@@ -10,7 +10,6 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,12 +48,8 @@ public final class Tripwire {
   private final boolean mustStayTripped;
 
   /** Gives the folder new stamps if it has been put back, and then renews the tripwire. */
-  public Tripwire(Path folder) throws IOException {
-    this(
-        folder,
-        Path.of("/dev/shm"),
-        bootSeconds(),
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("tripwire").daemon().factory()));
+  public Tripwire(Path folder, Executor renewer) throws IOException {
+    this(folder, Path.of("/dev/shm"), bootSeconds(), renewer);
   }
 
   Tripwire(Path folder, Path memoryRoot, long bootSeconds, Executor renewer) throws IOException {

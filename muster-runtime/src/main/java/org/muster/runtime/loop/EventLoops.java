@@ -1,10 +1,7 @@
 package org.muster.runtime.loop;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -37,18 +34,11 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 4;
   private static final int MAX_OFFLOAD_THREADS = 16;
 
-  /** One for each file that a peer rewrites as a routine, so that a lone peer's never queue. */
-  private static final int ROUTINE_THREADS = 4;
-
-  private static final Duration SLOW_WRITE = Duration.ofMillis(50);
-  private static final Duration LONGEST_REST = Duration.ofSeconds(2);
-
   private record LoopThread(EventLoopGroup group, Coalescing coalescing) {}
 
   private final List<LoopThread> loopThreads = new ArrayList<>();
   private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
-  private final ThreadPoolExecutor forRoutine;
   private final ThreadPoolExecutor forComputing;
 
   private final AtomicReference<@Nullable Long> firstLostTaskNanos = new AtomicReference<>();
@@ -70,7 +60,6 @@ public final class EventLoops implements AutoCloseable {
     }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
-    forRoutine = newPool("routine", ROUTINE_THREADS);
     forComputing = newPool("compute", threads);
   }
 
@@ -121,26 +110,9 @@ public final class EventLoops implements AutoCloseable {
         thread.group().next(),
         thread.coalescing(),
         forDisks,
-        write -> forRoutine.execute(() -> writeAndRest(write)),
         forComputing,
         wallClock,
         () -> firstLostTaskNanos.compareAndSet(null, System.nanoTime()));
-  }
-
-  /**
-   * Routine writes take all of a disk that cannot keep up with them, and every other sync then
-   * waits behind all that are under way. So while they queue for a slow disk, the threads take
-   * turns.
-   */
-  private void writeAndRest(Runnable write) {
-    Stopwatch watch = Stopwatch.createStarted();
-    write.run();
-    Duration took = watch.elapsed();
-    if (took.compareTo(SLOW_WRITE) > 0
-        && !forRoutine.getQueue().isEmpty()
-        && !forRoutine.isShutdown()) {
-      sleepUninterruptibly(Comparators.min(took.multipliedBy(ROUTINE_THREADS - 1), LONGEST_REST));
-    }
   }
 
   /**
@@ -156,7 +128,6 @@ public final class EventLoops implements AutoCloseable {
   @Override
   public void close() {
     forDisks.shutdown();
-    forRoutine.shutdown();
     forComputing.shutdown();
     loopThreads.stream()
         .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
@@ -164,7 +135,6 @@ public final class EventLoops implements AutoCloseable {
         .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {
       forDisks.awaitTermination(2, SECONDS);
-      forRoutine.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -29,7 +29,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   private final Coalescing coalescing;
   private final Executor forDisks;
-  private final Executor forRoutine;
   private final Executor forComputing;
   private final Clock wallClock;
   private final Runnable taskLost;
@@ -42,7 +41,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
       EventLoop eventLoop,
       Coalescing coalescing,
       Executor forDisks,
-      Executor forRoutine,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
@@ -50,7 +48,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.eventLoop = eventLoop;
     this.coalescing = coalescing;
     this.forDisks = forDisks;
-    this.forRoutine = forRoutine;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
   }
@@ -113,11 +110,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
     runOn(forDisks, work, done);
-  }
-
-  @Override
-  public <T> void offloadRoutine(Supplier<T> work, Consumer<T> done) {
-    runOn(forRoutine, work, done);
   }
 
   @Override

@@ -1,11 +1,8 @@
 package org.muster.runtime.loop;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -76,36 +73,6 @@ class NettyLoopTest {
 
     assertThat(events.poll(60, SECONDS)).isEqualTo("computed");
     disk.complete("written");
-  }
-
-  @Test
-  void otherWorkForTheDiskDoesNotQueueBehindRoutineWrites() throws Exception {
-    CompletableFuture<String> disk = new CompletableFuture<>();
-    for (int write = 0; write < 100; write++) {
-      loop.offloadRoutine(disk::join, events::add);
-    }
-    loop.offload(() -> "stored", events::add);
-
-    assertThat(events.poll(60, SECONDS)).isEqualTo("stored");
-    disk.complete("written");
-  }
-
-  @Test
-  void routineWritesThatQueueForASlowDiskTakeTurns() throws Exception {
-    Stopwatch watch = Stopwatch.createStarted();
-    for (int write = 0; write < 16; write++) {
-      loop.offloadRoutine(
-          () -> {
-            sleepUninterruptibly(Duration.ofMillis(100));
-            return "written";
-          },
-          events::add);
-    }
-    for (int write = 0; write < 16; write++) {
-      assertThat(events.poll(60, SECONDS)).isEqualTo("written");
-    }
-
-    assertThat(watch.elapsed()).isGreaterThan(Duration.ofMillis(1_200));
   }
 
   @Test
