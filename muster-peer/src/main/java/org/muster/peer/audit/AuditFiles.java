@@ -16,8 +16,8 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Strings;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +45,9 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.Commit;
 import org.muster.core.files.DurableFiles;
+import org.muster.core.files.FileSystemSync;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +66,9 @@ public final class AuditFiles {
 
   /** While an hour is closed, at most about this many characters of it are held in memory. */
   private static final int BUFFERED_CHARACTERS = 4 << 20;
+
+  /** The files of an hour with more askers share one sync. */
+  private static final int MOST_SYNCED_ONE_BY_ONE = 4;
 
   /** SQL of more characters than this is long. */
   private static final int SHORT_SQL_CHARACTERS = 2_000;
@@ -186,9 +191,9 @@ public final class AuditFiles {
     entries.clear();
   }
 
-  /** Appends entries and syncs them. */
-  void append(List<AuditEntry> entries) throws IOException {
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+  /** Begins to append entries. Only one append may be under way. */
+  Commit append(List<AuditEntry> entries) throws IOException {
+    ByteString.Output lines = ByteString.newOutput();
     Map<String, Long> bytesByAsker = new HashMap<>();
     for (AuditEntry entry : entries) {
       long before = lines.size();
@@ -196,8 +201,11 @@ public final class AuditFiles {
       lines.write('\n');
       bytesByAsker.merge(entry.asked().site(), lines.size() - before, Long::sum);
     }
-    open().append(hourOf(entries.getLast().at()), lines.toByteArray(), bytesByAsker);
-    lastAppendedAt = entries.getLast().at();
+    String at = entries.getLast().at();
+    Commit commit =
+        open().append(hourOf(at), new OpenFiles.Lines(lines.toByteString(), bytesByAsker));
+    lastAppendedAt = at;
+    return commit;
   }
 
   /**
@@ -259,9 +267,10 @@ public final class AuditFiles {
       if (!Files.exists(closed) && Files.exists(file) && Files.size(file) > 0) {
         close(file, closed);
         count(closed, known);
+      } else {
+        // An earlier attempt may have ended before the folder's name was synced.
+        DurableFiles.sync(folder);
       }
-      // An earlier attempt may have ended before the folder's name was synced.
-      DurableFiles.sync(folder);
       DurableFiles.delete(file);
       open().forget(file);
     }
@@ -283,13 +292,16 @@ public final class AuditFiles {
   private void close(Path file, Path closed) throws IOException {
     Path unfinished = folder.resolve(UNFINISHED);
     Files.createDirectories(unfinished);
-    try {
+    try (FileSystemSync syncer = new FileSystemSync(unfinished, MOST_SYNCED_ONE_BY_ONE)) {
       MoreFiles.deleteDirectoryContents(unfinished, ALLOW_INSECURE);
       splitByAsker(file, unfinished);
-      for (Path part : list(unfinished)) {
-        DurableFiles.sync(part);
+      List<Path> written = new ArrayList<>(list(unfinished));
+      written.add(unfinished);
+      if (!syncer.trySyncTogether(written)) {
+        for (Path path : written) {
+          syncer.sync(path);
+        }
       }
-      DurableFiles.sync(unfinished);
     } catch (IOException failure) {
       // On a full disk, the parts would take the room that new entries need.
       MoreFiles.deleteDirectoryContents(unfinished, ALLOW_INSECURE);

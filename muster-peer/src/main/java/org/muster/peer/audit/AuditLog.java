@@ -4,9 +4,13 @@ import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.muster.core.files.Commit;
+import org.muster.core.files.Committer;
 import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +28,14 @@ public final class AuditLog implements AutoCloseable {
   private static final int MAX_UNWRITTEN_CHARACTERS = 2 << 20;
 
   private final Loop loop;
-  private final Executor threads;
+  private final Committer committer;
+  private final Executor tidier;
   private final AuditFiles files;
   private final long keptBytes;
-  private final Object writing = new Object();
+
+  /** Held from the start of an append until its outcome is known, and for ever after the close. */
+  private final Semaphore writing = new Semaphore(1);
+
   private final Object tidying = new Object();
 
   /** The loop adds to it, and the thread that writes takes from it. It is its own lock. */
@@ -44,12 +52,14 @@ public final class AuditLog implements AutoCloseable {
   private volatile Set<String> crowdedOut = Set.of();
 
   /**
-   * @param threads for waiting on the disk. It must run two tasks at once, so that no entry waits
-   *     while an hour is compressed
+   * @param tidier apart from the committer's thread, so that no entry waits while an hour is
+   *     compressed
    */
-  public AuditLog(Loop loop, Executor threads, AuditFiles files, long keptBytes) {
+  public AuditLog(
+      Loop loop, Committer committer, Executor tidier, AuditFiles files, long keptBytes) {
     this.loop = loop;
-    this.threads = threads;
+    this.committer = committer;
+    this.tidier = tidier;
     this.files = files;
     this.keptBytes = keptBytes;
     loop.execute(this::tidySoon);
@@ -105,10 +115,16 @@ public final class AuditLog implements AutoCloseable {
   /** Writes the waiting entries, and blocks until the files are no longer being changed. */
   @Override
   public void close() {
-    write();
     synchronized (tidying) {
-      synchronized (writing) {
+      if (!closed) {
         closed = true;
+        writing.acquireUninterruptibly();
+        Append last = new Append();
+        try {
+          last.writeWaiting().finishAlone();
+        } catch (IOException failure) {
+          LOG.warn("The last entries of the audit log are lost: {}", failure.toString());
+        }
       }
     }
   }
@@ -116,10 +132,12 @@ public final class AuditLog implements AutoCloseable {
   private void beginWrite() {
     List<Consumer<Boolean>> group = List.copyOf(waiting);
     waiting.clear();
-    threads.execute(
-        () -> {
-          boolean isOnDisk = write();
-          loop.execute(() -> written(group, isOnDisk));
+    Append append = new Append();
+    committer.commit(
+        append::begin,
+        failure -> {
+          append.end(failure);
+          loop.execute(() -> written(group, failure.isEmpty()));
         });
   }
 
@@ -136,31 +154,40 @@ public final class AuditLog implements AutoCloseable {
     tidySoon();
   }
 
-  private boolean write() {
-    synchronized (writing) {
-      if (closed) {
-        return false;
+  /** One append, of all the entries that are waiting when the committer comes to it. */
+  private final class Append {
+    private boolean hasBegun;
+    private List<AuditEntry> entries = List.of();
+
+    Commit begin() throws IOException {
+      hasBegun = !closed && writing.tryAcquire();
+      if (!hasBegun) {
+        throw new IOException("The audit log is closed");
       }
-      List<AuditEntry> entries;
+      return writeWaiting();
+    }
+
+    Commit writeWaiting() throws IOException {
       synchronized (unwritten) {
         entries = List.copyOf(unwritten);
       }
-      try {
-        if (!entries.isEmpty()) {
-          files.append(entries);
-        }
+      return entries.isEmpty() ? Commit.DONE : files.append(entries);
+    }
+
+    void end(Optional<IOException> failure) {
+      if (!hasBegun) {
+        return;
+      }
+      if (failure.isEmpty()) {
         synchronized (unwritten) {
           unwritten.subList(0, entries.size()).clear();
         }
-        failing = false;
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
-        // Whatever went wrong, those who wait must be told, and the write must be tried again.
-        if (!failing) {
-          LOG.warn("Declining questions until the audit log can be written: {}", e.toString());
-        }
-        failing = true;
+      } else if (!failing) {
+        LOG.warn(
+            "Declining questions until the audit log can be written: {}", failure.get().toString());
       }
-      return !failing;
+      failing = failure.isPresent();
+      writing.release();
     }
   }
 
@@ -169,7 +196,7 @@ public final class AuditLog implements AutoCloseable {
     if (!tidyIsDue) {
       tidyIsDue = true;
       hasGrown = false;
-      threads.execute(
+      tidier.execute(
           () -> {
             boolean isTidy = tidy();
             loop.execute(

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.Commit;
 import org.muster.core.files.DurableFiles;
 
 /**
@@ -43,6 +44,8 @@ final class OpenFiles {
 
   static final Opener REAL_DISK = file -> FileChannel.open(file, CREATE, WRITE);
 
+  record Lines(ByteString bytes, Map<String, Long> bytesByAsker) {}
+
   /** A file that is being written. */
   private static final class Target {
     final Map<String, Long> bytesByAsker = new HashMap<>();
@@ -62,6 +65,9 @@ final class OpenFiles {
   private final List<Path> finished = new ArrayList<>();
   private @Nullable Target current;
   private @Nullable Target reserve;
+
+  /** The file whose last lines may yet be taken back, and which must therefore not be closed. */
+  private @Nullable Path awaitingSync;
 
   /** Takes over the files that an earlier run left open. */
   OpenFiles(Path folder, List<Path> left, Opener opener) throws IOException {
@@ -83,21 +89,31 @@ final class OpenFiles {
     }
   }
 
-  /** Appends whole lines and syncs them. If it throws, the same lines may be appended again. */
-  synchronized void append(String hour, byte[] lines, Map<String, Long> bytesByAsker)
-      throws IOException {
-    Target target;
+  /**
+   * Begins to append whole lines. Only one append may be under way. If it fails, the same lines may
+   * be appended again.
+   */
+  synchronized Commit append(String hour, Lines lines) throws IOException {
+    Commit.Fallback useReserve = noRoom -> appendToReserve(hour, lines, noRoom);
     try {
-      target = currentFor(hour);
-      write(target, lines);
+      return write(currentFor(hour), lines, useReserve);
     } catch (IOException noRoom) {
-      target = reserveFor(hour);
-      if (target == null || target.end + lines.length > Files.size(target.path)) {
-        throw noRoom;
-      }
-      write(target, lines);
+      return useReserve.run(noRoom);
     }
-    addAll(bytesByAsker, target.bytesByAsker);
+  }
+
+  private synchronized Commit appendToReserve(String hour, Lines lines, IOException noRoom)
+      throws IOException {
+    Target target = reserveFor(hour);
+    if (target == null || target.end + lines.bytes().size() > Files.size(target.path)) {
+      throw noRoom;
+    }
+    return write(
+        target,
+        lines,
+        failure -> {
+          throw failure;
+        });
   }
 
   /** Writes a new reserve, unless there is an unused one. The one in use is then finished. */
@@ -128,7 +144,7 @@ final class OpenFiles {
 
   /** The files to which nothing more will be written. */
   synchronized List<Path> finished() {
-    return List.copyOf(finished);
+    return finished.stream().filter(file -> !file.equals(awaitingSync)).toList();
   }
 
   synchronized void forget(Path closed) {
@@ -179,24 +195,43 @@ final class OpenFiles {
     }
   }
 
-  private void write(Target target, byte[] lines) throws IOException {
+  private Commit write(Target target, Lines lines, Commit.Fallback ifSyncFails) throws IOException {
     try (FileChannel channel = opener.open(target.path)) {
       long length = channel.size();
       long start = Math.min(target.end, length);
       try {
-        ByteBuffer rest = ByteBuffer.wrap(lines);
+        ByteBuffer rest = lines.bytes().asReadOnlyByteBuffer().slice();
         while (rest.hasRemaining()) {
           channel.write(rest, start + rest.position());
-        }
-        channel.force(false);
-        if (start == 0) {
-          DurableFiles.sync(folder);
         }
       } catch (IOException failure) {
         channel.truncate(length);
         throw failure;
       }
-      target.end = start + lines.length;
+      awaitingSync = target.path;
+      return new Commit(
+          start == 0 ? List.of(target.path, folder) : List.of(target.path),
+          () -> keep(target, start, lines),
+          failure -> {
+            takeBack(target, length, failure);
+            return ifSyncFails.run(failure);
+          });
+    }
+  }
+
+  private synchronized Commit keep(Target target, long start, Lines lines) {
+    awaitingSync = null;
+    target.end = start + lines.bytes().size();
+    addAll(lines.bytesByAsker(), target.bytesByAsker);
+    return Commit.DONE;
+  }
+
+  private synchronized void takeBack(Target target, long length, IOException failure) {
+    awaitingSync = null;
+    try (FileChannel channel = opener.open(target.path)) {
+      channel.truncate(length);
+    } catch (IOException alsoFailed) {
+      failure.addSuppressed(alsoFailed);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.Committer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Decline.Rule;
 import org.muster.core.query.Query;
@@ -84,10 +85,16 @@ public final class PolicyLedger implements AutoCloseable {
   /**
    * Blocks. Call it before the peer starts.
    *
-   * @param diskThreads on which the audit log waits for the disk
+   * @param tidier compresses and trims the audit log
    */
   public PolicyLedger(
-      Loop loop, Executor diskThreads, Disk disk, AuditFiles files, long keptBytes, Policy policy)
+      Loop loop,
+      Committer committer,
+      Executor tidier,
+      Disk disk,
+      AuditFiles files,
+      long keptBytes,
+      Policy policy)
       throws IOException {
     this.loop = loop;
     this.disk = disk;
@@ -98,7 +105,7 @@ public final class PolicyLedger implements AutoCloseable {
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
     files.read(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
-    log = new AuditLog(loop, diskThreads, files, keptBytes);
+    log = new AuditLog(loop, committer, tidier, files, keptBytes);
     loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
   }
 

@@ -100,7 +100,7 @@ final class Peer implements Closeable {
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, resources.workers, store, profile);
       audit = AuditFiles.under(configuration.stateDir());
-      ledger = SiteRules.openLedger(configuration, loop, resources.auditThreads, audit);
+      ledger = SiteRules.openLedger(configuration, loop, resources.volumes, audit);
       closer.register(ledger::close);
       logs = closer.register(new PeerLogs(configuration, store, resources));
       warmUp = closer.register(new WarmUp(resources, loop, store, profile));

@@ -97,10 +97,6 @@ final class SharedResources implements Closeable {
   /** Waits for the stores' disks. */
   final Executor ingestThreads;
 
-  /** Waits for the audit logs' disks. Each site uses at most two of these threads at a time. */
-  final Executor auditThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("audit-", 0).daemon().factory());
-
   /** For what is done now and then, and may wait its turn. */
   final ScheduledExecutorService housekeeping =
       Executors.newSingleThreadScheduledExecutor(

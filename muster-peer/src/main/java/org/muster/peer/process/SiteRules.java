@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,8 @@ import org.muster.peer.policy.Policy.Allowance;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.runtime.files.FileDisk;
+import org.muster.runtime.files.Volumes;
+import org.muster.runtime.files.Volumes.Volume;
 import org.muster.store.StoreLimits;
 
 /** Turns a site's {@code [policy]} settings into the parts that enforce them. */
@@ -85,10 +86,16 @@ final class SiteRules {
   }
 
   static PolicyLedger openLedger(
-      SiteConfiguration site, Loop loop, Executor diskThreads, AuditFiles files)
-      throws IOException {
+      SiteConfiguration site, Loop loop, Volumes volumes, AuditFiles files) throws IOException {
+    Volume volume = volumes.of(files.folder());
     return new PolicyLedger(
-        loop, diskThreads, new FileDisk(files.folder()), files, site.auditBytes(), policy(site));
+        loop,
+        volume.committer(),
+        volume.chores(),
+        new FileDisk(files.folder()),
+        files,
+        site.auditBytes(),
+        policy(site));
   }
 
   /** The default policy, with an hourly share of the audit log that suits the log's size. */

@@ -4,6 +4,7 @@ import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.files.Commit;
+import org.muster.core.files.FileSystemSync;
 import org.muster.testkit.Syncs;
 
 class AuditFilesTest {
@@ -179,6 +182,54 @@ class AuditFilesTest {
             files.folder());
   }
 
+  /** The recorder does not see syncfs, which makes a fourth. */
+  @Test
+  void anHourOfManyAskersIsClosedWithAFewSyncs() throws IOException {
+    assumeTrue(canSyncTogether(), "This file system has no syncfs that can be trusted");
+    for (int asker = 0; asker < 50; asker++) {
+      appendOnly("site-" + asker, "question " + asker);
+    }
+    files.tidy(KEPT_BYTES);
+    start();
+
+    assertThat(Syncs.under(state, () -> files.tidy(KEPT_BYTES))).hasSize(3);
+    assertThat(texts()).hasSize(50);
+  }
+
+  private boolean canSyncTogether() throws IOException {
+    try (FileSystemSync syncer = new FileSystemSync(state, 0)) {
+      return syncer.trySyncTogether(List.of(state));
+    }
+  }
+
+  @Test
+  void linesWhoseSyncFailsMoveToTheReserve() throws IOException {
+    append("isp", "before");
+    Path open = openFile();
+    long length = Files.size(open);
+    now = now.plusSeconds(1);
+
+    beginAppend("isp", "moved").ifSyncFails().run(new IOException("No space")).finishAlone();
+
+    assertThat(open).hasSize(length);
+    assertThat(texts()).containsExactly("before", "moved");
+  }
+
+  @Test
+  void aFileIsNotClosedWhileItsLastLinesAwaitTheirSync() throws IOException {
+    append("isp", "before");
+    isDiskFull = true;
+    now = now.plusSeconds(1);
+    Commit intoReserve = beginAppend("isp", "once");
+    isDiskFull = false;
+
+    files.tidy(KEPT_BYTES);
+    intoReserve.finishAlone();
+    files.tidy(KEPT_BYTES);
+
+    assertThat(texts()).containsExactly("before", "once");
+  }
+
   @Test
   void aCrashBeforeTheOpenFileIsDeletedDoublesNothing() throws IOException {
     append("isp", "once");
@@ -242,11 +293,15 @@ class AuditFilesTest {
   }
 
   private void appendOnly(String asker, String sql) throws IOException {
+    beginAppend(asker, sql).finishAlone();
+  }
+
+  private Commit beginAppend(String asker, String sql) throws IOException {
     var asked = new AuditEntry.Asked(asker, "alice", "00", 0, 0, sql);
     var entry =
         new AuditEntry(
             now.toString(), asked, AuditEntry.Outcome.RELEASED, null, null, null, null, null);
-    files.append(List.of(entry));
+    return files.append(List.of(entry));
   }
 
   /** A text that compresses badly. */

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.files.Commit;
+import org.muster.core.files.Committer;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -77,7 +80,13 @@ class AuditedPolicyTest {
     }
     ledger =
         new PolicyLedger(
-            host.loop(), diskTasks(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
+            host.loop(),
+            committer(),
+            diskTasks(),
+            host.disk(),
+            AuditFiles.under(state),
+            AUDIT_BYTES,
+            policy);
   }
 
   @Test
@@ -577,6 +586,20 @@ class AuditedPolicyTest {
   private Executor diskTasks() {
     Loop loop = host.loop();
     return task -> loop.schedule(1, task);
+  }
+
+  private Committer committer() {
+    Executor tasks = diskTasks();
+    return (first, done) -> tasks.execute(() -> done.accept(failureOf(first)));
+  }
+
+  private static Optional<IOException> failureOf(Commit.Step first) {
+    try {
+      first.run().finishAlone();
+      return Optional.empty();
+    } catch (IOException failure) {
+      return Optional.of(failure);
+    }
   }
 
   private boolean sendCopy(Query query, String recipient) {
