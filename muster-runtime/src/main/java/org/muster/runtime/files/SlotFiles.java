@@ -96,8 +96,9 @@ final class SlotFiles {
     if (last != null
         && last.inode().equals(inode)
         && inode.filter(found -> found.links() == 1 && next.fitsIn(found.bytes())).isPresent()) {
-      long place = next.placeIn(inode.orElseThrow().bytes());
-      write(file, next.asSlot(), place, WRITE);
+      long fileBytes = inode.orElseThrow().bytes();
+      long place = next.placeIn(fileBytes);
+      write(file, next.asSlotIn(fileBytes), place, WRITE);
       return new Commit(
           List.of(file),
           () -> saved(file, next, inode, onceSaved),

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * <pre>magic (4 bytes), CRC32C of the rest (4), number (8), length (4), content</pre>
  *
  * <p>Even numbers go into the first slot, and odd ones into the second. So a write that is torn
- * leaves the version before it whole. The slots share no page.
+ * leaves the version before it whole. The slots share no page. The checksum also covers the slot's
+ * size, so that a file which was cut in half is not taken for a smaller, older one.
  */
 final class Slots {
   /** Its first byte is 0, with which no protocol buffer begins. */
@@ -33,10 +34,10 @@ final class Slots {
       return number % 2 * (fileBytes / 2);
     }
 
-    ByteBuffer asSlot() {
+    ByteBuffer asSlotIn(long fileBytes) {
       ByteBuffer slot = ByteBuffer.allocate(HEADER_BYTES + content.size());
       content.copyTo(slot.putInt(MAGIC).putInt(0).putLong(number).putInt(content.size()));
-      return slot.putInt(Integer.BYTES, checksum(slot, content.size())).flip();
+      return slot.putInt(Integer.BYTES, checksum(slot, content.size(), fileBytes / 2)).flip();
     }
 
     /** A whole file with this version alone. It has room for the content to grow. */
@@ -44,7 +45,7 @@ final class Slots {
       int slotBytes =
           Math.max(PAGE_BYTES, IntMath.ceilingPowerOfTwo(HEADER_BYTES + content.size()));
       ByteBuffer file = ByteBuffer.allocate(2 * slotBytes);
-      return file.position((int) placeIn(file.capacity())).put(asSlot()).clear();
+      return file.position((int) placeIn(file.capacity())).put(asSlotIn(file.capacity())).clear();
     }
   }
 
@@ -80,15 +81,18 @@ final class Slots {
         magic == MAGIC
             && length >= 0
             && length <= slot.remaining()
-            && checksum == checksum(slot, length);
+            && checksum == checksum(slot, length, bytes.size());
     return isWhole
         ? Optional.of(new Version(number, bytes.substring(HEADER_BYTES, HEADER_BYTES + length)))
         : Optional.empty();
   }
 
-  private static int checksum(ByteBuffer slot, int length) {
+  private static int checksum(ByteBuffer slot, int length, long slotBytes) {
     return Hashing.crc32c()
-        .hashBytes(slot.slice(CHECKED_FROM, HEADER_BYTES - CHECKED_FROM + length))
+        .newHasher()
+        .putLong(slotBytes)
+        .putBytes(slot.slice(CHECKED_FROM, HEADER_BYTES - CHECKED_FROM + length))
+        .hash()
         .asInt();
   }
 }

@@ -1,8 +1,11 @@
 package org.muster.runtime.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -199,6 +202,21 @@ class SlotFilesTest {
     save(open(), "2");
 
     assertThat(new FileDisk(top.resolve("copy")).load(NAME)).contains(ByteString.copyFromUtf8("1"));
+  }
+
+  @Test
+  void aFileThatIsCutInHalfIsDamagedAndNotOlder() throws Exception {
+    FileDisk disk = open();
+    for (String content : List.of("large".repeat(1_000), "1", "2", "3")) {
+      save(disk, content);
+    }
+    shell("truncate -s 8192 state/" + NAME);
+
+    ByteString found = open().load(NAME).orElseThrow();
+
+    assertThatThrownBy(() -> Empty.parseFrom(found))
+        .isInstanceOf(InvalidProtocolBufferException.class);
+    assertThat(found.size()).isEqualTo(8_192);
   }
 
   @Test
