@@ -6,7 +6,7 @@ A batch cost the pact 24 syncs, and a question 2.3 at every site. Sixteen of the
 Each full hour cost one more for every asker. With 50 sites to a process and one disk for all, [the disk fell behind](starved-together.md), and lateness made more work.
 
 The aim was one sync under way in a process, larger groups on a slower disk, and no thread held by those who wait. No sync may be waived, and nothing may hide that a site's folder was wiped or set back.
-The plan was a redo log for each process. **It was not built**, because the same groups can be had without one.
+The plan was a redo log for each process. **It was not built**, because the same groups can be had without one. The benchmark keeps its write path.
 
 ## The options
 
@@ -116,3 +116,49 @@ Last, a checkpoint must sync some 200 files for 50 sites, so it needs `syncfs` o
 - Each of these files takes at least 8 kB. If the newer half rots, the file reads as one version older, which cannot be told from a torn write.
 - A site's audit entry can wait behind its notebook's sync, where it had its own thread.
 - A start takes one more sync for each such file.
+
+## On real pacts
+
+A preloaded library counted `fsync`, `fdatasync` and `syncfs`, on the real disk and four cores. The product calls `syncfs` through libc's own handle, so such a library must wrap `dlsym` to see it.
+**Each figure is one run, before and then after.** The counts include idle upkeep. A batch came every 5 s at each site, and an empty question once a second. Other tests ran beside the pact of ten.
+
+| | 100 sites, 50 to a process | 10 sites, one to a process |
+| --- | --- | --- |
+| syncs for a batch | 22.0, then **10.7** | 22.2, then **12.2** |
+| of those, the store's | 2.1, 2.1 | 2.2, 2.2 |
+| syncs for a question at each site, in all | 3.41, then **1.18** | 7.16, then 6.79 |
+| of those, the audit's, every `syncfs`, and those outside the main folders | 2.19, then **0.42** | 3.02, then 3.02 |
+
+Then the disk was made slow for 20 s, with those batches and two analysts. All syncs took turns in one queue.
+
+| | 100 sites, 83 syncs/s | 10 sites, 40 syncs/s |
+| --- | --- | --- |
+| answers within the 20 s | 4, then 10 | 4, then 6 |
+| their median wait, s | 9.5, then 3.5 | 9.2, then 5.9 |
+| batches acknowledged | 196, then 366 | 32, then 38 |
+| their p50 / p99, s | 8.2 / 12.0, then 1.1 / 2.1 | 2.9 / 3.5, then 1.7 / 2.5 |
+
+The saves' gain shows in the batches' row, and the audit's in its own. Their shares of the waits were not measured apart.
+Of the 83 syncs a second, the stores now take 44 and the answers 24. So those are the next limit.
+
+## What is built, tested and left
+
+**Built.** The group commit, with notebooks, editions, incarnations, marked and sole notes, quotas and the audit log on it. `offloadRoutine`, its resting threads, and the pools for the audit and the tripwires are gone.
+
+**Tested.**
+
+- `SlotFilesTest` has 20 seeds over `PowerLossModel`: a loss of power before and after every sync, with torn, garbled and reordered sectors, kills, and failed syncs. It also wipes folders, and puts them back in four ways.
+- Ten bugs were planted in the slots, the committer and the marks' memory. Nine were caught at once. The tenth, a hard link from before the start, got a test.
+- The model does not cover the audit log. `AuditFilesTest` has its order of syncs, a failed sync, the reserve, and a tidying amid an append.
+- By hand, 50 sites saved through `syncfs` on an ext4 image, which was copied without a sync after a kill. No confirmed save was missing in six runs, three with a journal and three without. With the call removed, 47 and 49 sites lost some. This shows that the writes reached the device, and not that its cache was flushed.
+- By hand, three sites of 0.3.0 were killed and started with this build, twice. They were counted with all their rows.
+
+**Left.**
+
+- No run had more than 100 real sites, and none was repeated. So it is not shown that the collapse at 3,000 has ended. XFS and Btrfs were not tried, nor a disk that really fails or fills.
+- The simulator still prices each save as a replacement, and knows no groups. It can count a budget of syncs once `SimulatedDisk` implements `Disk.save`.
+- A quick disk still makes 10.7 syncs for a batch. Eight witnesses write each note, and fewer syncs need fewer notes or a timer.
+- The store's two syncs for a batch, the answers' copies and the roster are not in the groups. `Commit` can carry the last two.
+- The tripwire's new inode after each write is the largest cost of a save in CPU.
+- `NotebookWriter` still rests after a slow write, and the edition is still a file with a timer.
+- All processes still close their audit hours at the same time.

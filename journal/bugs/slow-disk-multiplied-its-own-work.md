@@ -31,7 +31,7 @@ In the model, 48 sites took 288 batches in a minute. These are the writes to the
 
 **What failed.** In c676e6993, witnesses gave receipts from memory, and a quorum of those kept the note from the 24. If the witnesses' disks hung, nobody wrote it.
 
-**Tests.** `RecoveryTest.theWritesAndNotesForABatchAreFewHoweverSlowTheDisks`, `aNoteThatIsRepeatedWhileItIsBeingWrittenIsWrittenOnce` and `othersHaveABatchOnDiskBeforeItIsAcknowledgedIfTheWitnessesDisksHang`. `notesToDisksThatAreKnownToBeSlowAreSeldomRenewed` passes, but `slowDisksDrawNoMoreFramesThanQuickOnes` is expected to fail. `NettyLoopTest.otherWorkForTheDiskDoesNotQueueBehindRoutineWrites`.
+**Tests.** `RecoveryTest.theWritesAndNotesForABatchAreFewHoweverSlowTheDisks`, `aNoteThatIsRepeatedWhileItIsBeingWrittenIsWrittenOnce` and `othersHaveABatchOnDiskBeforeItIsAcknowledgedIfTheWitnessesDisksHang`. `notesToDisksThatAreKnownToBeSlowAreSeldomRenewed` passes, but `slowDisksDrawNoMoreFramesThanQuickOnes` is expected to fail. The threads for routine writes have since given way to [a group commit](../commit-log.md), which `GroupCommitterTest` covers.
 
 **Cost.** If a site's witnesses fail while the other 24 are slow too, those hold its note in memory alone for up to five seconds longer. A process has up to 16 more threads.
 A batch still costs quick disks ten writes of two syncs each, and disks that turn slow draw a burst of messages. A lost note of a site whose notes are late is sent again only after ten seconds.
