@@ -9,6 +9,6 @@ A note's calls ended after 3 s, and it was sent again to 32 members. Notes were 
 
 **Fix.** [The journal](../starved-together.md) lists the changes, and what each step gave.
 
-**Test.** `StarvationTest.amongManyStarvedPeersEachSaysSoSeldomAndNoneIsSpared`, `TimeoutEstimatorTest`, `RecoveryTest.whileAllDisksAreSlowOnlyTheWitnessesAreToldAndTheirRepliesCount` and `NettyLoopTest.routineWritesThatQueueForASlowDiskTakeTurns`. Keeping the witnesses, the slower renewals and ignoring word of healing have no test.
+**Test.** `StarvationTest.amongManyStarvedPeersEachSaysSoSeldomAndNoneIsSpared`, `TimeoutEstimatorTest`, `RecoveryTest.whileAllDisksAreSlowOnlyTheWitnessesAreToldAndTheirRepliesCount` and `GroupCommitterTest.aSlowerDiskMakesLargerGroupsAndFewerSyncs`. Keeping the witnesses, the slower renewals and ignoring word of healing have no test.
 
 **Cost.** Among 32 or more starved peers, a stalled site is suspected 3 s later, and a healed cut is found only by the regular retries. For 20 s after a slow note, the other 24 members get a note later, unless the witnesses are suspected.
