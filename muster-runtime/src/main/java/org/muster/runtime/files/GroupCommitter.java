@@ -59,18 +59,26 @@ final class GroupCommitter implements Committer {
 
   /** Returns the changes that have written more. */
   private List<Written> syncAndGoOn(List<Written> group) {
-    Set<Path> paths = new LinkedHashSet<>();
-    group.forEach(written -> paths.addAll(written.commit().unsynced()));
     // A failed sync would succeed if it were repeated, so all who share a path share its outcome.
     Map<Path, Optional<IOException>> outcomes = new HashMap<>();
-    if (syncer.trySyncTogether(paths)) {
-      paths.forEach(path -> outcomes.put(path, Optional.empty()));
-    }
+    syncTogether(group).forEach(path -> outcomes.put(path, Optional.empty()));
     List<Written> next = new ArrayList<>();
     for (Written written : group) {
       run(() -> goOn(written.commit(), outcomes), written.done(), next);
     }
     return next;
+  }
+
+  /** Returns the paths that need no sync of their own any more. */
+  private Set<Path> syncTogether(List<Written> group) {
+    try {
+      Set<Path> paths = new LinkedHashSet<>();
+      group.forEach(written -> paths.addAll(written.commit().unsynced()));
+      return syncer.trySyncTogether(paths) ? paths : Set.of();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // If this escaped, nobody in the group would hear its outcome, or ever save again.
+      return Set.of();
+    }
   }
 
   private Commit goOn(Commit commit, Map<Path, Optional<IOException>> outcomes) throws IOException {
@@ -89,6 +97,9 @@ final class GroupCommitter implements Committer {
       return Optional.empty();
     } catch (IOException failure) {
       return Optional.of(failure);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // The change's fallback must still take back what it has written.
+      return Optional.of(new IOException(failure));
     }
   }
 

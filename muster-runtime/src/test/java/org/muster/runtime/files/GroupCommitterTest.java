@@ -90,6 +90,26 @@ class GroupCommitterTest {
   }
 
   @Test
+  void aSyncThatRunsOutOfMemoryFailsThroughTheFallbacksAndStrandsNobody() {
+    List<String> takenBack = new ArrayList<>();
+    disk.duringSync =
+        () -> {
+          throw new OutOfMemoryError("expected by the test");
+        };
+    for (String file : List.of("a", "b")) {
+      Commit.Fallback takeBack =
+          failure -> {
+            takenBack.add(file);
+            throw failure;
+          };
+      commit(file, () -> new Commit(List.of(Path.of(file)), () -> Commit.DONE, takeBack));
+    }
+    runTasks();
+
+    assertThat(failed).containsExactly("a", "b").isEqualTo(takenBack);
+  }
+
+  @Test
   void laterStepsShareTheirSyncsToo() {
     for (String site : List.of("a", "b")) {
       commit(site, () -> new Commit(List.of(Path.of(site, "draft")), () -> syncOf(site)));
