@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ import org.muster.protocol.query.trust.Disputes;
 import org.muster.protocol.query.trust.QuerySignatures;
 import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.Assignment;
+import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.Procedures;
 import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.SignedQuery;
@@ -228,6 +230,31 @@ class RoleScriptsTest {
     world.runFor(DEADLINE_MILLIS);
     assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
     assertThat(disputes).flatMap(Disputes::culprits).allMatch(liar::equals);
+  }
+
+  /** Such steps are previewed, so the checker has its result before the holder has signed. */
+  @ParameterizedTest
+  @MethodSource("lies")
+  void noAnswerHasSuchRowsWhenStepsAreLarge(String liar, Work work, Lie lie) {
+    peers.values().forEach(peer -> peer.engine().padSteps(300));
+    noAnswerHasRowsThatAMemberAddedDroppedOrChanged(liar, work, lie);
+  }
+
+  /** There are two seals, two partitions and one last stage. */
+  @ParameterizedTest
+  @CsvSource({"MERGE, 2", "REDUCE, 2", "FINISH, 1"})
+  void aCheckerStartsALargeStepWithItsHolderAndComputesItOnce(Work work, int steps) {
+    List<NameEngine> engines = peers.values().stream().map(Peer::engine).toList();
+    engines.forEach(engine -> engine.padSteps(150));
+    engines.forEach(engine -> engine.hold(work));
+    IntSupplier started = () -> engines.stream().mapToInt(engine -> engine.started(work)).sum();
+    ask(KEY, "c", "h", 1);
+    world.runFor(500);
+    assertThat(started.getAsInt()).isEqualTo(2 * steps);
+    engines.forEach(NameEngine::release);
+    world.runFor(1_000);
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+    assertThat(started.getAsInt()).isEqualTo(2 * steps);
   }
 
   /** Two other sites crash, or are paused, at moments that the seed draws. */
@@ -549,11 +576,17 @@ class RoleScriptsTest {
         (_, method, arguments) ->
             method.getName().equals("send")
                     && routesThatLoseBlocks.contains(List.of(host.site(), (String) arguments[0]))
-                    && ((Frame) arguments[1]).getRequest().getProcedure().equals("chunk")
+                    && hasRows(((Frame) arguments[1]).getRequest())
                 ? Cancellable.NOTHING
                 : method.invoke(
                     host.transport(),
                     method.getName().equals("send") ? edited(arguments) : arguments));
+  }
+
+  private static boolean hasRows(Frame.Request request) throws IOException {
+    return request.getProcedure().equals("chunk")
+        || (request.getProcedure().equals("exhibit")
+            && Exhibit.parseFrom(request.getBody()).hasEnclosed());
   }
 
   private Object[] edited(Object[] ofSend) throws IOException {

@@ -25,6 +25,7 @@ import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.query.engine.OpenPolicy;
 import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.protocol.query.wire.ContributeReply;
+import org.muster.protocol.query.wire.Exhibit;
 import org.muster.testkit.world.World;
 
 /** Six sites, and an even sample of all scopes, askers and cut links. */
@@ -103,6 +104,8 @@ class LoggedReadersTest {
     }
     return procedure.equals("chunk")
         || procedure.equals("deltas")
+        || (procedure.equals("exhibit")
+            && Exhibit.parseFrom(frame.getRequest().getBody()).hasEnclosed())
         || (callsForRows.contains(frame.getReply().getCall())
             && ContributeReply.parseFrom(frame.getReply().getBody())
                 .getContribution()

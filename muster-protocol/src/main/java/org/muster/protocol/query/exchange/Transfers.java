@@ -242,13 +242,16 @@ public final class Transfers {
     return bytes < limits.chunkBytes() / 64 || bytes <= account.spareRoom();
   }
 
+  /** Whether one more chunk of that sender's may be stored now. */
+  public boolean hasRoomFor(String sender) {
+    return !spills.isBehind()
+        && FairShare.hasRoom(MOST_UNITS, held(), () -> unitsBySender.count(sender));
+  }
+
   private void received(Chunk chunk, Responder<Empty> responder) {
     String sender = responder.caller();
     BlockStore store = stores.get(new Name(chunk.getCreator(), chunk.getStore()));
-    if (store == null
-        || !store.accepts(sender)
-        || spills.isBehind()
-        || !FairShare.hasRoom(MOST_UNITS, held(), () -> unitsBySender.count(sender))) {
+    if (store == null || !store.accepts(sender) || !hasRoomFor(sender)) {
       // A chunk can overtake the request that opens its store.
       responder.putOff();
     } else {

@@ -14,6 +14,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.ReplyListener;
 import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.exchange.Limits;
+import org.muster.protocol.query.wire.Chunk;
 import org.muster.protocol.query.wire.Destination;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.ExhibitReply;
@@ -21,8 +22,9 @@ import org.muster.protocol.query.wire.Procedures;
 
 /**
  * What one holder has sent to one of its checkers. Inputs go in <em>parcels</em>, which are blocks
- * that join many of them, so that a cell's small contributions take one frame and not one each. No
- * input is sent twice, even if several steps read it.
+ * that join many of them, so that a cell's small contributions take one frame and not one each. A
+ * parcel that fits is enclosed in its step's exhibit. No input is sent twice, even if several steps
+ * read it.
  */
 final class CheckerFeed implements Cancellable {
   /** Parcels that are sent ahead can be under way together, so each has half a window. */
@@ -58,36 +60,32 @@ final class CheckerFeed implements Cancellable {
     long bytes = unsent.stream().mapToLong(name -> rowsOf(name).getSerializedSize()).sum();
     if (bytes >= limits.chunkBytes() && bytesAhead + bytes <= limits.groupBytes()) {
       bytesAhead += bytes;
-      send(unsent, FELLOWS);
+      scope.add(push(parcelOf(unsent), FELLOWS));
     }
   }
 
+  /** Shows a step that is not signed yet. */
+  void preview(Exhibit step, List<BlockStore.Name> inputs) {
+    call(withInputs(step, inputs).setPreview(true), _ -> {});
+  }
+
   /**
-   * Shows a step, and pushes its outputs too if the checker asks for them, until that is cancelled.
+   * Shows a step, and pushes its outputs too if the checker asks for them. Cancelling the result
+   * lets go of the outputs. The exhibit still goes, since later steps may read what it encloses.
    */
   Cancellable show(Exhibit step, List<BlockStore.Name> inputs, List<Bundle> outputs) {
-    send(unsent(inputs), 1);
-    Exhibit.Builder exhibit = step.toBuilder().setRoot(root).setStore(checker.getStore());
-    for (int place = 0; place < inputs.size(); place++) {
-      exhibit.getInputsBuilder(place).mergeFrom(requireNonNull(sent.get(inputs.get(place))));
-    }
+    Exhibit.Builder exhibit = withInputs(step, inputs);
     long ofOutputs = parcels++;
-    exhibit.addAllOutputs(partsOf(ofOutputs, outputs));
+    List<Bundle> kept = new ArrayList<>(outputs);
     Scope showing = new Scope();
-    ReplyListener<ExhibitReply> listener =
+    showing.add(kept::clear);
+    call(
+        exhibit.addAllOutputs(partsOf(ofOutputs, outputs)),
         reply -> {
-          if (reply.getWantsOutputs()) {
-            showing.add(push(ofOutputs, outputs, 1));
+          if (reply.getWantsOutputs() && !showing.isCancelled()) {
+            showing.add(push(joined(ofOutputs, kept), 1));
           }
-        };
-    showing.add(
-        job.dht()
-            .call(
-                checker.getSite(),
-                Procedures.EXHIBIT,
-                exhibit.build(),
-                Precedence.of(job.query()),
-                listener));
+        });
     scope.add(showing);
     return showing;
   }
@@ -105,13 +103,42 @@ final class CheckerFeed implements Cancellable {
     return store.get(name.sender(), name.block());
   }
 
-  private void send(List<BlockStore.Name> inputs, int fellows) {
-    if (!inputs.isEmpty()) {
-      long parcel = parcels++;
-      List<Bundle> rows = inputs.stream().map(this::rowsOf).toList();
-      Streams.forEachPair(inputs.stream(), partsOf(parcel, rows).stream(), sent::put);
-      scope.add(push(parcel, rows, fellows));
+  /** Says where each input is, and sends those that the checker lacks. */
+  private Exhibit.Builder withInputs(Exhibit step, List<BlockStore.Name> inputs) {
+    Exhibit.Builder exhibit = step.toBuilder().setRoot(root).setStore(checker.getStore());
+    List<BlockStore.Name> unsent = unsent(inputs);
+    if (!unsent.isEmpty()) {
+      Chunk parcel = parcelOf(unsent);
+      if (job.context().transfers().fitsInAMessage(parcel.getRows())) {
+        exhibit.setEnclosed(parcel);
+      } else {
+        scope.add(push(parcel, 1));
+      }
     }
+    for (int place = 0; place < inputs.size(); place++) {
+      exhibit.getInputsBuilder(place).mergeFrom(requireNonNull(sent.get(inputs.get(place))));
+    }
+    return exhibit;
+  }
+
+  private void call(Exhibit.Builder exhibit, ReplyListener<ExhibitReply> listener) {
+    long order = Precedence.of(job.query());
+    scope.add(
+        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
+  }
+
+  /** A new parcel of these inputs, which count as sent from now on. */
+  private Chunk parcelOf(List<BlockStore.Name> inputs) {
+    long parcel = parcels++;
+    List<Bundle> rows = inputs.stream().map(this::rowsOf).toList();
+    Streams.forEachPair(inputs.stream(), partsOf(parcel, rows).stream(), sent::put);
+    return joined(parcel, rows);
+  }
+
+  private static Chunk joined(long parcel, List<Bundle> contents) {
+    Bundle.Builder joined = Bundle.newBuilder();
+    contents.forEach(rows -> joined.addAllBatches(rows.getBatchesList()));
+    return Chunk.newBuilder().setBlock(parcel).setRows(joined).build();
   }
 
   private static List<Exhibit.Part> partsOf(long parcel, List<Bundle> contents) {
@@ -129,17 +156,15 @@ final class CheckerFeed implements Cancellable {
     return parts;
   }
 
-  private Cancellable push(long parcel, List<Bundle> contents, int fellows) {
-    Bundle.Builder joined = Bundle.newBuilder();
-    contents.forEach(rows -> joined.addAllBatches(rows.getBatchesList()));
+  private Cancellable push(Chunk parcel, int fellows) {
     return job.context()
         .transfers()
         .push(
             Precedence.of(job.query()),
             root,
             checker,
-            parcel,
-            joined.build(),
+            parcel.getBlock(),
+            parcel.getRows(),
             fellows,
             () -> {},
             job::resign);
