@@ -1,9 +1,9 @@
-# A site that is starting is asked for queries that no longer need it
+# A site that was starting was asked for queries that no longer needed it
 
-**Open.** It costs the site work, and changes no answer. `RestartsTest` shows it.
+**Fixed.** It cost the site work and the pact time, and changed no answer. `RestartsTest` has the case.
 
-An aggregator asks a starting site again and again for as long as it holds its role, because the root may yet need that site. Nothing tells it that the root has begun a round with the sites that it has. So a site that becomes ready in a surge computes for every open query, also for those that can no longer use its rows.
+An aggregator asked a starting site again and again for as long as it held its role, because the root might yet need that site. Nothing told it that the root had begun a round with the sites that it had. So a site that became ready in a surge computed for every open query, on cold code, and those queries waited for it.
 
-The rule that stopped the asking was lost when the dataflow was rebuilt in b41328118. Its test went on passing, because it looks only at the time after the first report of a reducer, and that report used to end the query. Checks made that time longer, and the test now counts three requests in it.
+The rule that stopped the asking was lost when the dataflow was rebuilt in b41328118. Its test went on passing, because it looked only at the time after the first report of a reducer, and that report used to end the query. Checks made that time longer.
 
-An aggregator cannot go by its assignment, which comes before the round and may be followed by another round with more sites. The root must say whether it still wants sites, and that is a change of the wire.
+**The fix** turns the rule round. An aggregator asks each site once. It asks those that were not ready again only while the root says that the sealed sites do not meet the terms (`wants_more_sites`).

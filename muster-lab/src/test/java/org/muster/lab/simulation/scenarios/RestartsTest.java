@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.FramePurposes;
@@ -74,8 +73,7 @@ class RestartsTest {
    * Otherwise, in a surge, the site would start with the work of every open query, and stay behind.
    */
   @Test
-  @ExpectedFailure("starting-site-is-asked-in-vain")
-  void aStartingSiteIsNoLongerAskedOnceTheRoundHasBegun() {
+  void aStartingSiteIsAskedOnlyOnceIfTheTermsDoNotNeedIt() {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
     Site starting = trial.pact.sites().getLast();
     trial.faults.keepOut(starting, MissingSite.Reason.RECOVERING);
@@ -87,7 +85,7 @@ class RestartsTest {
 
     trial.ask(trial.pact.sites().getFirst(), Shape.FLAGSHIP);
 
-    assertThat(frames).filteredOn("its contribute"::equals).hasSizeGreaterThan(1);
+    assertThat(frames).filteredOn("its contribute"::equals).hasSize(1);
     assertThat(frames.subList(frames.indexOf("reduce report"), frames.size()))
         .doesNotContain("its contribute");
   }

@@ -88,6 +88,7 @@ public final class Aggregator implements BlockStore.Listener {
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private boolean merging;
+  private boolean rootWantsMoreSites;
   private Consumer<Standing> leaveQueue = _ -> {};
   private long graceEndsAt = Long.MAX_VALUE;
   private long lastMergeAt;
@@ -183,6 +184,7 @@ public final class Aggregator implements BlockStore.Listener {
       job.cancel();
       return;
     }
+    rootWantsMoreSites = request.getWantsMoreSites();
     exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();
     int partitions = given.getLayout().getPartitions();
@@ -211,7 +213,7 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private void collect() {
-    sites.askTheRest();
+    sites.askTheRest(rootWantsMoreSites);
     int splitBits = sites.giveCredit();
     if (splitBits > 0) {
       // The requests stay open, so the sites go on computing for the new aggregators.

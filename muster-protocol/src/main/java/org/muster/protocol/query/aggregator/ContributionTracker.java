@@ -49,8 +49,9 @@ import org.muster.protocol.scheduling.Patience;
 /**
  * Asks every member of an aggregator's group for its contribution, and knows where each one stands.
  *
- * <p>It goes over the roster again and again. The root may be waiting for a member that this peer
- * had not heard of, or for one that was still starting.
+ * <p>Each site is asked once. One that was not ready is asked again only if the root cannot meet
+ * the terms without more sites. Otherwise a process that has just started would begin with every
+ * open query, on cold code, and all of them would wait for it.
  */
 final class ContributionTracker implements Cancellable {
   /** If fewer have contributed, the cause is more likely a partition than churn. */
@@ -122,10 +123,18 @@ final class ContributionTracker implements Cancellable {
     this.ceiling = ceiling;
   }
 
-  /** Asks the members that have no open request and may yet contribute, if that is due. */
-  void askTheRest() {
+  /**
+   * Asks the members that have not replied and have no open request, if that is due. The roster may
+   * have grown since the last time.
+   */
+  void askTheRest(boolean alsoThoseNotReady) {
     if (job.hasReached(askAgainAt)) {
-      members().forEach(name -> sites.computeIfAbsent(name, Site::new).ask());
+      for (String name : members()) {
+        Site site = sites.computeIfAbsent(name, Site::new);
+        if (alsoThoseNotReady || site.state != State.ABSENT) {
+          site.ask();
+        }
+      }
       askAgainAt = job.now() + Patience.beforeAskingAgainMillis(ceiling - job.now());
       job.reviewAt(askAgainAt);
     }

@@ -67,6 +67,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private int splitBits;
   private Standing standing = Standing.IN_TIME;
   private boolean isTurnedAway;
+  private boolean wantsMoreSites;
 
   GroupTracker(RootContext rootContext, Group group) {
     this.rootContext = rootContext;
@@ -111,6 +112,14 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void assign(Assignment reducers) {
     if (reducers.getNumber() != assignment.getNumber()) {
       assignment = reducers;
+      put.update();
+    }
+  }
+
+  /** Tells the aggregators whether to go on asking the sites that were not ready. */
+  void wantMoreSites(boolean wanted) {
+    if (wanted != wantsMoreSites) {
+      wantsMoreSites = wanted;
       put.update();
     }
   }
@@ -355,6 +364,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
+        .setWantsMoreSites(wantsMoreSites)
         .setStanding(standing)
         .setTurnedAway(isTurnedAway)
         .build();

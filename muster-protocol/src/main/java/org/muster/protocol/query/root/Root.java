@@ -262,6 +262,7 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
+    groups.forEach(group -> group.wantMoreSites(objection.isPresent()));
     List<MissingSite> ofRunningGroups =
         choice.manifest().getMissingList().stream()
             .filter(site -> site.getReason() == MissingSite.Reason.LATE)
