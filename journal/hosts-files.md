@@ -23,4 +23,9 @@ A list of names with a few addresses among them is still loaded, with a `malform
 
 An independent model tester imported 18 forms at a real peer. Three hosts files still replaced the list: one with a sinkhole in each family, one that named a machine of its own before the sinkhole, and one with `;` straight after each name.
 The rule had taken the first ordinary address for the sinkhole. It now takes the commonest of each family, among the first 1,000. Counting every address with three names would have refused real lists of shared servers.
-Files for dnsmasq, Unbound and response policy zones were refused already. A hosts file whose names have no dots is still read as a list.
+Files for dnsmasq, Unbound and response policy zones were refused already.
+
+## Names without dots
+
+Such a file still replaced the list. A line now counts if blanks alone part its address from words that could all be names. A machine's own file has no sinkhole, so it is known by `localhost` in its first line and names in all others.
+The first attempt refused the one-line list `::1 scans`, which tests demand. One such line is ambiguous, unless its address is `0.0.0.0` or `::`. It stays under the rule for one address amid words, by which it replaces no real list.

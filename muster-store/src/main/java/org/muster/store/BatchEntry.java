@@ -10,6 +10,8 @@ import org.muster.core.plan.Table;
  * @param rows how many it added or, if it is of a kind that withdraws, took away
  * @param removedRows how many of its log records have been withdrawn since
  * @param withdrawnBy the batch that withdrew it whole
+ * @param firstSequence withdrawing it takes the batches from this one on. That is an earlier one if
+ *     it ends a client's request that took several numbers
  */
 public record BatchEntry(
     long sequence,
@@ -19,7 +21,8 @@ public record BatchEntry(
     long rows,
     long heldRecords,
     long removedRows,
-    @Nullable Long withdrawnBy) {
+    @Nullable Long withdrawnBy,
+    long firstSequence) {
   /** What a batch did. The names are stored. */
   public enum Kind {
     FLOWS,

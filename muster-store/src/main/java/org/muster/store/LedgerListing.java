@@ -9,16 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the ledger for the operator, with the newest first. */
 record LedgerListing(Connection connection) {
+  /**
+   * A client's request takes a number for its gaps and one for each table, and its reply names the
+   * last. That line alone has the request's hash, and stands for them all.
+   */
+  static final String FIRST_OF_REQUEST = "if(request_hash IS NULL, sequence, first_of_request)";
+
   List<BatchEntry> batches(long beforeSequence, int limit, @Nullable String importId)
       throws SQLException {
     String sql =
         """
         SELECT sequence, committed_at,
           coalesce(kind, if(sequence = blocklist_sequence, 'BLOCKLIST', NULL)), origin, import_id,
-          row_count + coalesce(withdrawn_rows, 0), newly_held, removed_rows, withdrawn_by
+          row_count + coalesce(withdrawn_rows, 0), newly_held, removed_rows, withdrawn_by, %s
         FROM ledger
         WHERE row_count IS NOT NULL AND sequence < $1 AND ($2::TEXT IS NULL OR import_id = $2)
-        ORDER BY sequence DESC LIMIT $3""";
+        ORDER BY sequence DESC LIMIT $3"""
+            .formatted(FIRST_OF_REQUEST);
     return Sql.list(connection, sql, LedgerListing::batch, beforeSequence, importId, limit);
   }
 
@@ -55,6 +62,7 @@ record LedgerListing(Connection connection) {
         line.getLong(6),
         line.getLong(7),
         line.getLong(8),
-        Sql.nullableLong(line, "withdrawn_by"));
+        Sql.nullableLong(line, "withdrawn_by"),
+        line.getLong(10));
   }
 }

@@ -7,7 +7,8 @@ import org.muster.core.schema.IpAddress;
 /** Names rows of earlier batches that are to be taken back. */
 public sealed interface Withdrawal {
   /**
-   * Withdrawing the blocklist that is in force brings back the one before it.
+   * Withdrawing the blocklist that is in force brings back the one before it. The number in the
+   * receipt of a client's request stands for all the batches that the request made.
    *
    * @param withShared as for an import
    */

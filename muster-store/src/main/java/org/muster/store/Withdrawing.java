@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -67,7 +68,8 @@ final class Withdrawing {
   Ledger.Line run(Withdrawal withdrawal) throws SQLException, StoreException {
     return line(
         switch (withdrawal) {
-          case Withdrawal.OfBatches named -> asked(named.sequences(), named.withShared());
+          case Withdrawal.OfBatches named ->
+              asked(withTheirRequests(named.sequences()), named.withShared());
           case Withdrawal.OfImport named -> asked(batchesOfImport(named.id()), named.withShared());
           case Withdrawal.OfAddress named -> erase(named.address());
           case Withdrawal.Before named -> recordsBefore(named.millis());
@@ -177,6 +179,15 @@ final class Withdrawing {
                 .setChain(ByteString.copyFrom(line.getBytes(2)))
                 .build(),
         connection.createArrayOf("BIGINT", batches.toArray()));
+  }
+
+  private Collection<Long> withTheirRequests(Collection<Long> batches) throws SQLException {
+    Set<Long> all = new TreeSet<>(batches);
+    String sql =
+        "SELECT unnest(range(%s, sequence)) FROM ledger WHERE row_count IS NOT NULL AND sequence%s"
+            .formatted(LedgerListing.FIRST_OF_REQUEST, in(batches));
+    all.addAll(Sql.list(connection, sql, line -> line.getLong(1)));
+    return all;
   }
 
   private Collection<Long> batchesOfImport(String id) throws SQLException {

@@ -50,6 +50,7 @@ public final class BatchesCommand {
         peer.client().get(path).path("batches"),
         List.of(
             "batch",
+            "starts at",
             "committed",
             "kind",
             "rows",
@@ -61,6 +62,7 @@ public final class BatchesCommand {
         batch ->
             Stream.of(
                     "sequence",
+                    "first_sequence",
                     "committed_at",
                     "kind",
                     "rows",

@@ -67,6 +67,9 @@ class IndicatorFileTest {
         List.of(
             "192.168.1.5 printer.lan\n" + names.replace("@", "192.0.2.53"),
             names.replace("@", "192.0.2.53") + names.replace("@", "2001:db8::53"),
+            names.replace("@", "192.0.2.53").replace(".example", ""),
+            "127.0.0.1 localhost\n10.0.0.5 printer\n10.0.0.6 nas\n",
+            "0.0.0.0 adserver\n",
             "0.0.0.0 a.example;ads\n")) {
       assertThatThrownBy(() -> IndicatorFile.parse(hosts)).hasMessageContaining("is a hosts file");
     }

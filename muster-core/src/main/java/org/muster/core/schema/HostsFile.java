@@ -20,18 +20,29 @@ public final class HostsFile {
   public static final String FLAW =
       "is a hosts file, which lists names and no addresses (if it is a list, put its names after a #)";
 
+  private static final String DOTTED_NAME =
+      "localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.(?=[\\p{L}\\d_*-]))++\\p{L}[\\p{L}\\d-]++\\.?+";
+
+  /** After a comma, a word without a dot is a column's value. A hosts file has no commas. */
+  private static final String ONLY_NAMES =
+      "(?:\\h++(?=[\\d_.*-]*+\\p{L})[\\p{L}\\d_.*-]++)++\\s*+(?:[#;]|$)";
+
   private static final Pattern ADDRESS_AND_NAME =
       Pattern.compile(
-          "[\\s\\uFEFF\"]*+(?<address>[\\p{XDigit}.:]++)(?:%\\w++)?+[\\h,\"]++"
-              + "(?:localhost|broadcasthost|ip6-\\w++|(?:[\\p{L}\\d_*-]++\\.(?=[\\p{L}\\d_*-]))++\\p{L}[\\p{L}\\d-]++\\.?+)"
-              + "(?:[\\s,;\"#]|$)");
+          "[\\s\\uFEFF\"]*+(?<address>[\\p{XDigit}.:]++)(?:%\\w++)?+"
+              + "(?:[\\h,\"]++(?<name>%s)(?:[\\s,;\"#]|$)|%s)".formatted(DOTTED_NAME, ONLY_NAMES));
 
   /** A sinkhole comes early, though the machine's own names may come before it. */
   private static final int MOST_ADDRESSES_COUNTED = 1_000;
 
   private final Multiset<InetAddress> named = HashMultiset.create();
   private long lines;
+  private long linesWithNames;
   private long sentNowhere;
+  private boolean beginsWithLocalhost;
+
+  /** Alone, such a line as {@code ::1 scans} reads as well as an entry with a remark. */
+  private boolean mayBeOneRemark;
 
   /** Takes a line that begins with an address. */
   public void add(String line) {
@@ -41,6 +52,10 @@ public final class HostsFile {
       return;
     }
     InetAddress address = InetAddresses.forString(entry.group("address"));
+    linesWithNames++;
+    mayBeOneRemark = entry.group("name") == null && !address.isAnyLocalAddress();
+    beginsWithLocalhost |=
+        lines == 1 && address.isLoopbackAddress() && "localhost".equals(entry.group("name"));
     if (address.isAnyLocalAddress()
         || address.isLoopbackAddress()
         || address.isMulticastAddress()
@@ -51,8 +66,16 @@ public final class HostsFile {
     }
   }
 
-  /** Whether most lines are a hosts file's. A few such lines turn up in real lists too. */
+  /**
+   * Whether most lines are a hosts file's. A few such lines turn up in real lists too. A machine's
+   * own file has no sinkhole, and is known by its first line.
+   */
   public boolean isLikely() {
+    if (lines == 1 && mayBeOneRemark) {
+      return false;
+    } else if (beginsWithLocalhost && linesWithNames == lines) {
+      return true;
+    }
     return 2
             * (sentNowhere
                 + sentToSinkhole(Inet4Address.class)

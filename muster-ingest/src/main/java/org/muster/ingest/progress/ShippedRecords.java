@@ -96,6 +96,10 @@ public final class ShippedRecords {
     add(record, shipped, new Mark(stamp, FileRecord.hash(offset + " " + line)));
   }
 
+  public boolean isEmpty() {
+    return records.isEmpty();
+  }
+
   /** Changes what the records give, and not how they are known. */
   public void replaceAll(UnaryOperator<FileRecord> change) {
     records.replaceAll(each -> new Shipped(change.apply(each.record()), each.marks()));

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
@@ -34,6 +35,7 @@ import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.Gap;
+import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
@@ -178,14 +180,19 @@ public final class Shipment {
     }
     Origin origin = Origin.source(status.name());
     AtomicBoolean isNew = new AtomicBoolean();
+    // Without records the key stays unused, so that the batch may come again with other options.
     Receipt receipt =
         store.transact(
-            key,
+            records.isEmpty() ? null : key,
             transaction -> {
               isNew.set(true);
+              long first = transaction.nextSequence();
+              // The last number stands for them all, so the gaps come first, to be ended alone.
+              transaction.appendGaps(lastGaps.get(), origin);
               records.admit(transaction, origin);
-              if (rows > 0) {
-                transaction.appendGaps(lastGaps.get(), origin);
+              if (transaction.nextSequence() == first) {
+                // Otherwise the reply would name the batch before, which is somebody else's.
+                transaction.append(LogBatch.of(Table.FLOWS, List.of()).from(origin));
               }
             });
     if (!isNew.get()) {
@@ -197,10 +204,6 @@ public final class Shipment {
     }
     if (rows > 0) {
       status.exporters().noteRecords(shipper.name(), rows);
-    }
-    if (rows == 0 && malformed > 0) {
-      // This leaves the key unused, so that the batch may come again with other options.
-      store.transact(null, transaction -> transaction.appendGaps(lastGaps.get(), origin));
     }
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());

@@ -187,6 +187,9 @@ class BlocklistsTest {
         "127.0.0.1\ta.example # malware\r\n",
         ":: a.example b.example\n:: c.example",
         "127.0.0.1 localhost\n::1 ip6-localhost\nff02::1 ip6-allnodes\n10.0.0.5 myhost\n",
+        "0.0.0.0 adserver\n0.0.0.0 tracker-2 wpad # ads\n",
+        "10.9.9.9\tadserver\r\n10.9.9.9\ttracker\r\n10.9.9.9\t3rdparty\r\n",
+        "127.0.0.1 localhost\n10.0.0.5 printer\n10.0.0.6 nas nas.lan\n10.0.0.7 gateway\n",
         "10.9.9.9 a.example\n10.9.9.9 b.example\n10.9.9.9 xn--c-8sb.example.\n"
       })
   void aHostsFileReplacesNoListHoweverItComes(String hosts) throws Exception {

@@ -7,6 +7,7 @@ import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Statement;
@@ -38,6 +39,7 @@ import org.muster.store.RequestKey;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.Withdrawal;
 
 /** A shipper restarts, and sends some of its records again in another batch. */
 class ShipmentTest {
@@ -298,6 +300,33 @@ class ShipmentTest {
     hasOnlyPorts("22");
   }
 
+  @Test
+  void theNumberInAReplyWithdrawsAllThatItsBatchGaveAndNothingElse() throws Exception {
+    ship(flow("\"dst_port\":1"), LogFormat.JSONL, null, at(now));
+    String mixed = String.join("\n", flow("\"dst_port\":2"), "{bad", flow("\"action\":\"deny\""));
+    for (String body : List.of(mixed, "{bad", "\n")) {
+      Receipt shipped = ship(body, LogFormat.JSONL, null, at(now));
+      Receipt withdrawn = store.withdraw(Withdrawal.ofBatches(List.of(shipped.sequence())));
+
+      assertThat(withdrawn.withdrawnRows()).isEqualTo(shipped.rows());
+      hasOnlyPorts("1");
+      try (Snapshot snapshot = store.pin()) {
+        assertThat(snapshot.covered(() -> Map.of(Table.FLOWS, Period.ALWAYS)).getGapsList())
+            .isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aShippedBatchsGapCanBeEndedWithoutItsRows() throws Exception {
+    Receipt shipped = ship(flow("\"dst_port\":2") + "\n{bad", LogFormat.JSONL, null, at(now));
+    long gap = store.batches(Long.MAX_VALUE, 1, null).getFirst().firstSequence();
+    store.withdraw(Withdrawal.ofBatches(List.of(gap)));
+
+    assertThat(gap).isLessThan(shipped.sequence());
+    hasOnlyPorts("2");
+  }
+
   private void hasOnlyPorts(String... ports) throws Exception {
     assertThat(store.head().heldRecords()).isZero();
     try (Snapshot snapshot = store.pin()) {
@@ -350,7 +379,7 @@ class ShipmentTest {
             format,
             field == null ? null : new Shipment.Members(field, null),
             options)
-        .store(store, new RequestKey(body, null), false)
+        .store(store, new RequestKey(body, () -> HashCode.fromBytes(new byte[16])), false)
         .receipt();
   }
 

@@ -31,6 +31,7 @@ class StandingQuestionsIT {
   @RegisterExtension static final RunningPact pact = new RunningPact(PactDesign.of(3));
 
   private final List<JsonNode> received = new CopyOnWriteArrayList<>();
+  private final List<JsonNode> warned = new CopyOnWriteArrayList<>();
   private volatile boolean isWebhookUp = true;
   private HttpServer webhook;
 
@@ -41,8 +42,9 @@ class StandingQuestionsIT {
         "/",
         call -> {
           boolean accepts = isWebhookUp;
+          JsonNode event = JSON.readTree(call.getRequestBody());
           if (accepts) {
-            received.add(JSON.readTree(call.getRequestBody()));
+            (event.path("type").asText().equals("warnings") ? warned : received).add(event);
           }
           call.sendResponseHeaders(accepts ? 200 : 503, -1);
           call.close();
@@ -108,6 +110,24 @@ class StandingQuestionsIT {
     }
     api.call("DELETE /v1/saved-questions/scans", "");
     assertThat(api.call("GET" + STANDING, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aWarningIsPostedThoughThereAreNoRows() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        "{\"question\": {\"sql\": \"SELECT src_ip FROM firewall WHERE action = 'blocked'\"}}");
+    api.call(
+        "PUT" + STANDING,
+        "{\"every_ms\": 1000, \"webhook\": \"http://127.0.0.1:%d\"}"
+            .formatted(webhook.getAddress().getPort()));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !warned.isEmpty());
+    awaitTickAfter(api, Instant.now().plusSeconds(3));
+    api.call("DELETE /v1/saved-questions/scans", "");
+
+    assertThat(warned).singleElement().asString().contains("never_matches");
+    assertThat(received).isEmpty();
   }
 
   @Test

@@ -229,6 +229,7 @@ public final class BatchCalls {
     Origin origin = batch.origin();
     return JSON.createObjectNode()
         .put("sequence", batch.sequence())
+        .put("first_sequence", batch.firstSequence())
         .put("committed_at", Timestamps.format(batch.committedAtMillis()))
         .put("kind", batch.kind() == null ? null : Ascii.toLowerCase(batch.kind().name()))
         .put("source", origin == null ? null : origin.source())

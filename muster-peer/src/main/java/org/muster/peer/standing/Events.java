@@ -88,6 +88,18 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("until", until);
   }
 
+  /** The answers now have these warnings, which may be none. */
+  ObjectNode warnings(String asOf, List<Answer.Warning> warnings) {
+    List<String> codes = warnings.stream().map(Answer.Warning::code).distinct().toList();
+    return begin(
+            "warnings",
+            codes.isEmpty()
+                ? "no longer has warnings."
+                : "may be missing rows. Its warnings are: %s.".formatted(String.join(", ", codes)))
+        .put("as_of", asOf)
+        .set("warnings", JSON.valueToTree(warnings));
+  }
+
   ObjectNode recovered() {
     return begin("recovered", "is being answered again.");
   }

@@ -124,6 +124,14 @@ final class PastTicks {
     doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
   }
 
+  /** Counts rows as found by a tick that could not see them, so that they have not gone in it. */
+  void credit(long asOf, Map<Long, Values> rows) {
+    Found tick = byAsOf.get(asOf);
+    if (tick != null) {
+      rows.forEach(tick.rows()::putIfAbsent);
+    }
+  }
+
   /** Notes a tick that was refused. It is asked again once another has been answered. */
   void addRefused(long asOf) {
     byAsOf.putIfAbsent(asOf, new Found(ALL_SITES, Map.of()));

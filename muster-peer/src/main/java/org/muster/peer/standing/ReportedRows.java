@@ -144,19 +144,20 @@ record ReportedRows(
    * @param grouped the positions of the columns by which the question groups
    */
   News compare(Answer answer, Set<Integer> grouped, Settings settings, long now) {
-    return compare(answer, grouped, settings, now, false);
+    return compare(answer, grouped, settings, now, null);
   }
 
   /**
-   * Does the same for a tick that is made up, and so read no record after {@code asOf}. A slow tick
-   * before it may have read further. The keys which that one found have then not gone, nor changed.
+   * Does the same for a tick that is made up, and so read no record after {@code asOf}. The present
+   * tick before it read further. The keys which that one found there have not gone, nor changed.
    */
-  News compareMadeUp(Answer answer, Set<Integer> grouped, Settings settings, long asOf) {
-    return compare(answer, grouped, settings, asOf, true);
+  News compareMadeUp(
+      Answer answer, Set<Integer> grouped, Settings settings, long asOf, ReadAhead ahead) {
+    return compare(answer, grouped, settings, asOf, ahead);
   }
 
   private News compare(
-      Answer answer, Set<Integer> grouped, Settings settings, long now, boolean isMadeUp) {
+      Answer answer, Set<Integer> grouped, Settings settings, long now, @Nullable ReadAhead ahead) {
     Map<Long, Group> unknown = groupsOf(answer, grouped, settings, now);
     Set<String> missing = missingFrom(answer);
     Basis latest = new Basis(now, missing, new HashMap<>());
@@ -173,7 +174,8 @@ record ReportedRows(
       for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
         Values reported = known.getValue();
         Group group = unknown.remove(known.getKey());
-        if (isMadeUp && reported.seenAtMillis() > now) {
+        if (ahead != null
+            && (reported.seenAtMillis() > now || ahead.explains(known.getKey(), group, reported))) {
           held.rows().put(known.getKey(), reported);
           continue;
         }
@@ -217,6 +219,12 @@ record ReportedRows(
 
   boolean remembers(long key) {
     return bases.stream().anyMatch(basis -> basis.rows().containsKey(key));
+  }
+
+  Map<Long, Values> byKey() {
+    Map<Long, Values> rows = new HashMap<>();
+    bases.forEach(basis -> rows.putAll(basis.rows()));
+    return rows;
   }
 
   /** The same, and rows that have been reported for a past tick. */

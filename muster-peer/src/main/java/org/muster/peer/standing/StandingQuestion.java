@@ -1,8 +1,11 @@
 package org.muster.peer.standing;
 
+import static java.util.stream.Collectors.toSet;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -246,11 +249,16 @@ final class StandingQuestion {
   void tick() throws InterruptedException {
     Tick tick = beginTick();
     try {
-      String name = tick.terms.name();
-      String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question saved = services.saved().askedBy(asker, name, tick.asOf);
-      Question question = usesNow(saved.sql()) ? saved.as(tick.asked) : saved;
-      endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
+      if (tick.kind == Kind.MADE_UP && tick.readAhead.uncheckedAsOfMillis() != 0) {
+        Tick repeat = new Tick(tick.readAhead.uncheckedAsOfMillis(), Kind.BOUNDED_REPEAT);
+        Pact.Result result = repeat.ask();
+        if (!(result.verdict() instanceof Verdict.Unstored)) {
+          endTick(tick, result);
+          return;
+        }
+        tick.readAhead = noteReadAhead(repeat, result);
+      }
+      endTick(tick, tick.ask());
     } catch (NoRoomException full) {
       endTick(
           tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
@@ -263,6 +271,13 @@ final class StandingQuestion {
         fail(tick, events().unanswered("internal", message));
       }
     }
+  }
+
+  private synchronized ReadAhead noteReadAhead(Tick repeat, Pact.Result result) {
+    state.debt++;
+    state.debtMillis += Pacing.costMillis(result);
+    state.readAhead = ReadAhead.of(state.reported.byKey(), repeat.groups);
+    return state.readAhead;
   }
 
   /** Otherwise the next tick finds all that a past one would. */
@@ -309,7 +324,10 @@ final class StandingQuestion {
   private enum Kind {
     PRESENT,
     MADE_UP,
-    REVISIT
+    REVISIT,
+
+    /** It is asked only for the sake of {@link ReadAhead}, and has no news. */
+    BOUNDED_REPEAT
   }
 
   /** One asking. It compares the answer with the reported rows before the answer is stored. */
@@ -320,6 +338,7 @@ final class StandingQuestion {
     final Kind kind;
     final Questions.Tick asked;
     final long beganAtMillis = now();
+    volatile ReadAhead readAhead = state.readAhead;
     volatile @Nullable Answer draft;
     volatile ReportedRows.@Nullable News news;
     volatile String objection = "";
@@ -328,9 +347,15 @@ final class StandingQuestion {
     Tick(long asOf, Kind kind) {
       this.asOf = asOf;
       this.kind = kind;
-      asked =
-          new Questions.Tick(
-              kind == Kind.REVISIT ? 0 : state.past.earlierThan(asOf), kind != Kind.PRESENT);
+      boolean isRepeat = kind == Kind.REVISIT || kind == Kind.BOUNDED_REPEAT;
+      asked = new Questions.Tick(isRepeat ? 0 : state.past.earlierThan(asOf), kind != Kind.PRESENT);
+    }
+
+    Pact.Result ask() throws HttpException, IOException, InterruptedException, ExecutionException {
+      String asker = "%s (standing: %s)".formatted(terms.analyst(), terms.name());
+      Question saved = services.saved().askedBy(asker, terms.name(), asOf);
+      Question question = usesNow(saved.sql()) ? saved.as(asked) : saved;
+      return services.pact().ask(question, json -> isWorthStoring(question, json));
     }
 
     boolean isWorthStoring(Question question, ByteString json) {
@@ -353,7 +378,8 @@ final class StandingQuestion {
         ReportedRows.News found =
             switch (kind) {
               case PRESENT -> reported.compare(answer, grouped, terms, now());
-              case MADE_UP -> reported.compareMadeUp(answer, grouped, terms, asOf);
+              case MADE_UP -> reported.compareMadeUp(answer, grouped, terms, asOf, readAhead);
+              case BOUNDED_REPEAT -> new ReportedRows.News(List.of(), List.of(), reported);
               case REVISIT -> state.past.compare(asOf, answer, groups, reported, terms.onlyNew());
             };
         draft = answer;
@@ -382,7 +408,7 @@ final class StandingQuestion {
         verdict instanceof Verdict.Answered(ByteString json) ? AnswerSummary.of(json).id() : null;
     if (draft != null && news != null && (id != null || news.isEmpty())) {
       state.past.replace(tick.asOf, draft, tick.groups);
-      report(id, draft, news);
+      report(tick, id, draft, news);
     } else if (verdict instanceof Verdict.Failed || !tick.objection.isEmpty()) {
       state.past.giveUp(tick.asOf);
     } else {
@@ -391,11 +417,29 @@ final class StandingQuestion {
     save();
   }
 
-  private void report(@Nullable String id, Answer draft, ReportedRows.News news) {
+  /**
+   * Silence must not pass for an all-clear, so a change in the warnings is reported without rows
+   * too. Their messages hold counts that move at most ticks, so only their codes are compared.
+   */
+  private void report(Tick tick, @Nullable String id, Answer draft, ReportedRows.News news) {
+    List<Answer.Warning> warnings =
+        draft.warnings().stream().filter(each -> !each.code().equals("past_tick")).toList();
+    Set<String> codes = warnings.stream().map(Answer.Warning::code).collect(toSet());
+    // A tick that is asked again cannot end a warning of the present.
+    boolean hasOtherWarnings =
+        tick.kind == Kind.REVISIT
+            ? !state.reportedWarnings.containsAll(codes)
+            : !state.reportedWarnings.equals(codes);
     if (id != null) {
       state.outbox.add(events().rows(id, draft, news));
       state.lastAnswer = id;
+    } else if (hasOtherWarnings) {
+      state.outbox.add(events().warnings(draft.asOf(), warnings));
     }
+    if (tick.kind == Kind.REVISIT) {
+      codes = Set.copyOf(Sets.union(codes, state.reportedWarnings));
+    }
+    state.reportedWarnings = codes;
     state.reported = news.next();
     mayRevisit = state.unreportedAsOfMillis == 0;
   }
@@ -472,9 +516,17 @@ final class StandingQuestion {
         || !usesNow(draft.sql())) {
       state.past = new PastTicks();
     }
-    report(id, draft, news);
+    report(tick, id, draft, news);
     state.hasReportedOutage = false;
     state.past.add(tick.asOf, draft, tick.groups, this::reportSkipped);
+    if (tick.kind == Kind.MADE_UP) {
+      state.readAhead = state.readAhead.after(tick.groups);
+      state.past.credit(
+          tick.asOf, Maps.filterKeys(state.reported.byKey(), state.readAhead.rows()::contains));
+    } else {
+      boolean mayHaveReadAhead = usesNow(draft.sql()) && !state.reported.byKey().isEmpty();
+      state.readAhead = mayHaveReadAhead ? ReadAhead.unchecked(tick.asOf) : ReadAhead.NONE;
+    }
     state.problem = null;
     state.lastTick =
         new State.Tick(

@@ -69,7 +69,11 @@ final class State {
 
   PastTicks past = new PastTicks();
   ReportedRows reported = ReportedRows.NONE;
+  ReadAhead readAhead = ReadAhead.NONE;
   @Nullable String lastAnswer;
+
+  /** The codes of the warnings that the webhook was last told of. */
+  Set<String> reportedWarnings = Set.of();
 
   /** Events that the webhook has not acknowledged, oldest first. */
   List<ObjectNode> outbox = new ArrayList<>();

@@ -283,6 +283,7 @@ paths:
                       required: [sequence, committed_at, kind, source, import, rows, held_records, removed_rows, withdrawn_by]
                       properties:
                         sequence: {type: integer}
+                        first_sequence: {type: integer, description: Withdrawing it takes the batches from this one on. It is earlier if a shipper's batch took several numbers.}
                         committed_at: {type: string, format: date-time}
                         kind: {enum: [flows, firewall, blocklist, withdrawal, erasure, size_limit, held_dropped, null], description: Null for log records from before store format 5.}
                         source: {type: [string, "null"]}
@@ -1271,7 +1272,7 @@ components:
       required: [event, type, site, question, at, text, last_answer]
       properties:
         event: {type: string, description: The same each time that this event is posted.}
-        type: {enum: [rows, unanswered, recovered, expired]}
+        type: {enum: [rows, warnings, unanswered, recovered, expired]}
         site: {type: string}
         question: {type: string}
         at: {type: string, format: date-time}

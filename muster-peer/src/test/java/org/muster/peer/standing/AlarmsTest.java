@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +34,8 @@ import org.muster.peer.saved.SavedQuestions;
 import org.muster.testkit.world.SimulatedDisk;
 
 /**
- * Each alarm is reported exactly once, while sites come and go, records arrive late, ticks stall or
- * are refused, and the peer restarts. No record leaves the question's window.
+ * Each alarm is reported exactly once, while sites come and go, records arrive late or are dated
+ * ahead, ticks stall or are refused, and the peer restarts. No record leaves the question's window.
  */
 class AlarmsTest implements Pact {
   private static final long EVERY = 2_000;
@@ -49,6 +50,7 @@ class AlarmsTest implements Pact {
   private long now = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli();
   private final Random random = new Random(0);
   private boolean isTroubled = true;
+  private long aheadMillis;
   private StandingQuestion.Services services;
   private StandingQuestion question;
 
@@ -77,6 +79,13 @@ class AlarmsTest implements Pact {
 
     assertThat(reported)
         .containsExactlyInAnyOrderElementsOf(alarms.stream().map(Alarm::address).toList());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anAlarmThatIsDatedAheadIsReportedOnce(int seed) throws Exception {
+    aheadMillis = seed % 2 == 0 ? 30_000 : Duration.ofDays(365).toMillis();
+    eachAlarmIsReportedOnce(seed);
   }
 
   @BeforeEach
@@ -121,7 +130,7 @@ class AlarmsTest implements Pact {
       away.add(site);
     }
     if (isTroubled && random.nextInt(8) == 0) {
-      long lag = random.nextBoolean() ? 0 : random.nextInt(20_000);
+      long lag = random.nextBoolean() ? -aheadMillis : random.nextInt(20_000);
       alarms.add(new Alarm("192.0.2." + alarms.size(), site, now - lag, now));
     }
   }

@@ -607,7 +607,69 @@ class StandingQuestionTest {
 
     pact.rows = SCAN;
     pass(1);
-    assertThat(posted.getFirst().at("/warnings/0/code").asText()).isEqualTo("never_matches");
+    assertThat(values("type")).containsExactly("warnings", "rows");
+    assertThat(posted.getLast().at("/warnings/0/code").asText()).isEqualTo("never_matches");
+  }
+
+  @Test
+  void theWebhookHearsWhenAWarningBeginsAndEndsThoughThereAreNoRows() throws Exception {
+    String gaps = "{\"code\": \"gaps\", \"message\": \"At %d sites.\"}";
+    pass(1);
+    pact.warnings = gaps.formatted(1);
+    pass(2);
+    restart();
+    pact.warnings = gaps.formatted(2);
+    pass(2);
+    pact.warnings += ", {\"code\": \"withheld\", \"message\": \"By one.\"}";
+    pass(2);
+    pact.warnings = "{\"code\": \"past_tick\", \"message\": \"Late.\"}";
+    pass(2);
+
+    assertThat(values("type")).containsOnly("warnings");
+    assertThat(posted)
+        .map(event -> event.findValuesAsText("code"))
+        .containsExactly(List.of("gaps"), List.of("gaps", "withheld"), List.of());
+    assertThat(pact.stored).isZero();
+  }
+
+  @Test
+  void theWebhookHearsOfAWarningThatOnlyARepeatedTickHas() throws Exception {
+    pass(1);
+    pact.lateRecords.add(now);
+    pass(1);
+    pact.warnings = "{\"code\": \"withheld\", \"message\": \"By one.\"}";
+    catchUp();
+
+    assertThat(values("type")).containsExactly("warnings");
+  }
+
+  @Test
+  void aCountThatIncludesARecordDatedAheadDoesNotChangeInMadeUpTicks() throws Exception {
+    pact.rows = SCAN;
+    pass(1);
+    for (int minute = 0; minute < 3; minute++) {
+      pact.rowsAsOf.put(now + minute * MINUTE, "['192.0.2.1', 4, 1]");
+    }
+    now += 5 * MINUTE;
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aRecordDatedAheadIsNoNewsInARefusedTickThatIsAskedAgainAfterItHasGone() throws Exception {
+    pact.rows = SCAN;
+    pass(1);
+    pact.rows = "";
+    long dated = now + 2 * MINUTE;
+    pact.rowsAsOf.put(dated, SCAN);
+    pact.failuresAsOf.put(dated, new Verdict.Refused(Refusal.getDefaultInstance()));
+    now += 4 * MINUTE;
+    catchUp();
+    pact.failuresAsOf.clear();
+    passAndCatchUp(2);
+
+    assertThat(values("type")).containsOnlyOnce("rows");
   }
 
   @Test
@@ -938,7 +1000,8 @@ class StandingQuestionTest {
 
     webhookStatus = 200;
     pass(3);
-    assertThat(pact.asOfs).hasSize(3);
+    long first = pact.asOfs.getFirst();
+    assertThat(pact.asOfs).containsExactly(first, first, first + 2 * MINUTE, first + 3 * MINUTE);
   }
 
   /** Only this one tick finds the row. */
