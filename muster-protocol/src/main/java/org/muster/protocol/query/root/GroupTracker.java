@@ -116,10 +116,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     }
   }
 
-  /** Tells the aggregators whether to go on asking the sites that were not ready. */
-  void wantMoreSites(boolean wanted) {
-    if (wanted != wantsMoreSites) {
-      wantsMoreSites = wanted;
+  /** Tells the aggregators to go on asking the sites that were not ready. */
+  void wantMoreSites() {
+    if (!wantsMoreSites) {
+      wantsMoreSites = true;
       put.update();
     }
   }

@@ -262,7 +262,6 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    groups.forEach(group -> group.wantMoreSites(objection.isPresent()));
     List<MissingSite> ofRunningGroups =
         choice.manifest().getMissingList().stream()
             .filter(site -> site.getReason() == MissingSite.Reason.LATE)
@@ -271,6 +270,7 @@ final class Root implements Cancellable {
     turn.miss(ofRunningGroups).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
       leaveQueue(Standing.SET_ASIDE);
+      groups.forEach(GroupTracker::wantMoreSites);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         refuse(choice, objection.get());
