@@ -50,7 +50,7 @@ A file's birth is now part of its name only if `statx` says that there is one. T
 
 ## What no reader can know
 
-A file that is made and destroyed by hand between two looks, or within one stop, leaves no trace. Nor does what a writer adds to a file that was deleted during a stop.
+A file that is made and destroyed by hand between two looks, or within one stop, leaves no trace. Nor does what a writer adds to a file that was deleted during a stop, but the deletion itself does, and [is now a gap](unseen-writers.md).
 After a restart, a lost writer's gap ends when the live file has lines, though a second writer may go on. If a pattern's name has no file, it ends a week after the last line, or a retired host would leave a warning for ever.
 
 ## An independent attempt

@@ -65,5 +65,5 @@ A model that had written none of this sent 14 forms of line, of six kinds of fir
   Holding would keep a copied file out of answers. It costs a needless doubt for a file that was copied within a day. An offset that rsyslog adds is believed.
 - **A device that is quiet each night was missed again after a week.** Only the two longest pauses were kept, so when they expired, a pause of the day became the usual one. In the test that was the tenth night. Now each day's two longest are kept.
 - Taking other messages for a sign of life was not built: a relay's own `MARK` lines would hide its dead firewall.
-- A followed file has no `silent_sender`. Its reader can prove that it is whole, and every log that is quiet after a scan would get a gap that stays. The source's health names it after ten minutes.
+- A followed file has no `silent_sender`. Its reader can prove that it is whole, and every log that is quiet after a scan would get a gap that stays. The source's health names it after ten minutes. That was [reversed](unseen-writers.md#a-dead-writer).
 - A backfill by HTTP that lasts five seconds makes its token a sender, which is then silent for a week. That is not mended.

@@ -58,7 +58,10 @@ class FlagshipOverRealLogsIT {
 
       pact.site(0).process().kill();
       expectedGaps =
-          List.of(pact.site(0).site() + " not_listening", pact.site(1).site() + " unwatched");
+          List.of(
+              pact.site(0).site() + " unwatched",
+              pact.site(0).site() + " not_listening",
+              pact.site(1).site() + " unwatched");
       for (int site = 0; site < SITES; site++) {
         for (int from = 21; from < 81; from += 20) {
           rotate(logOf(pact.site(site)), ROTATIONS.get(site));
@@ -116,7 +119,11 @@ class FlagshipOverRealLogsIT {
       muster(site, "restore", configuration, archive);
       pact.start(List.of(site));
       muster(site, "site", "accept-loss");
-      expectedGaps = List.of(site.site() + " lost_logs", site.site() + " not_listening");
+      expectedGaps =
+          List.of(
+              site.site() + " lost_logs",
+              site.site() + " unwatched",
+              site.site() + " not_listening");
       await()
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptionsInstanceOf(IOException.class)

@@ -5,7 +5,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
+import org.muster.ingest.progress.FileRecord;
 import org.muster.store.Gap;
 import org.muster.store.Origin;
 import org.muster.store.SiteStore;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ExporterFile implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ExporterFile.class);
-  private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
+  static final Duration SAVE_EVERY = Duration.ofSeconds(10);
 
   private final Disk disk;
   private final String name;
@@ -26,15 +28,29 @@ final class ExporterFile implements Closeable {
   private final SiteStore store;
   private final Origin origin;
   private final Runnable stopShowing;
-  private final Poller saving;
+  private @Nullable Poller saving;
   private SavedExporters saved = SavedExporters.getDefaultInstance();
 
   /** Call it before the listener listens. */
   ExporterFile(Disk disk, SourceStatus listener, SiteStore store) {
+    this(disk, fileOf(listener.name()), listener, store);
+    saving =
+        new Poller(new SourceStatus("exporters of " + listener.name()), SAVE_EVERY, this::save);
+  }
+
+  /** For a source that follows files, whose own thread calls {@link #save}. */
+  static ExporterFile ofWriters(Disk disk, SourceStatus source, SiteStore store) {
+    source.exporters().watchAnyNumber();
+    // A path may be too long for a file's name.
+    String name = "writers-" + Long.toHexString(FileRecord.hash(source.name()));
+    return new ExporterFile(disk, name, source, store);
+  }
+
+  private ExporterFile(Disk disk, String name, SourceStatus listener, SiteStore store) {
     this.disk = disk;
     this.store = store;
     origin = Origin.source(listener.name());
-    name = fileOf(listener.name());
+    this.name = name;
     exporters = listener.exporters();
     try {
       saved = SavedExporters.parseFrom(disk.read(name).orElse(ByteString.EMPTY));
@@ -43,8 +59,6 @@ final class ExporterFile implements Closeable {
     }
     exporters.expect(saved);
     stopShowing = store.unstoredGaps().show(exporters::silences);
-    saving =
-        new Poller(new SourceStatus("exporters of " + listener.name()), SAVE_EVERY, this::save);
   }
 
   static boolean remembersAny(Disk disk, String source) {
@@ -60,7 +74,7 @@ final class ExporterFile implements Closeable {
   }
 
   /** The file says that a silence has ended only after the store has its gap. */
-  private synchronized boolean save() throws IOException {
+  synchronized boolean save() throws IOException {
     SavedExporters present = exporters.regulars();
     List<Gap> ended = exporters.endedSilences();
     if (!ended.isEmpty()) {
@@ -76,7 +90,9 @@ final class ExporterFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    saving.close();
+    if (saving != null) {
+      saving.close();
+    }
     try {
       save();
     } finally {

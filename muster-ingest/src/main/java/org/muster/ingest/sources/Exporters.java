@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Ordering;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,8 +18,8 @@ import org.muster.store.Gap;
 import org.muster.store.GapCause;
 
 /**
- * Watches each address that sends records to one listener, or each token that ships one format, so
- * that none falls silent unnoticed.
+ * Watches each address that sends records to one listener, each token that ships one format, or the
+ * writer of each log of a followed source, so that none falls silent unnoticed.
  */
 public final class Exporters {
   /** UDP's senders are easily forged. Newcomers are left out, since a silent one must not be. */
@@ -26,6 +27,8 @@ public final class Exporters {
 
   /** An exporter has no usual pause until it has sent in this many different seconds. */
   private static final int BURSTS_TO_LEARN = 5;
+
+  static final Duration SHORTEST_SILENCE = Duration.ofMinutes(1);
 
   private static final int PAUSES_TO_SILENCE = 3;
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
@@ -54,14 +57,22 @@ public final class Exporters {
       long lostRecords) {}
 
   private final Ticker ticker;
+  private final InstantSource clock;
+  private int mostWatched = MOST_WATCHED;
   private final Map<String, Watch> watched = new LinkedHashMap<>();
   private int numbered;
 
   /** The silences that have ended, and that the store has not taken yet. */
   private final List<Gap> ended = new ArrayList<>();
 
-  Exporters(Ticker ticker) {
+  Exporters(Ticker ticker, InstantSource clock) {
     this.ticker = ticker;
+    this.clock = clock;
+  }
+
+  /** For the writers of files, whose names no stranger can forge. */
+  synchronized void watchAnyNumber() {
+    mostWatched = Integer.MAX_VALUE;
   }
 
   /** Returns a sink that passes everything on, and counts the records as this sender's. */
@@ -72,7 +83,7 @@ public final class Exporters {
   synchronized void noteRecords(String address, long count) {
     long now = ticker.read();
     Watch watch = watched.get(address);
-    if (watch == null && watched.size() < MOST_WATCHED) {
+    if (watch == null && watched.size() < mostWatched) {
       watch = new Watch(address, ++numbered, now);
       watched.put(address, watch);
     }
@@ -82,6 +93,26 @@ public final class Exporters {
       }
       watch.noteRecords(now, count);
     }
+  }
+
+  /** Notes records that were written earlier. They end a silence, and teach no usual pause. */
+  synchronized void noteBacklog(String address, long count) {
+    Watch watch = watched.get(address);
+    if (watch != null) {
+      long now = ticker.read();
+      if (watch.isSilent(now)) {
+        end(watch);
+      }
+      watch.lastBurst = now;
+      watch.noteRecords(now, count);
+    }
+  }
+
+  /** Forgets all senders, since their source is removed. Their silences until now stay gaps. */
+  synchronized void retireAll() {
+    long now = ticker.read();
+    watched.values().stream().filter(watch -> watch.isSilent(now)).forEach(this::end);
+    watched.clear();
   }
 
   /** A store that takes nothing for long must not make the list grow without end. */
@@ -183,7 +214,7 @@ public final class Exporters {
   }
 
   /** Its times are the ticker's nanoseconds. */
-  private static final class Watch {
+  private final class Watch {
     private final String address;
     private final int number;
 
@@ -191,7 +222,7 @@ public final class Exporters {
     private final TreeMap<Long, Long> pauses = new TreeMap<>();
 
     /** By the wall clock, when its last burst began. */
-    private long heardMillis = System.currentTimeMillis();
+    private long heardMillis = clock.millis();
 
     /** It was silent when the peer stopped, and has sent nothing since. */
     private boolean wasSilent;
@@ -240,7 +271,7 @@ public final class Exporters {
         ofToday.remove(Collections.min(ofToday));
       }
       lastBurst = now;
-      heardMillis = System.currentTimeMillis();
+      heardMillis = clock.millis();
       bursts++;
     }
 
@@ -260,12 +291,14 @@ public final class Exporters {
     boolean isSilent(long now) {
       long silence = now - lastRecord;
       return wasSilent
-          || (silence > MINUTE && isRegular() && silence > PAUSES_TO_SILENCE * usualPause());
+          || (silence > SHORTEST_SILENCE.toNanos()
+              && isRegular()
+              && silence > PAUSES_TO_SILENCE * usualPause());
     }
 
     /** Flows are dated by their start, so those that it has not sent may be an hour older. */
     Gap silence() {
-      return new Gap(null, heardMillis, System.currentTimeMillis(), GapCause.SILENT_SENDER, null)
+      return new Gap(null, heardMillis, clock.millis(), GapCause.SILENT_SENDER, null)
           .reachingBack(Gap.LONGEST_LAG.toMillis());
     }
 

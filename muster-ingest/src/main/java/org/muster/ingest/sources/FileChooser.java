@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FormerLog;
@@ -354,6 +355,36 @@ record FileChooser(
             || !rotations.straysStartingWith(its, Optional.empty()).isEmpty());
   }
 
+  /** Finds a file that has had the log's name. */
+  Optional<Path> find(long inode) throws IOException {
+    return Stream.of(rotations.list(), nearby(), rotations.withInode(inode))
+        .flatMap(List::stream)
+        .map(Rotated::path)
+        .filter(file -> OpenLog.hasInode(file, inode))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether this is the archive of a file that was made and deleted while unwatched. One
+   * that goes on where another of a pattern's logs stopped is that log's to watch.
+   */
+  boolean isOfAnUnseenFile(FollowedFile file) throws IOException {
+    OpenLog archive = file.log();
+    return wasAway
+        && !file.progress().hasLast()
+        && archive.isCompressed()
+        && !archive.isStillAt(live)
+        && history.logsOf(archive.start()).isEmpty()
+        && history.rotationsSoFar().stream().noneMatch(archive.start()::matches)
+        && deletedFiles(archive.start().fingerprint()).isEmpty();
+  }
+
+  /** Returns the deleted files that are kept open, and begin in this way. */
+  private List<Rotated> deletedFiles(Fingerprint start) throws IOException {
+    return Rotations.startingWith(
+        start, rotations.unfollowed(left.paths().stream().filter(LeftFiles::isDeleted)));
+  }
+
   private List<Rotated> nearby() {
     return rotations.withStray(rotations.nearby(), history.stray());
   }
@@ -583,7 +614,10 @@ record FileChooser(
         losses.accept(Loss.STRAYED);
       }
     }
-    return copies.stream().map(Rotated::path).toList();
+    // A deleted file has all that its copies have, and whatever was written to it afterwards.
+    return Stream.concat(deletedFiles(wanted).stream(), copies.stream())
+        .map(Rotated::path)
+        .toList();
   }
 
   /** Returns whether the log may have had later files than these strays, which are out of reach. */

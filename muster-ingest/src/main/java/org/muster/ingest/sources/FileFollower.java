@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,7 +33,6 @@ import org.muster.ingest.progress.Offer;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.sources.FileChooser.Loss;
-import org.muster.ingest.sources.LinuxFiles.Writers;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
 import org.muster.store.Gap;
@@ -65,11 +65,13 @@ final class FileFollower implements Closeable {
   private final Rotations rotations;
   private final LongSupplier nanos;
   private final LeftFiles left;
+  private final WritableFiles writable;
   private final RotationPause pause = new RotationPause();
   private final Positions positions;
   private OtherSources sources;
   private final RecordIntake intake;
   private FollowedMapping mapping;
+  private Exporters senders;
   private LogReading.Opener opener;
   private Flushable memory = () -> {};
   private String device = "";
@@ -93,9 +95,6 @@ final class FileFollower implements Closeable {
 
   /** That of the lines which may be going into a file that is out of reach. */
   private volatile List<Gap> gapOutOfReach = List.of();
-
-  /** The position's writer of a deleted file is one whose file this follower has open. */
-  private boolean readsDeletedFile;
 
   /** Null until the first look at the live file. */
   private @Nullable Long watchedAtNanos;
@@ -125,6 +124,8 @@ final class FileFollower implements Closeable {
       Duration quietTime) {
     nanos = followed.nanos;
     left = new LeftFiles(nanos, followed.leftFiles, followed.writersOf);
+    writable = new WritableFiles(live, left, followed.writersOf);
+    senders = status.exporters();
     this.live = live;
     this.store = store;
     this.status = status;
@@ -142,6 +143,11 @@ final class FileFollower implements Closeable {
   /** Has the records judged with those of the source's other files. */
   synchronized void share(FollowedMapping ofSource) {
     mapping = ofSource;
+  }
+
+  /** Has the log's writer watched among the senders of its source. */
+  synchronized void reportTo(Exporters ofSource) {
+    senders = ofSource;
   }
 
   /** Has the parsers share the source's memory, which is saved before a bookmark passes a line. */
@@ -172,6 +178,13 @@ final class FileFollower implements Closeable {
   synchronized void noteWatchedAt(long thenNanos) {
     wasAway = true;
     watchedAtNanos = thenNanos;
+  }
+
+  /** Returns the time of the last look, unless the live file was empty and then went unwatched. */
+  synchronized OptionalLong emptyFileWatchedAtNanos() {
+    return watchedAtNanos == null || emptyWentUnwatched
+        ? OptionalLong.empty()
+        : OptionalLong.of(watchedAtNanos);
   }
 
   /** For a pattern's log, whose folder is listed for it. */
@@ -205,6 +218,40 @@ final class FileFollower implements Closeable {
   /** Returns whether a writer may yet add to a file that only this follower can read. */
   synchronized boolean keepsDeletedFile() {
     return left.includeDeleted() || (current != null && LeftFiles.isDeleted(movedTo));
+  }
+
+  /** Returns whether an earlier file than the live one may have a writer. */
+  synchronized boolean awaitsAWriter() {
+    return writable.includeEarlier();
+  }
+
+  /**
+   * Returns whether it has a deleted file that a later follower could not do without. That is not
+   * so once the file has been read, has no writer, and has an archive that is as new as itself.
+   *
+   * @param isRead the last step reached the end of all files
+   */
+  synchronized boolean needsDeletedFile(boolean isRead) throws IOException {
+    FollowedFile file = current;
+    if (!keepsDeletedFile() || !isRead || awaitsAWriter()) {
+      return keepsDeletedFile();
+    }
+    return file != null
+        && LeftFiles.isDeleted(movedTo)
+        && Rotations.startingWith(file.log().start().fingerprint(), rotations.list()).stream()
+            // Some compressors keep only whole seconds.
+            .noneMatch(
+                copy -> copy.modifiedMillis() / 1_000 >= movedTo.toFile().lastModified() / 1_000);
+  }
+
+  /** Returns the files that must stay open while the log has no follower. */
+  synchronized List<Path> writableFiles() throws IOException {
+    return writable.paths();
+  }
+
+  /** See {@link WritableFiles#takeOver}. */
+  synchronized void takeOver(List<FileHandle> files) throws IOException {
+    writable.takeOver(files);
   }
 
   /** Returns whether it reads an earlier file than the live one. */
@@ -311,7 +358,7 @@ final class FileFollower implements Closeable {
         history = new FileHistory(committed);
       }
       noteLook();
-      watchDeletedFiles();
+      watchWriters();
       if (current == null) {
         try {
           open();
@@ -324,6 +371,10 @@ final class FileFollower implements Closeable {
           }
           throw noLiveFile;
         }
+      }
+      if (canEndGapOfLostWriter()) {
+        history.forgetLostWriter();
+        commitWith(List.of(unwatchedUntilNow()));
       }
       showWhatIsOutOfReach();
       FollowedFile file = current;
@@ -352,7 +403,8 @@ final class FileFollower implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    try (left) {
+    try (left;
+        writable) {
       startOver();
     }
   }
@@ -376,8 +428,9 @@ final class FileFollower implements Closeable {
     } else if (current == null && Files.exists(live) && !hasLiveLines()) {
       left.keep(OpenLog.inodeOf(live), live, false);
     }
+    writable.openLive(current == null ? 0 : current.log().inode());
     rotationsAreDue |= left.haveChanged();
-    left.closeRested(!rotationsAreDue);
+    left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     long now = nanos.getAsLong();
     boolean hasMissedLooks =
         watchedAtNanos == null
@@ -389,49 +442,51 @@ final class FileFollower implements Closeable {
   }
 
   /**
-   * A deleted file cannot be opened again. So the position says whether one has a writer, and if
-   * the file is closed meanwhile, a gap lasts until the live file has lines.
+   * A deleted file cannot be opened again. So the position names the files that may get lines, and
+   * if one of them is lost, a gap lasts until the live file has lines.
    */
-  private void watchDeletedFiles() throws IOException {
-    if (hasLostAWriter()) {
-      if (!hasLiveLines() && !(hasEnded() && hasLongBeenSilent())) {
-        return;
-      }
-      history.noteWriterOfDeleted(false);
-      commitWith(List.of(unwatched(lastSeenMillis(), opener.options().clock().millis())));
+  private void watchWriters() throws IOException {
+    FollowedFile file = current;
+    long beingRead = file == null ? 0 : file.log().inode();
+    Position before = history.position();
+    boolean isLost = isWriterOnlyAssumed() && Files.exists(live);
+    for (long inode : before.getWithWritersList()) {
+      isLost |= inode != beingRead && !writable.reopen(inode, chooser(_ -> {}));
     }
-    boolean hasWriter = deletedFileMayHaveAWriter();
-    history.noteWriterOfDeleted(hasWriter || left.haveExcess());
+    if (isLost || left.haveExcess()) {
+      history.noteLostWriter(false);
+    }
+    long lastLive = before.getLastSeenLive();
+    if (lastLive != 0 && lastLive != beingRead && !writable.reopen(lastLive, chooser(_ -> {}))) {
+      noteUnseenDeletion();
+    }
+    Optional<Path> behind =
+        file == null || file.log().isCompressed() || !isBehind()
+            ? Optional.empty()
+            : Optional.of(locate(file.log()));
+    writable.note(history, behind, hasEnded());
+    // A writer may have added its last lines since the sizes were noted.
+    rotationsAreDue |= left.haveChanged();
     commitHistory();
-    readsDeletedFile = hasWriter && !left.haveExcess();
     left.closeExcess();
   }
 
-  /**
-   * If Linux does not tell, only a later file that has lines shows that the writer has moved on.
-   */
-  private boolean deletedFileMayHaveAWriter() throws IOException {
-    List<Path> files =
-        Stream.concat(left.paths().stream(), Stream.of(movedTo))
-            .filter(Files::isRegularFile)
-            .toList();
-    for (Path file : files.stream().filter(LeftFiles::isDeleted).toList()) {
-      Writers writers = sources.followed().writersOf.apply(file);
-      if (writers == Writers.SOME
-          || (writers == Writers.UNKNOWN
-              && !hasEnded()
-              && !hasLiveLines()
-              && !hasLinesAfter(file, files))) {
-        return true;
-      }
-    }
-    return false;
+  /** A file was deleted while it was not open, and nothing shows whether it had a writer. */
+  private void noteUnseenDeletion() {
+    history.noteLostWriter(hasEnded() && (!hasLostAWriter() || isWriterOnlyAssumed()));
   }
 
-  private static boolean hasLinesAfter(Path file, List<Path> others) {
-    return others.stream()
-        .map(Path::toFile)
-        .anyMatch(each -> each.length() > 0 && each.lastModified() > file.toFile().lastModified());
+  /**
+   * Returns whether the gap of a lost writer can end now. A pattern's names often go for good, so
+   * such a one's gap does not stay open for a writer that was never seen.
+   */
+  private boolean canEndGapOfLostWriter() throws IOException {
+    return hasLostAWriter()
+        && (hasLiveLines() || (hasEnded() && (isWriterOnlyAssumed() || hasLongBeenSilent())));
+  }
+
+  private boolean isWriterOnlyAssumed() {
+    return history.position().getWriterIsAssumed();
   }
 
   private boolean hasLongBeenSilent() throws IOException {
@@ -439,15 +494,19 @@ final class FileFollower implements Closeable {
   }
 
   private boolean hasLostAWriter() {
-    return history.position().getDeletedFileHasWriter() && !readsDeletedFile;
+    return history.position().getHasLostAWriter();
   }
 
   /** The file that was being read may yet come back, so its gap is shown before it is stored. */
   private void showWhatIsOutOfReach() throws IOException {
     gapOutOfReach =
         (current == null && history.position().hasFile()) || hasLostAWriter()
-            ? List.of(unwatched(lastSeenMillis(), opener.options().clock().millis()))
+            ? List.of(unwatchedUntilNow())
             : List.of();
+  }
+
+  private Gap unwatchedUntilNow() throws IOException {
+    return unwatched(lastSeenMillis(), opener.options().clock().millis());
   }
 
   /** Any lines that the site lacks were written after this time. */
@@ -487,6 +546,9 @@ final class FileFollower implements Closeable {
     if (current != null) {
       current.log().check();
       commitTruncation(current.log());
+      if (chooser.isOfAnUnseenFile(current)) {
+        noteUnseenDeletion();
+      }
     }
     othersHash = 0;
     hasSoughtPassedOver = false;
@@ -549,6 +611,7 @@ final class FileFollower implements Closeable {
     boolean finished = ending && batch.atEnd() && !goesOn;
     if (!batch.records().isEmpty()) {
       store(file, batch.records(), finished);
+      noteSignOfLife(log, batch);
     } else if (isLive && !file.progress().hasLast() && !history.position().hasFile()) {
       history.recognize(log);
       history.watch(log.start().fingerprint());
@@ -625,6 +688,7 @@ final class FileFollower implements Closeable {
       boolean finished = batch.atEnd() && (ending || log.restSoFar() == null);
       if (!batch.records().isEmpty()) {
         store(file, batch.records(), finished);
+        noteSignOfLife(log, batch);
       }
       if (finished) {
         keep(log, rotations.list());
@@ -632,6 +696,17 @@ final class FileFollower implements Closeable {
         commitWith(file.takeGaps(history));
       }
       return !batch.atEnd();
+    }
+  }
+
+  /** Only lines that have just been written show how often their writer usually writes. */
+  private void noteSignOfLife(OpenLog log, FollowedFile.Batch batch) throws IOException {
+    String writer = Rotations.undatedNameOf(live);
+    long ageMillis = opener.options().clock().millis() - log.writtenMillis();
+    if (batch.atEnd() && ageMillis < Exporters.SHORTEST_SILENCE.toMillis()) {
+      senders.noteRecords(writer, batch.records().size());
+    } else {
+      senders.noteBacklog(writer, batch.records().size());
     }
   }
 
@@ -831,6 +906,10 @@ final class FileFollower implements Closeable {
    */
   private void commitLoss(Loss loss, FileProgress before) throws IOException {
     history.noteLoss(loss.text);
+    if (canEndGapOfLostWriter()) {
+      // This gap has the same span.
+      history.forgetLostWriter();
+    }
     long now = opener.options().clock().millis();
     commitWith(missedFile(before, now));
     if (loss == Loss.GONE && before.hasLast()) {

@@ -155,8 +155,27 @@ final class FileHistory {
         : position.getNamedList().getLast().getInode();
   }
 
-  void noteWriterOfDeleted(boolean exists) {
-    position = position.toBuilder().setDeletedFileHasWriter(exists).build();
+  /**
+   * @param isAssumed see {@code writer_is_assumed} in following.proto
+   */
+  void noteLostWriter(boolean isAssumed) {
+    position = position.toBuilder().setHasLostAWriter(true).setWriterIsAssumed(isAssumed).build();
+  }
+
+  void forgetLostWriter() {
+    position = position.toBuilder().clearHasLostAWriter().build();
+  }
+
+  /** Notes the inodes of the files that may get lines, each of which a later run must find. */
+  void noteWritable(long live, List<Long> earlier) {
+    if (live != position.getLastSeenLive() || !earlier.equals(position.getWithWritersList())) {
+      position =
+          position.toBuilder()
+              .setLastSeenLive(live)
+              .clearWithWriters()
+              .addAllWithWriters(earlier)
+              .build();
+    }
   }
 
   void forgetEmpty() {

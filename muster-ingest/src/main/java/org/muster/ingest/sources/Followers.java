@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
@@ -35,14 +37,18 @@ final class Followers implements Closeable {
   private static final int MOST_BATCHES = 2;
 
   private final FollowedLogs logs;
+  private final Disk writers;
   private final Semaphore batches = new Semaphore(MOST_BATCHES, true);
   private final Map<String, SourceStatus> statuses = new HashMap<>();
   private final Map<FollowedPath, Running> running = new LinkedHashMap<>();
+  private boolean isClosing;
 
   /**
    * @param shown the statuses of all the site's sources, in which this keeps its own
+   * @param writers where the sources remember how often their logs are written to
    */
-  Followers(SiteStore store, List<SourceStatus> shown, SenderMemories memories) {
+  Followers(SiteStore store, List<SourceStatus> shown, SenderMemories memories, Disk writers) {
+    this.writers = writers;
     logs = new FollowedLogs(store, shown, memories, QUIET_TIME, System::nanoTime);
   }
 
@@ -60,6 +66,10 @@ final class Followers implements Closeable {
     for (FollowedPath source : List.copyOf(running.keySet())) {
       // A file that gets a source of its own is taken from its pattern.
       if (!wanted.containsValue(source) || added.stream().anyMatch(source.matcher())) {
+        if (!isClosing && !wanted.containsKey(source.name())) {
+          Optional.ofNullable(statuses.get(source.name()))
+              .ifPresent(status -> status.exporters().retireAll());
+        }
         requireNonNull(running.remove(source)).close();
       }
     }
@@ -88,7 +98,8 @@ final class Followers implements Closeable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosing = true;
     follow(List.of());
   }
 
@@ -100,6 +111,7 @@ final class Followers implements Closeable {
     private @Nullable Poller poller;
     private volatile boolean isClosed;
     private long listAtNanos = System.nanoTime();
+    private long saveAtNanos = System.nanoTime();
 
     Running(FollowedPath source) {
       this.source = source;
@@ -118,10 +130,7 @@ final class Followers implements Closeable {
           parts.register(logs.newFollower(source, source.path(), statusOf(source, true)));
       SingleLog log = new SingleLog(source.path(), file);
       parts.register(logs.store().unstoredGaps().show(log::unstoredGaps)::run);
-      step =
-          () -> {
-            return log.step();
-          };
+      step = watchingWriters(log::step);
     }
 
     private void followPattern() {
@@ -133,7 +142,8 @@ final class Followers implements Closeable {
       } catch (IOException triedAgain) {
         statusOf(source, false).failing(triedAgain);
       }
-      step =
+      pattern.reportTo(statusOf(source, false).exporters());
+      Poller.Step turn =
           () -> {
             if (!pattern.isAmidRound() && System.nanoTime() - listAtNanos >= 0) {
               pattern.listFolder();
@@ -146,6 +156,19 @@ final class Followers implements Closeable {
             } while (pattern.isAmidRound() && System.nanoTime() - began < TURN.toNanos());
             return more;
           };
+      step = watchingWriters(turn);
+    }
+
+    private Poller.Step watchingWriters(Poller.Step reading) {
+      ExporterFile file =
+          parts.register(ExporterFile.ofWriters(writers, statusOf(source, false), logs.store()));
+      return () -> {
+        if (System.nanoTime() - saveAtNanos >= 0) {
+          saveAtNanos = System.nanoTime() + ExporterFile.SAVE_EVERY.toNanos();
+          var _ = file.save();
+        }
+        return reading.run();
+      };
     }
 
     void start() {

@@ -1,13 +1,15 @@
 package org.muster.ingest.sources;
 
+import static org.muster.ingest.sources.FileHandle.DESCRIPTORS;
+
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,6 @@ final class LeftFiles implements Closeable {
    * A writer may open a file again by its new name, so each is kept until it has rested so long.
    */
   static final Duration KEPT_FOR = Duration.ofMinutes(5);
-
-  private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
 
   /** Bounds a whole site's files that have rested, and may still have a writer. Thread-safe. */
   static final class Bound {
@@ -57,17 +57,13 @@ final class LeftFiles implements Closeable {
   }
 
   private static final class Kept {
-    final long inode;
-    final FileChannel channel;
-    Path path;
+    final FileHandle handle;
     long size;
     long storedSize;
     long busyAtNanos;
 
-    Kept(long inode, Path path) throws IOException {
-      this.inode = inode;
-      this.path = path;
-      channel = FileChannel.open(path);
+    Kept(FileHandle handle) {
+      this.handle = handle;
     }
   }
 
@@ -85,17 +81,35 @@ final class LeftFiles implements Closeable {
 
   /** Keeps a file that is open, or is still at that path. Returns the path that it has now. */
   Optional<Path> keep(long inode, Path last, boolean isStored) throws IOException {
-    Optional<Path> path = find(inode, last);
-    if (path.isPresent()) {
-      Kept file = byInode.get(inode);
-      if (file == null) {
-        file = new Kept(inode, path.get());
-        byInode.put(inode, file);
+    Kept file = byInode.get(inode);
+    if (file == null) {
+      Optional<Path> path = find(inode, last);
+      if (path.isEmpty()) {
+        return path;
       }
-      file.storedSize = isStored ? file.channel.size() : 0;
-      file.busyAtNanos = nanos.getAsLong();
+      file = adopt(new FileHandle(path.get()));
     }
-    return path;
+    file.storedSize = isStored ? file.handle.size() : 0;
+    file.busyAtNanos = nanos.getAsLong();
+    return Optional.of(file.handle.locate());
+  }
+
+  /** Keeps a file that may have lines which are not stored, and closes the handle in its time. */
+  void keep(FileHandle handle) throws IOException {
+    var _ = handle.locate();
+    adopt(handle).busyAtNanos = nanos.getAsLong();
+  }
+
+  private Kept adopt(FileHandle handle) {
+    Kept file = byInode.computeIfAbsent(handle.inode(), _ -> new Kept(handle));
+    if (!file.handle.equals(handle)) {
+      handle.close();
+    }
+    return file;
+  }
+
+  boolean has(long inode) {
+    return byInode.containsKey(inode);
   }
 
   static boolean isDeleted(Path file) {
@@ -106,7 +120,7 @@ final class LeftFiles implements Closeable {
   boolean haveChanged() throws IOException {
     boolean changed = false;
     for (Kept file : byInode.values()) {
-      long size = file.channel.size();
+      long size = file.handle.size();
       if (size != file.size) {
         file.size = size;
         file.busyAtNanos = nanos.getAsLong();
@@ -120,7 +134,7 @@ final class LeftFiles implements Closeable {
   List<Path> paths() throws IOException {
     List<Path> paths = new ArrayList<>();
     for (Kept file : byInode.values()) {
-      locate(file).ifPresent(paths::add);
+      paths.add(file.handle.locate());
     }
     return paths;
   }
@@ -131,31 +145,33 @@ final class LeftFiles implements Closeable {
 
   /** As of the last {@link #closeRested}. */
   boolean includeDeleted() {
-    return byInode.values().stream().anyMatch(file -> isDeleted(file.path));
+    return byInode.values().stream().anyMatch(file -> file.handle.isDeleted());
   }
 
   /**
    * Closes the files that have rested and have no writer. Beyond the bound, it also closes those
-   * that can still be read by their names.
+   * that can still be read by their names, and are not awaited.
    *
    * @param areStored if not, the files that have grown since they were kept stay open
+   * @param awaited the inodes that the position names as having writers. They stay open until it
+   *     does not, or they are excess
    */
-  void closeRested(boolean areStored) throws IOException {
+  void closeRested(boolean areStored, Collection<Long> awaited) throws IOException {
     excess.clear();
     for (Kept file : List.copyOf(byInode.values())) {
-      if (locate(file).isPresent()
-          && (areStored || file.size == file.storedSize)
+      Path path = file.handle.locate();
+      if ((areStored || file.size == file.storedSize)
           && nanos.getAsLong() - file.busyAtNanos >= KEPT_FOR.toNanos()) {
-        Writers writers = writersOf.apply(file.path);
-        boolean isDeleted = isDeleted(file.path);
+        Writers writers = writersOf.apply(path);
+        boolean isDeleted = isDeleted(path);
         long room = isDeleted && writers == Writers.UNKNOWN ? file.size : 0;
-        if (file.channel.size() != file.size
+        if (file.handle.size() != file.size
             || (writers != Writers.NONE && bound.admits(file, room))) {
           continue;
         }
         if (isDeleted && writers != Writers.NONE) {
           excess.add(file);
-        } else {
+        } else if (!awaited.contains(file.handle.inode())) {
           close(file);
         }
       }
@@ -167,30 +183,24 @@ final class LeftFiles implements Closeable {
     return !excess.isEmpty();
   }
 
-  void closeExcess() throws IOException {
+  void closeExcess() {
     while (haveExcess()) {
       close(excess.removeLast());
     }
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     excess.clear();
     for (Kept file : List.copyOf(byInode.values())) {
       close(file);
     }
   }
 
-  private void close(Kept file) throws IOException {
-    byInode.remove(file.inode);
+  private void close(Kept file) {
+    byInode.remove(file.handle.inode());
     bound.forget(file);
-    file.channel.close();
-  }
-
-  private static Optional<Path> locate(Kept file) throws IOException {
-    Optional<Path> now = find(file.inode, file.path);
-    file.path = now.orElse(file.path);
-    return now;
+    file.handle.close();
   }
 
   static Optional<Path> find(long inode, Path last) throws IOException {

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker.Option;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
@@ -25,6 +26,7 @@ final class LinuxFiles {
   }
 
   private static final int O_RDONLY = 0;
+  private static final int O_CLOEXEC = 0x80000;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
@@ -47,6 +49,23 @@ final class LinuxFiles {
       function("statx", new MemoryLayout[] {JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS});
 
   private LinuxFiles() {}
+
+  /** Opens a file for reading, and returns its descriptor, which Java's own classes hide. */
+  static int open(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = call(OPEN, arena.allocateFrom(file.toString()), O_RDONLY | O_CLOEXEC);
+      if (descriptor < 0) {
+        // Java's exception names the cause.
+        FileChannel.open(file).close();
+        throw new IOException(file + " changed while it was being opened");
+      }
+      return descriptor;
+    }
+  }
+
+  static void close(int descriptor) {
+    call(CLOSE, descriptor);
+  }
 
   /** Takes a read lease and gives it back. Linux grants one only on a file without writers. */
   static Writers writersOf(Path file) {

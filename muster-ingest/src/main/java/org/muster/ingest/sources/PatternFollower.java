@@ -24,13 +24,14 @@ import org.muster.store.Gap;
  * time. See journal/patterns.md.
  */
 final class PatternFollower implements Closeable {
-  /** The logs that were written to last keep their files open. */
+  /** The logs that were written to last keep their followers. */
   private static final int MOST_OPEN = 256;
 
   private static final Duration A_MOMENT = Duration.ofSeconds(10);
 
   private final FollowedPath pattern;
   private final FollowedLogs site;
+  private final int mostOpen;
   private final PatternList list;
   private final Predicate<Path> fits;
   private final Map<Path, PatternLog> logs = new ConcurrentSkipListMap<>();
@@ -42,6 +43,7 @@ final class PatternFollower implements Closeable {
   private long roundBeganNanos;
   private volatile List<Gap> unstoredGaps = List.of();
   private @Nullable FollowedMapping mapping;
+  private @Nullable Exporters senders;
   private @Nullable FolderListing listing;
   private long listedAtMillis;
   private long sinceMillis;
@@ -51,6 +53,11 @@ final class PatternFollower implements Closeable {
   private boolean hasMore;
 
   PatternFollower(FollowedPath pattern, FollowedLogs site) {
+    this(pattern, site, MOST_OPEN);
+  }
+
+  PatternFollower(FollowedPath pattern, FollowedLogs site, int mostOpen) {
+    this.mostOpen = mostOpen;
     this.pattern = pattern;
     this.site = site;
     list = new PatternList(pattern, site.store());
@@ -61,6 +68,11 @@ final class PatternFollower implements Closeable {
   /** Has the map judged by all the logs together, since one may lack a field by chance. */
   void share(FollowedMapping ofSource) {
     mapping = ofSource;
+  }
+
+  /** Has each log's writer watched there, since a log's own status lasts only while it is open. */
+  void reportTo(Exporters ofSource) {
+    senders = ofSource;
   }
 
   /** Looks for new, changed and ended logs, and commits the list if its names have changed. */
@@ -118,7 +130,7 @@ final class PatternFollower implements Closeable {
       hasMore = false;
     }
     if (!round.isEmpty()) {
-      step(round.removeFirst(), stepsInRound++ < MOST_OPEN);
+      step(round.removeFirst(), stepsInRound++ < mostOpen);
     }
     if (round.isEmpty()) {
       unstoredGaps =
@@ -150,7 +162,7 @@ final class PatternFollower implements Closeable {
         }
       }
     }
-    if (!staysOpen && !log.keepsDeletedFile()) {
+    if (!staysOpen && !log.needsItsFollower()) {
       log.rest();
     }
   }
@@ -191,9 +203,13 @@ final class PatternFollower implements Closeable {
             source,
             readStamp,
             site.shown(),
+            new RestingFiles(site.index().restingFiles),
             status -> {
               FileFollower follower = site.newFollower(pattern, source.path(), status);
               follower.joinPattern(fits, sinceMillis);
+              if (senders != null) {
+                follower.reportTo(senders);
+              }
               if (mapping != null) {
                 follower.share(mapping);
               }

@@ -19,6 +19,7 @@ final class PatternLog implements Closeable {
   private final Path file;
   private final List<SourceStatus> shown;
   private final Function<SourceStatus, FileFollower> followers;
+  private final RestingFiles resting;
   private @Nullable SourceStatus status;
   private @Nullable FileFollower follower;
   private volatile List<Gap> unstoredGaps = List.of();
@@ -29,9 +30,10 @@ final class PatternLog implements Closeable {
   /** The stamp that its files had before they were last read to their end; 0 if they were not. */
   private long readStamp;
 
-  /** The time of the last listing, if the log had been read up to one a moment before that. */
+  /** Until when its last follower, and the listings since, have watched it without a break. */
   private OptionalLong watchedAtNanos = OptionalLong.empty();
 
+  private boolean awaitsAWriter;
   private boolean isGone;
   private boolean wentWhenRead;
   private boolean endsMalformed;
@@ -41,10 +43,12 @@ final class PatternLog implements Closeable {
       FollowedPath source,
       long readStamp,
       List<SourceStatus> shown,
+      RestingFiles resting,
       Function<SourceStatus, FileFollower> followers) {
     this.source = source;
     this.readStamp = readStamp;
     this.shown = shown;
+    this.resting = resting;
     this.followers = followers;
     file = source.path().toAbsolutePath().normalize();
   }
@@ -54,9 +58,14 @@ final class PatternLog implements Closeable {
    * @param nanos the time of this listing, if it has closely followed another of this run
    */
   void update(FolderListing listing, boolean sawAll, OptionalLong nanos) throws IOException {
+    if (resting.haveChanged(source.path())) {
+      readStamp = 0;
+    }
     isGone = !listing.logs().contains(file);
     wentWhenRead = isGone && (wentWhenRead || (sawAll && isRead()));
-    watchedAtNanos = isRead() ? nanos : OptionalLong.empty();
+    if (isRead()) {
+      watchedAtNanos = nanos;
+    }
     stamp = listing.stampOf(file);
     long ofRotations = listing.stampOfRotations(file);
     if (follower != null) {
@@ -83,13 +92,19 @@ final class PatternLog implements Closeable {
     return isGone && isRead() && !hasTrouble() && (follower == null || !follower.keepsAFile());
   }
 
-  boolean keepsDeletedFile() {
-    return follower != null && follower.keepsDeletedFile();
+  boolean needsItsFollower() throws IOException {
+    return follower != null && follower.needsDeletedFile(isRead());
+  }
+
+  private boolean hasEarlierFileToWatch() {
+    return follower != null && (follower.keepsDeletedFile() || follower.awaitsAWriter());
   }
 
   /** A later run must look at the log again if it has anything to report or to retry. */
   long stampToCommit() {
-    return endsMalformed || hasTrouble() || keepsDeletedFile() ? 0 : readStamp;
+    return endsMalformed || hasTrouble() || hasEarlierFileToWatch() || awaitsAWriter
+        ? 0
+        : readStamp;
   }
 
   /** If its last step left lines unread, the time of the record that they follow. */
@@ -108,10 +123,13 @@ final class PatternLog implements Closeable {
    */
   boolean step(boolean staysOpen) {
     if (isRead()
-        && !keepsDeletedFile()
+        && !hasEarlierFileToWatch()
         && (follower == null
             ? !staysOpen
             : staysOpen && !isOpen() && !follower.mayHaveLateLines())) {
+      if (follower == null && resting.isEmpty() && !isGone) {
+        resting.keep(List.of(source.path()));
+      }
       return false;
     }
     if (status == null) {
@@ -127,12 +145,14 @@ final class PatternLog implements Closeable {
     readStamp = 0;
     boolean linesWait = true;
     try {
+      reader.takeOver(resting.handOver());
       reader.mayBeGone(wentWhenRead);
       boolean more = reader.step();
       boolean isAtEnd = !more && reader.takeLastLine();
       linesWait = more || reader.hasLinesWaiting();
       readStamp = isAtEnd && !linesWait && !reader.mayHaveLateLines() ? stamp : 0;
       unstoredGaps = reader.unstoredGaps();
+      awaitsAWriter = reader.awaitsAWriter();
       endsMalformed = reader.endsMalformed();
       own.working();
       return more;
@@ -167,7 +187,10 @@ final class PatternLog implements Closeable {
     rest();
   }
 
-  /** Closes its file. Once that is read, it is listed among the sources only if it has trouble. */
+  /**
+   * Ends its follower, and keeps only descriptors. Once the log is read, it is listed among the
+   * sources only if it has trouble.
+   */
   void rest() throws IOException {
     FileFollower last = follower;
     follower = null;
@@ -175,14 +198,19 @@ final class PatternLog implements Closeable {
       hide();
     }
     if (last != null) {
-      last.close();
+      watchedAtNanos = last.emptyFileWatchedAtNanos();
+      try (last) {
+        resting.keep(last.writableFiles());
+      }
     }
   }
 
   @Override
   public void close() throws IOException {
     hide();
-    rest();
+    try (resting) {
+      rest();
+    }
   }
 
   private void hide() {

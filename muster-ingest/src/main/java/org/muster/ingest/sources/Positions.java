@@ -92,6 +92,10 @@ final class Positions {
               .setEmpty(EmptyFile.newBuilder().setSinceMillis(awaitedSinceMillis))
               .build();
     }
+    if (Files.exists(live)) {
+      // The follower would otherwise need a second commit to note this.
+      start = start.toBuilder().setLastSeenLive(OpenLog.inodeOf(live)).build();
+    }
     if (rotated.isEmpty()) {
       return start;
     }

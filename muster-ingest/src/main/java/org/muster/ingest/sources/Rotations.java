@@ -45,6 +45,8 @@ final class Rotations {
   private static final Duration BROKEN_FILES_REST = Duration.ofHours(1);
 
   private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern DATE =
+      Pattern.compile("\\d{10,}|20\\d\\d[-._]?[01]\\d[-._]?[0-3]\\d([-._T:]?\\d\\d)*");
   private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d[^.]*");
   private static final Pattern PACKED = Pattern.compile("\\.(gz|bz2|xz|zst)$");
   private static final int DATED_FOLDERS_READ = 31;
@@ -420,6 +422,11 @@ final class Rotations {
   /** Is equal for the names that one rule of rotation gives, as fw.log.1 and fw.log.12.gz. */
   static String seriesOf(Rotated file) {
     return unpackedName(file.path()).replaceAll("\\d{1,3}", "#");
+  }
+
+  /** Is equal for the files that one writer names by the day or the hour. */
+  static String undatedNameOf(Path log) {
+    return DATE.matcher(nameOf(log)).replaceAll("*");
   }
 
   private static String unpackedName(Path file) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.muster.ingest.files.LogFormat;
@@ -24,6 +25,7 @@ import org.muster.ingest.sources.LinuxFiles.Writers;
 final class SourceIndex {
   final FolderCache folders = new FolderCache();
   final LeftFiles.Bound leftFiles = new LeftFiles.Bound();
+  final Semaphore restingFiles = RestingFiles.descriptorsOfASite();
   final LongSupplier nanos;
   final Function<Path, Writers> writersOf;
 

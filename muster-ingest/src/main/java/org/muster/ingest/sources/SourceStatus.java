@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,14 @@ public final class SourceStatus {
    * @param continuous rows should keep coming, so it is trouble if they do not
    */
   SourceStatus(String name, boolean continuous, Ticker ticker) {
+    this(name, continuous, ticker, InstantSource.system());
+  }
+
+  SourceStatus(String name, boolean continuous, Ticker ticker, InstantSource clock) {
     this.name = name;
     this.continuous = continuous;
     this.ticker = ticker;
-    exporters = new Exporters(ticker);
+    exporters = new Exporters(ticker, clock);
     lacks =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -87,7 +92,7 @@ public final class SourceStatus {
     return tally;
   }
 
-  /** Returns the senders of a source that listens. Other sources have none. */
+  /** Returns the senders of a source that listens, or the writers of one that follows files. */
   public Exporters exporters() {
     return exporters;
   }

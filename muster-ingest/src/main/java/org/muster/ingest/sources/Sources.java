@@ -72,7 +72,7 @@ public final class Sources implements Closeable {
     memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     leftovers = closer.register(new Leftovers());
-    followers = closer.register(new Followers(store, statuses, memories));
+    followers = closer.register(new Followers(store, statuses, memories, exporters));
     for (LogFormat format : LogFormat.values()) {
       if (ExporterFile.remembersAny(exporters, nameOfShippers(format))) {
         shipped.put(format, watchShippers(format));

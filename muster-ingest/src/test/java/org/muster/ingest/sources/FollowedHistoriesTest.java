@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.sources.RotatedLog.Method;
+import org.muster.ingest.sources.RotatedLog.Packing;
 import org.muster.ingest.sources.RotatedLog.Rules;
 import org.muster.runtime.files.FileDisk;
 
@@ -45,14 +47,21 @@ class FollowedHistoriesTest {
   /** The followers' own clock. It goes only as they look, so no hour counts as a pause. */
   private long nanos;
 
+  private Duration waited = Duration.ZERO;
   private SiteHistory site;
   private Random random;
   private RotatedLog log;
   private boolean byPattern;
+
+  /** With 0, the log is one of the many beyond those that a pattern keeps open. */
+  private int mostOpen;
+
   private Closer sources = Closer.create();
   private Poller.@Nullable Step follower;
   private boolean peerHasSeenLiveFile;
   private boolean stoppedOnAnEmptyFile;
+  private boolean compressedDuringAStop;
+  private int rotationsInThisStop;
 
   static LongStream seeds() {
     return SiteHistory.seeds(24);
@@ -65,7 +74,10 @@ class FollowedHistoriesTest {
     site.close();
   }
 
-  /** Two histories give the same files after copytruncate, and after a stop on an empty file. */
+  /**
+   * A history that loses lines gives the same files after copytruncate, after a stop on an empty
+   * file, and after a stop during which a file that may have had a writer was compressed.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void anOrdinaryHistoryGivesTheExactRowsAndNoGap(long seed) throws Exception {
@@ -75,7 +87,9 @@ class FollowedHistoriesTest {
       doSomethingOrdinary();
     }
     start();
-    if (log.rules.method() == Method.COPYTRUNCATE || stoppedOnAnEmptyFile) {
+    if (log.rules.method() == Method.COPYTRUNCATE
+        || stoppedOnAnEmptyFile
+        || compressedDuringAStop) {
       site.assertExact("unwatched");
     } else {
       site.assertExact();
@@ -101,6 +115,58 @@ class FollowedHistoriesTest {
     site.assertExactOrCovered();
   }
 
+  /** The daemon is never told of a rotation in time, and the peer is often stopped meanwhile. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGapCoversWhatIsWrittenToADeletedFileAndLost(long seed) throws Exception {
+    begin(seed, false);
+    for (int step = 0; step < 3; step++) {
+      passHours();
+      write();
+      look();
+      if (random.nextBoolean()) {
+        stopPeer();
+      }
+      passHours();
+      rotate(0, false);
+      passHours();
+      write();
+      start();
+    }
+    site.assertExactOrCovered();
+  }
+
+  /** The daemon writes for a while, through rotations, and then dies. It may come back. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGapCoversThePacketsThatADeadWriterDoesNotLog(long seed) throws Exception {
+    begin(seed, false);
+    for (int round = 0; round < 6; round++) {
+      write();
+      if (round == 2) {
+        rotate(0, true);
+      }
+      pass(Duration.ofSeconds(20));
+    }
+    site.assertExact(log.rules.method() == Method.COPYTRUNCATE ? "unwatched" : "");
+    site.note("the daemon dies");
+    log.close();
+    for (int round = 0; round < 3; round++) {
+      if (random.nextInt(3) == 0) {
+        site.restart(sources);
+        follower = null;
+        start();
+      }
+      pass(Duration.ofHours(3));
+      log.failToLog();
+      site.assertExactOrCovered();
+    }
+    write();
+    pass(Duration.ofSeconds(20));
+    site.restart(sources);
+    site.assertExactOrCovered();
+  }
+
   private void begin(long seed, boolean isHarsh) throws IOException {
     site = new SiteHistory(top, seed);
     random = site.random();
@@ -110,7 +176,8 @@ class FollowedHistoriesTest {
             ? Rules.drawn(random, olddirs[random.nextInt(olddirs.length)], random.nextInt(4))
             : Rules.drawn(random, ".", STEPS);
     byPattern = random.nextBoolean();
-    site.note(rules + (byPattern ? " by a pattern" : ""));
+    mostOpen = seed % 2 == 0 ? 0 : 256;
+    site.note(rules + (byPattern ? " by a pattern that keeps open " + mostOpen : ""));
     Path folder = Files.createDirectories(top.resolve("var/logs"));
     log = new RotatedLog(folder.resolve("fw.log"), rules, site, clock);
     start();
@@ -139,7 +206,7 @@ class FollowedHistoriesTest {
    */
   private void doSomethingHarmful() throws IOException {
     switch (random.nextInt(peerHasSeenLiveFile ? 4 : 2)) {
-      case 0, 1 -> rotate(1, follower == null);
+      case 0, 1 -> rotate(1, false);
       case 2 -> {
         write();
         site.note("truncate");
@@ -183,6 +250,10 @@ class FollowedHistoriesTest {
     if (tellsTheDaemon) {
       log.close();
     }
+    compressedDuringAStop |=
+        follower == null
+            && log.rules.packing() != Packing.NOCOMPRESS
+            && ++rotationsInThisStop > (log.rules.packing() == Packing.COMPRESS ? 0 : 1);
     log.tidy();
     if (!tellsTheDaemon) {
       look();
@@ -218,6 +289,7 @@ class FollowedHistoriesTest {
   private void start() throws IOException {
     if (follower == null) {
       site.note("start");
+      rotationsInThisStop = 0;
       sources = Closer.create();
       SenderMemories memories =
           sources.register(new SenderMemories(new FileDisk(top.resolve("memories"))));
@@ -230,12 +302,12 @@ class FollowedHistoriesTest {
     look();
   }
 
-  private Poller.Step followFile(FollowedLogs logs) {
+  private Poller.Step followFile(FollowedLogs logs) throws IOException {
     FollowedPath source = new FollowedPath(log.live, LogFormat.NETFILTER, options, "");
     logs.claim(source);
     SingleLog single =
         new SingleLog(
-            log.live, sources.register(logs.newFollower(source, log.live, new SourceStatus("fw"))));
+            log.live, sources.register(logs.newFollower(source, log.live, watchWriters())));
     sources.register(site.store().unstoredGaps().show(single::unstoredGaps)::run);
     return () -> {
       try {
@@ -251,7 +323,8 @@ class FollowedHistoriesTest {
     Files.writeString(log.live.resolveSibling("other.log"), "eth0: link up\n");
     FollowedPath source =
         new FollowedPath(log.live.resolveSibling("*.log"), LogFormat.NETFILTER, options, "");
-    PatternFollower pattern = sources.register(new PatternFollower(source, logs));
+    PatternFollower pattern = sources.register(new PatternFollower(source, logs, mostOpen));
+    pattern.reportTo(watchWriters().exporters());
     sources.register(site.store().unstoredGaps().show(pattern::unstoredGaps)::run);
     return () -> {
       if (!pattern.isAmidRound()) {
@@ -276,6 +349,28 @@ class FollowedHistoriesTest {
   private void rest() throws IOException {
     nanos += LeftFiles.KEPT_FOR.toNanos();
     look();
+  }
+
+  /** Lets time pass for the watch of writers too, which no other history does. */
+  private void pass(Duration time) throws IOException {
+    look();
+    now = now.plus(time);
+    waited = waited.plus(time);
+    look();
+  }
+
+  private SourceStatus watchWriters() throws IOException {
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return waited.toNanos();
+          }
+        };
+    SourceStatus status = new SourceStatus("fw", false, ticker, clock);
+    sources.register(
+        ExporterFile.ofWriters(new FileDisk(top.resolve("memories")), status, site.store()));
+    return status;
   }
 
   private void passHours() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,12 +28,12 @@ class LeftFilesTest {
           assertThat(left.haveChanged()).isTrue();
           nanos += 100 * LeftFiles.KEPT_FOR.toNanos();
           assertThat(left.haveChanged()).isFalse();
-          left.closeRested(true);
+          left.closeRested(true, List.of());
           assertThat(left.paths()).map(Files::readString).containsExactly(text);
           assertThat(left.haveExcess()).isFalse();
         }
       }
-      left.closeRested(true);
+      left.closeRested(true, List.of());
       assertThat(left.paths()).isEmpty();
     }
   }
@@ -47,7 +48,7 @@ class LeftFilesTest {
       Files.writeString(grown, "x");
       assertThat(left.haveChanged()).isTrue();
       nanos += LeftFiles.KEPT_FOR.toNanos();
-      left.closeRested(false);
+      left.closeRested(false, List.of());
       assertThat(left.paths()).containsExactly(grown);
     }
   }
@@ -64,8 +65,8 @@ class LeftFilesTest {
         (count == 0 ? first : others).keep(OpenLog.inodeOf(file), file, true);
         Files.delete(file);
         nanos += LeftFiles.KEPT_FOR.toNanos();
-        others.closeRested(true);
-        first.closeRested(true);
+        others.closeRested(true, List.of());
+        first.closeRested(true, List.of());
       }
       assertThat(others.haveExcess()).isFalse();
       assertThat(first.haveExcess()).isTrue();

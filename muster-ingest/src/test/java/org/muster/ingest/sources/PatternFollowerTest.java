@@ -59,6 +59,7 @@ class PatternFollowerTest {
   private LogFormat format = LogFormat.NETFILTER;
   private Duration quietTime = Duration.ZERO;
   private int written;
+  private boolean compressedUnseen;
   private long fileClock;
 
   @BeforeEach
@@ -77,7 +78,7 @@ class PatternFollowerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"*.log", "*"})
-  void noHistoryWithoutADeletionLosesALineAndOnlyATruncationLeavesAGap(String glob)
+  void noHistoryLosesALineAndOnlyATruncationOrAnUnseenCompressionLeavesAGap(String glob)
       throws Exception {
     pattern = glob;
     for (int seed = 0; seed < Integer.getInteger("histories", 30); seed++) {
@@ -97,12 +98,14 @@ class PatternFollowerTest {
       assertThat(FirewallLog.stored(store))
           .as("%s", history)
           .isEqualTo(IntStream.range(0, written).boxed().toList());
-      boolean wasTruncated = history.stream().anyMatch(step -> step.startsWith("copy"));
+      boolean lacksProof =
+          compressedUnseen || history.stream().anyMatch(step -> step.startsWith("copy"));
       assertThat(gaps())
           .as("%s", history)
-          .isSubsetOf(wasTruncated ? List.of("unwatched") : List.of());
+          .isSubsetOf(lacksProof ? List.of("unwatched") : List.of());
       stop();
-      if (wasTruncated) {
+      if (lacksProof) {
+        compressedUnseen = false;
         store.close();
         store = SiteStore.open(top.resolve(seed + "/store"), "site");
         written = 0;
@@ -113,6 +116,8 @@ class PatternFollowerTest {
   private String act(int kind, String log, int step) throws IOException {
     String dated = log.replace(".log", "_0" + step + ".log");
     String rotated = log + "-2027010" + step;
+    // The peer never has a file open that is made and compressed in one step.
+    compressedUnseen |= Files.notExists(folder.resolve(log)) && (kind == 2 || kind == 3);
     write(log);
     switch (kind) {
       case 0 -> move(log, dated);
@@ -167,7 +172,11 @@ class PatternFollowerTest {
       stop();
       run();
       assertThat(FirewallLog.stored(store)).doesNotHaveDuplicates().hasSize(written - 3 * lost);
-      assertThat(gaps()).isEqualTo(isGap ? List.of("missed_file") : List.of());
+      if (isGap) {
+        assertAFileWasMissed();
+      } else {
+        assertThat(gaps()).isEqualTo(gapsOfCompressions());
+      }
     }
   }
 
@@ -273,7 +282,7 @@ class PatternFollowerTest {
     write("new.log");
     move("new.log", "new.log.1");
     write("new.log");
-    assertComplete();
+    assertStored(List.of("unwatched"));
   }
 
   @ParameterizedTest
@@ -313,7 +322,7 @@ class PatternFollowerTest {
       stop();
       assertComplete();
     } else {
-      assertThat(gaps()).containsExactly("missed_file");
+      assertAFileWasMissed();
       assertThat(shown).anyMatch(status -> status.trouble().isPresent());
     }
   }
@@ -402,9 +411,9 @@ class PatternFollowerTest {
           compress(old, old + ".gz");
         }
         if (daysStopped < 2 || day % 2 == 1) {
-          assertComplete();
+          assertStored(gapsOfCompressions());
           write(name.replace("#", "" + day));
-          assertComplete();
+          assertStored(gapsOfCompressions());
         }
         if (daysStopped > 0) {
           stop();
@@ -443,7 +452,7 @@ class PatternFollowerTest {
     compress("rotated.log", "rotated.log.1.gz");
     Files.delete(files.getLast());
     write("new.log.1");
-    assertComplete();
+    assertStored(List.of("unwatched"));
   }
 
   @ParameterizedTest(name = "the site has had a batch: {0}")
@@ -523,7 +532,8 @@ class PatternFollowerTest {
       write(host + "h.log");
     }
     FollowedPath source = new FollowedPath(folder.resolve(pattern), format, OPTIONS, "");
-    try (Followers followers = new Followers(store, shown, memories)) {
+    try (Followers followers =
+        new Followers(store, shown, memories, new FileDisk(top.resolve("writers")))) {
       followers.follow(List.of(source));
       List<Thread> before = threads();
       followers.follow(List.of(source, source.at(top.resolve("other.log"))));
@@ -710,9 +720,24 @@ class PatternFollowerTest {
   }
 
   private void assertComplete() throws Exception {
+    assertStored(List.of());
+  }
+
+  /** A writer that went on in the deleted file would have left the same archive. */
+  private List<String> gapsOfCompressions() {
+    return compressedUnseen ? List.of("unwatched") : List.of();
+  }
+
+  private void assertAFileWasMissed() throws Exception {
+    assertThat(gaps())
+        .filteredOn(gap -> !gapsOfCompressions().contains(gap))
+        .containsExactly("missed_file");
+  }
+
+  private void assertStored(List<String> gaps) throws Exception {
     run();
     assertThat(FirewallLog.stored(store)).isEqualTo(IntStream.range(0, written).boxed().toList());
-    assertThat(gaps()).isEmpty();
+    assertThat(gaps()).isEqualTo(gaps);
   }
 
   private List<String> gaps() throws Exception {
@@ -767,6 +792,7 @@ class PatternFollowerTest {
   }
 
   private void compress(String name, String to) throws IOException {
+    compressedUnseen |= follower == null;
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(to)))) {
       Files.copy(folder.resolve(name), out);
     }

@@ -79,18 +79,26 @@ final class RotatedLog implements Closeable {
       writer = Files.newOutputStream(live, CREATE, APPEND);
     }
     for (int i = 0; i < count; i++) {
-      Instant time = Instant.ofEpochSecond(clock.instant().getEpochSecond());
-      int port = ++packets;
-      String line =
-          "%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
-              .formatted(time, live.getFileName(), port);
-      writer.write(line.getBytes(UTF_8));
-      IpAddress source = IpAddress.parse("::1");
-      IpAddress destination = IpAddress.parse("::2");
-      site.happened(
-          new FirewallEvent(time.toEpochMilli(), source, destination, port, 22, 6, "drop", "DROP"));
+      writer.write(dropAPacket().getBytes(UTF_8));
     }
     dateWhatWasJustWritten();
+  }
+
+  /** Has a packet dropped while the daemon is dead. */
+  void failToLog() {
+    var _ = dropAPacket();
+  }
+
+  /** Returns the packet's line. */
+  private String dropAPacket() {
+    Instant time = Instant.ofEpochSecond(clock.instant().getEpochSecond());
+    int port = ++packets;
+    IpAddress source = IpAddress.parse("::1");
+    IpAddress destination = IpAddress.parse("::2");
+    site.happened(
+        new FirewallEvent(time.toEpochMilli(), source, destination, port, 22, 6, "drop", "DROP"));
+    return "%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
+        .formatted(time, live.getFileName(), port);
   }
 
   /** Has the daemon close its file, as SIGHUP does. */
