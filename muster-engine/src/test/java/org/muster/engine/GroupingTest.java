@@ -62,6 +62,11 @@ class GroupingTest {
         "subnet(src_ip, 3, 0), proto",
         "subnet(src_ip, 16, 72), src_ip",
         "subnet(dst_ip, 20)",
+        "dst_ip",
+        "dst_ip, dst_port",
+        "dst_port, subnet(src_ip, 8), dst_ip",
+        "CASE WHEN bytes < 99 THEN 'few' WHEN reply THEN CASE WHEN proto = 6 THEN 'few' END ELSE 'many' END",
+        "dst_ip, CASE WHEN tcp_flags > 2 THEN 'set' WHEN proto = 6 THEN direction END",
         "src_ip, CASE WHEN tcp_flags > 2 THEN dst_ip END",
         "CASE WHEN proto = 17 THEN src_ip END",
         "CASE WHEN reply THEN dst_ip WHEN tcp_flags > 2 THEN src_ip ELSE dst_ip END",
@@ -98,7 +103,12 @@ class GroupingTest {
         "SELECT * FROM %s ORDER BY proto, direction DESC NULLS LAST, dst_ip DESC LIMIT 30",
         "SELECT * FROM %s ORDER BY tcp_flags NULLS FIRST, bytes LIMIT 30",
         "SELECT * FROM %s ORDER BY duration_ms DESC NULLS LAST LIMIT 1",
-        "SELECT * FROM %s ORDER BY ts DESC LIMIT 100"
+        "SELECT * FROM %s ORDER BY ts DESC LIMIT 100",
+        "SELECT site, count(DISTINCT dst_port), sum(DISTINCT tcp_flags), count(DISTINCT dst_ip) FROM %s GROUP BY 1",
+        // These outgrow a bit for each value: by their groups, their size and their sign.
+        "SELECT site, time_bucket(INTERVAL '5 seconds', ts), count(DISTINCT dst_port) FROM %s GROUP BY 1, 2",
+        "SELECT site, proto, count(DISTINCT CASE WHEN ts > now() - INTERVAL '1 minute' THEN 999 * src_port ELSE dst_port END) FROM %s GROUP BY 1, 2",
+        "SELECT site, sum(DISTINCT CASE WHEN ts > now() - INTERVAL '1 minute' THEN 400 - src_port ELSE dst_port END) FROM %s GROUP BY 1"
       })
   void groupsOfGroupsAndLeadersAreThoseOfDuckDb(String sql) {
     check(sql.formatted(FLOWS));
@@ -142,6 +152,29 @@ class GroupingTest {
         FROM (SELECT * FROM %s) f JOIN (SELECT DISTINCT site, proto AS other FROM %2$s) p USING (site)
         GROUP BY 1, 2, 3, dst_port + other"""
             .formatted(condition, FLOWS));
+  }
+
+  /** With the coarser scores, many groups tie although their totals differ. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(bytes) / 1000",
+        "sum(bytes) / 100000000000",
+        "sum(packets) / 50000",
+        "sum(bytes) / 1048576.0",
+        "8 * sum(bytes)::float / 60",
+        "round(sum(bytes) / 1e9, 1)",
+        "sum(bytes) / -3",
+        "sum(duration_ms) / 1000",
+        "sum(60 - bytes) / 2",
+        "count(*) / 2"
+      })
+  void theLeadersByAFunctionOfATotalAreThoseOfDuckDb(String score) {
+    for (String keys : List.of("src_ip, dst_ip", "least(src_ip, dst_ip), dst_port")) {
+      check(
+          "SELECT site, %s, %s, max(ts) - min(ts) FROM %s GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT 20"
+              .formatted(keys, score, FLOWS));
+    }
   }
 
   @Test

@@ -50,6 +50,7 @@ class PhysicalPlannerTest {
       textBlock =
           """
     heaviest groups | SELECT site, src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 5 | DESC | ASC
+    heaviest groups | SELECT site, src_ip, dst_ip, sum(bytes) / 1e6 FROM flows GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 5 | / 1e6 | / -1e6
     at least 4 rows | SELECT site, src_ip, dst_ip FROM flows GROUP BY 1, 2, 3 HAVING count(*) > 3 | > 3 | < 3
     top-N of each partition | SELECT * FROM (SELECT ts, rank() OVER (PARTITION BY site, proto ORDER BY bytes) AS n FROM flows) f WHERE n < 3 | n < 3 | n > 3
     search of networks | SELECT ts FROM flows f WHERE EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND src_ip <<= network) | src_ip <<= network | subnet(src_ip, 24) = network
@@ -61,6 +62,29 @@ class PhysicalPlannerTest {
   void aRuleFiresOnlyWhereItHolds(String step, String sql, String part, String miss) {
     assertThat(atSites(sql).describe()).anyMatch(line -> line.contains(step));
     assertThat(atSites(sql.replace(part, miss)).describe()).noneMatch(line -> line.contains(step));
+  }
+
+  @Test
+  void aJoinPrunesTheLogsByEachOfItsKeys() {
+    String sql =
+        """
+        SELECT name, count(DISTINCT dst_ip) FROM flows
+        JOIN (VALUES (6, 22, 'ssh'), (17, 161, 'snmp')) v(proto, dst_port, name) USING (proto, dst_port)
+        GROUP BY 1""";
+    assertThat(atSites(sql).describe())
+        .filteredOn(line -> line.contains("keys of the join"))
+        .hasSize(2);
+  }
+
+  @Test
+  void theBlocklistPrunesTheLogsBeforeTheyAreGrouped() {
+    String sql =
+        """
+        SELECT f.site, src_ip, reason, count(*) FROM flows f
+        JOIN blocklist b ON b.site = f.site AND dst_ip <<= network GROUP BY 1, 2, 3""";
+    assertThat(atSites(sql).describe())
+        .map(String::strip)
+        .containsSequence("prune to addresses on the blocklist", "scan");
   }
 
   @Test

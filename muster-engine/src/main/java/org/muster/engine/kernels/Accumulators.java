@@ -2,7 +2,7 @@ package org.muster.engine.kernels;
 
 /**
  * Loops that add rows into arrays of totals. Row {@code i} belongs to the group {@code groups[i]}.
- * Sums wrap round, and say if any did.
+ * The caller must see to it that no sum wraps round.
  */
 public final class Accumulators {
   private Accumulators() {}
@@ -28,69 +28,61 @@ public final class Accumulators {
     return count;
   }
 
-  /** False if a sum wrapped round. */
-  public static boolean sum(int[] groups, int rows, long[] values, long[] sums) {
-    long overflows = 0;
+  /** At least the magnitude of every value, less one for a negative value. */
+  public static long magnitudeBits(long[] values, int rows) {
+    long bits = 0;
     for (int row = 0; row < rows; row++) {
-      int group = groups[row];
-      long value = values[row];
-      long before = sums[group];
-      long after = before + value;
-      sums[group] = after;
-      overflows |= (before ^ after) & (value ^ after);
+      bits |= values[row] ^ (values[row] >> 63);
     }
-    return overflows >= 0;
+    return bits;
+  }
+
+  public static void sum(int[] groups, int rows, long[] values, long[] sums) {
+    for (int row = 0; row < rows; row++) {
+      sums[groups[row]] += values[row];
+    }
   }
 
   /** The same for rows that all hold one value. */
-  public static boolean sum(int[] groups, int rows, long value, long[] sums) {
-    long overflows = 0;
+  public static void sum(int[] groups, int rows, long value, long[] sums) {
     for (int row = 0; row < rows; row++) {
-      int group = groups[row];
-      long before = sums[group];
-      long after = before + value;
-      sums[group] = after;
-      overflows |= (before ^ after) & (value ^ after);
+      sums[groups[row]] += value;
     }
-    return overflows >= 0;
   }
 
   /**
    * Both in one loop. Neighbouring rows often share a group, and each then waits for the one before
    * it, so a second total costs next to nothing.
    */
-  public static boolean countAndSum(
+  public static void countAndSum(
       int[] groups, int rows, long[] values, long[] counts, long[] sums) {
-    long overflows = 0;
     for (int row = 0; row < rows; row++) {
       int group = groups[row];
-      long value = values[row];
-      long before = sums[group];
-      long after = before + value;
-      sums[group] = after;
+      sums[group] += values[row];
       counts[group]++;
-      overflows |= (before ^ after) & (value ^ after);
-    }
-    return overflows >= 0;
-  }
-
-  /** Undoes a sum, even one that wrapped round. */
-  public static void subtract(int[] groups, int rows, long[] values, long[] sums) {
-    for (int row = 0; row < rows; row++) {
-      sums[groups[row]] -= values[row];
     }
   }
 
-  /** The sum of all the rows, or -1 if a value is negative or so large that it might wrap round. */
-  public static long smallSum(int rows, long[] values) {
-    long sum = 0;
-    long allBits = 0;
-    for (int row = 0; row < rows; row++) {
+  /** Adds rows until one would make a sum wrap round, and gives that row or the end. */
+  public static int sumWhileExact(int[] groups, int from, int to, long[] values, long[] sums) {
+    for (int row = from; row < to; row++) {
       long value = values[row];
-      sum += value;
-      allBits |= value;
+      long before = sums[groups[row]];
+      long after = before + value;
+      if (((before ^ after) & (value ^ after)) < 0) {
+        return row;
+      }
+      sums[groups[row]] = after;
     }
-    return allBits >= 0 && allBits <= Long.MAX_VALUE / rows ? sum : -1;
+    return to;
+  }
+
+  public static long sumOfAll(int rows, long[] values) {
+    long sum = 0;
+    for (int row = 0; row < rows; row++) {
+      sum += values[row];
+    }
+    return sum;
   }
 
   /** Values are compared and kept with these bits inverted. Inverting all reverses the order. */

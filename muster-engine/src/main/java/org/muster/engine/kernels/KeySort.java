@@ -3,15 +3,23 @@ package org.muster.engine.kernels;
 import java.util.Arrays;
 
 /**
- * Orders distinct unsigned keys. A radix sort from the leading digit deals them into about as many
- * buckets as there are keys, and one insertion sort then finishes all the small buckets. So it
- * takes a pass or two however wide the keys are. Its room is used again.
+ * Orders distinct unsigned keys. Those that differ in only a few digits are sorted from the last
+ * digit on, which takes no branch. For others, a radix sort from the leading digit deals them into
+ * about as many buckets as there are keys, and one insertion sort then finishes all the small
+ * buckets. So it takes a pass or two however wide the keys are. Its room is used again.
  */
 public final class KeySort {
   public static final int BYTES_PER_KEY = 30;
 
   private static final int MOST_DIGIT_BITS = 15;
   private static final int FEW = 12;
+
+  private static final int NARROW_DIGIT_BITS = 11;
+  private static final int MOST_NARROW_BITS = 4 * NARROW_DIGIT_BITS;
+  private static final int PLACE_BITS = Long.SIZE - MOST_NARROW_BITS;
+  private static final int LEAST_NARROW_KEYS = 1 << 9;
+
+  private int[] narrowCounts = {};
 
   private final int[][] countsByDepth = new int[Long.SIZE][];
   private long[] keys = {};
@@ -32,7 +40,17 @@ public final class KeySort {
       spareKeys = new long[room];
       sparePlaces = new int[room];
     }
-    long differences = enter(unsorted, count, keys, places);
+    long differences = differences(unsorted, 0, count);
+    int lowest = Long.numberOfTrailingZeros(differences);
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(differences) - lowest;
+    if (count >= LEAST_NARROW_KEYS
+        && bits > 0
+        && count <= 1 << PLACE_BITS
+        && bits <= MOST_NARROW_BITS) {
+      sortNarrow(unsorted, count, lowest, bits);
+      return places;
+    }
+    enter(unsorted, count, keys, places);
     if (count > FEW) {
       deal(0, count, differences, 0);
     }
@@ -94,18 +112,60 @@ public final class KeySort {
     return places;
   }
 
-  /** Flips the signs, so that signed comparisons will do. Gives the bits that differ. */
-  private static long enter(long[] unsorted, int count, long[] keys, int[] places) {
-    long some = 0;
-    long all = -1;
-    for (int i = 0; i < count; i++) {
-      long key = unsorted[i];
-      keys[i] = key ^ Long.MIN_VALUE;
-      places[i] = i;
-      some |= key;
-      all &= key;
+  /** Each entry has the bits that differ, above the key's place. */
+  private void sortNarrow(long[] unsorted, int count, int lowest, int bits) {
+    int passes = Math.ceilDiv(bits, NARROW_DIGIT_BITS);
+    int digitBits = Math.ceilDiv(bits, passes);
+    int digits = 1 << digitBits;
+    narrowCounts = narrowCounts.length < digits ? new int[digits] : narrowCounts;
+    long[] entries = keys;
+    long[] spare = spareKeys;
+    enterNarrow(unsorted, count, lowest, entries);
+    for (int pass = 0; pass < passes; pass++) {
+      int shift = PLACE_BITS + pass * digitBits;
+      Arrays.fill(narrowCounts, 0, digits, 0);
+      countDigits(entries, count, shift, digits - 1, narrowCounts);
+      var _ = toStarts(narrowCounts, digits, 0);
+      distribute(entries, count, shift, digits - 1, narrowCounts, spare);
+      long[] sorted = spare;
+      spare = entries;
+      entries = sorted;
     }
-    return some ^ all;
+    takePlaces(entries, count, places);
+  }
+
+  private static void enterNarrow(long[] unsorted, int count, int lowest, long[] entries) {
+    for (int i = 0; i < count; i++) {
+      entries[i] = unsorted[i] >>> lowest << PLACE_BITS | i;
+    }
+  }
+
+  private static void countDigits(long[] entries, int count, int shift, int mask, int[] counts) {
+    for (int i = 0; i < count; i++) {
+      counts[(int) (entries[i] >>> shift) & mask]++;
+    }
+  }
+
+  private static void distribute(
+      long[] entries, int count, int shift, int mask, int[] next, long[] target) {
+    for (int i = 0; i < count; i++) {
+      long entry = entries[i];
+      target[next[(int) (entry >>> shift) & mask]++] = entry;
+    }
+  }
+
+  private static void takePlaces(long[] entries, int count, int[] places) {
+    for (int i = 0; i < count; i++) {
+      places[i] = (int) entries[i] & ((1 << PLACE_BITS) - 1);
+    }
+  }
+
+  /** Flips the signs, so that signed comparisons will do. */
+  private static void enter(long[] unsorted, int count, long[] keys, int[] places) {
+    for (int i = 0; i < count; i++) {
+      keys[i] = unsorted[i] ^ Long.MIN_VALUE;
+      places[i] = i;
+    }
   }
 
   private void deal(int from, int to, long differences, int depth) {
@@ -133,10 +193,9 @@ public final class KeySort {
   }
 
   private static long differences(long[] keys, int from, int to) {
-    long first = keys[from];
     long differences = 0;
-    for (int i = from; i < to; i++) {
-      differences |= keys[i] ^ first;
+    for (int i = from + 1; i < to; i++) {
+      differences |= keys[i] ^ keys[from];
     }
     return differences;
   }

@@ -57,14 +57,19 @@ public final class Sketching {
     return marks;
   }
 
-  /** Writes the rows whose buckets have at least a weight, and counts them. */
-  public static int keep(
-      int[] hashes, int shift, byte[] weights, int least, int[] rows, int[] kept) {
+  /** Writes the places of the hashes whose buckets have at least a weight, and counts them. */
+  public static int keep(int[] hashes, int shift, byte[] weights, int least, int[] kept) {
     int count = 0;
-    for (int i = 0; i < hashes.length; i++) {
-      kept[count] = rows[i];
-      count += (least - 1 - weights[hashes[i] >>> shift]) >>> 31;
+    for (int place = 0; place < hashes.length; place++) {
+      kept[count] = place;
+      count += (least - 1 - weights[hashes[place] >>> shift]) >>> 31;
     }
     return count;
+  }
+
+  public static void shift(int[] places, int count, int distance) {
+    for (int i = 0; i < count; i++) {
+      places[i] += distance;
+    }
   }
 }

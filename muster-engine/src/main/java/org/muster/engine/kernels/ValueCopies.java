@@ -24,6 +24,13 @@ public final class ValueCopies {
 
   /** The values that {@code picks[from..to)} name go to the target, from its row {@code first}. */
   public static void pick(long[] source, int[] picks, int from, int to, long[] target, int first) {
+    // With an offset the compiled loop takes twice as long.
+    if (from == first) {
+      for (int i = from; i < to; i++) {
+        target[i] = source[picks[i]];
+      }
+      return;
+    }
     for (int i = from; i < to; i++) {
       target[first - from + i] = source[picks[i]];
     }

@@ -2,90 +2,74 @@ package org.muster.engine.kernels;
 
 /**
  * Loops that turn the stored numbers of some rows, which are unsigned, into values. Each writes
- * {@code count} of them, from the place {@code first} on.
+ * {@code count} of them to the start of an array: with an offset there, the compiled loops take up
+ * to twice as long.
  */
 public final class Widening {
   private Widening() {}
 
-  public static void scale(
-      byte[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(byte[] numbers, long base, long unit, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
-      to[first + i] = base + unit * (numbers[rows[i]] & 0xff);
+      to[i] = base + unit * (numbers[rows[i]] & 0xff);
     }
   }
 
-  public static void scale(
-      char[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(char[] numbers, long base, long unit, int[] rows, int count, long[] to) {
     if (unit == 1) {
       for (int i = 0; i < count; i++) {
-        to[first + i] = base + numbers[rows[i]];
+        to[i] = base + numbers[rows[i]];
       }
       return;
     }
     for (int i = 0; i < count; i++) {
-      to[first + i] = base + unit * numbers[rows[i]];
+      to[i] = base + unit * numbers[rows[i]];
     }
   }
 
-  public static void scale(
-      int[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(int[] numbers, long base, long unit, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
-      to[first + i] = base + unit * (numbers[rows[i]] & 0xffff_ffffL);
+      to[i] = base + unit * (numbers[rows[i]] & 0xffff_ffffL);
     }
   }
 
-  public static void scale(
-      long[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(long[] numbers, long base, long unit, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
-      to[first + i] = base + unit * numbers[rows[i]];
+      to[i] = base + unit * numbers[rows[i]];
     }
   }
 
   /** The numbers from the limit on are rare, and stand for the outliers in turn. */
   public static void patch(
-      char[] numbers,
-      long base,
-      int limit,
-      long[] outliers,
-      int[] rows,
-      int count,
-      long[] to,
-      int first) {
+      char[] numbers, long base, int limit, long[] outliers, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
       int number = numbers[rows[i]];
-      if (number < limit) {
-        to[first + i] = base + number;
-      } else {
-        to[first + i] = outliers[number - limit];
-      }
+      to[i] = number < limit ? base + number : outliers[number - limit];
+    }
+  }
+
+  public static void lookUp(byte[] numbers, long[] table, int[] rows, int count, long[] to) {
+    for (int i = 0; i < count; i++) {
+      to[i] = table[numbers[rows[i]] & 0xff];
+    }
+  }
+
+  public static void lookUp(byte[] numbers, boolean[] table, int[] rows, int count, boolean[] to) {
+    for (int i = 0; i < count; i++) {
+      to[i] = table[numbers[rows[i]] & 0xff];
     }
   }
 
   public static void lookUp(
-      byte[] numbers, long[] table, int[] rows, int count, long[] to, int first) {
+      char[] numbers, int base, int[] table, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
-      to[first + i] = table[numbers[rows[i]] & 0xff];
+      to[i] = table[base + numbers[rows[i]]];
     }
   }
 
   public static void lookUp(
-      byte[] numbers, boolean[] table, int[] rows, int count, boolean[] to, int first) {
+      int[] numbers, int base, int[] table, int[] rows, int count, long[] to) {
     for (int i = 0; i < count; i++) {
-      to[first + i] = table[numbers[rows[i]] & 0xff];
-    }
-  }
-
-  public static void lookUp(
-      char[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = table[base + numbers[rows[i]]];
-    }
-  }
-
-  public static void lookUp(
-      int[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = table[base + numbers[rows[i]]];
+      to[i] = table[base + numbers[rows[i]]];
     }
   }
 

@@ -3,6 +3,7 @@ package org.muster.engine.memory;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -78,6 +80,8 @@ final class Aggregation {
     }
   }
 
+  private final Pipeline pipeline;
+  private final Grouping grouping;
   private final Resources resources;
   private final Pipeline.Source source;
   private final Pages pages;
@@ -109,14 +113,28 @@ final class Aggregation {
   private boolean hasSplitBySource;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
+    this(pipeline, grouping, Optional.empty(), resources);
+  }
+
+  /** Given the keys in the order of their parts, it prefers ranges of the first. */
+  private Aggregation(
+      Pipeline pipeline, Grouping grouping, Optional<List<Expression>> order, Resources resources) {
+    this.pipeline = pipeline;
+    this.grouping = grouping;
     this.resources = resources;
     source = pipeline.source();
     Pipeline input = pipeline.project(grouping.columns());
     List<Type> sourceTypes = input.source().types();
-    pages = Pages.of(input, resources);
-    Interpreter interpreter = pages.interpreter(input, resources);
     List<Expression> keyColumns = input.outputs().subList(0, grouping.keyCount());
-    keys = new GroupKeys(input.source(), keyColumns, pages, interpreter, resources);
+    List<Expression> leaders = order.map(all -> all.subList(0, 1)).orElse(keyColumns);
+    // Making groups again in another order would cost more than hashing them does.
+    pages =
+        Pages.of(
+            input,
+            input.readsLogs() ? Subnets.columnsAmong(leaders, source) : List.of(),
+            resources);
+    Interpreter interpreter = pages.interpreter(input, resources);
+    keys = new GroupKeys(source, order.orElse(keyColumns), pages, interpreter, resources);
     for (GroupKeys.Part part : keys.parts()) {
       part.dictionary().ifPresent(dictionary -> dictionaries.put(types.size(), dictionary));
       types.add(part.type());
@@ -167,6 +185,27 @@ final class Aggregation {
     return new Pipeline(made, List.of(), outputs);
   }
 
+  /**
+   * The same aggregation, in which a part has changed places with the first, and leads. Empty
+   * unless both are columns of addresses, and the logs can be read in that order.
+   */
+  Optional<Aggregation> ledBy(int part) {
+    return keys.withFirst(part)
+        .filter(_ -> readsLogs())
+        .map(order -> new Aggregation(pipeline, grouping, Optional.of(order), resources))
+        .filter(other -> other.hasRanges() && other.hasPartsOf(this, part));
+  }
+
+  /** A batch may have come meanwhile, and given the addresses other codes. */
+  private boolean hasPartsOf(Aggregation other, int swapped) {
+    Map<Integer, AddressDictionary> expected = new HashMap<>(other.dictionaries);
+    expected.put(0, Objects.requireNonNull(other.dictionaries.get(swapped)));
+    expected.put(swapped, Objects.requireNonNull(other.dictionaries.get(0)));
+    return dictionaries.equals(expected)
+        && types.equals(other.types)
+        && !pages.sortedBy().equals(other.pages.sortedBy());
+  }
+
   List<Type> heldTypes() {
     return CodedSource.asHeld(types, dictionaries.keySet());
   }
@@ -180,7 +219,12 @@ final class Aggregation {
   }
 
   long mostGroups() {
-    return Math.max(1, pages.mostRows());
+    long possible = 1;
+    for (GroupKeys.Part part : keys.parts()) {
+      long values = part.dictionary().map(all -> (long) all.size()).orElse(Long.MAX_VALUE);
+      possible = LongMath.saturatedMultiply(possible, values);
+    }
+    return Math.max(1, Math.min(possible, pages.mostRows()));
   }
 
   /** Where the last range ends. */
@@ -287,7 +331,7 @@ final class Aggregation {
     return keys.leader().map(leader -> leader.roundUp(leadingCodes(), code)).orElse(code);
   }
 
-  private int fieldOf(int part) {
+  int fieldOf(int part) {
     return Field.of(heldTypes().subList(0, part)).size();
   }
 

@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -59,18 +60,19 @@ final class AscendingRuns extends AbstractIterator<Rows> {
           ? Optional.of(new SortedCodes(pipeline, Pages.of(pipeline, resources), order, resources))
           : Optional.empty();
     }
-    Pages pages = Pages.of(pipeline, resources);
-    for (int column : order) {
-      Expression first = pipeline.outputs().get(column);
-      Optional<Subnets> leader = Subnets.of(first, source);
-      if (leader.isPresent() && pages.sortedBy().equals(Optional.of(leader.get().column()))) {
-        return Optional.of(new AscendingRuns(pipeline, pages, leader.get(), resources));
-      }
-      if (!first.hasLiteral()) {
-        break;
-      }
+    List<Expression> first = new ArrayList<>();
+    for (int i = 0; i < order.size() && first.isEmpty(); i++) {
+      Optional.of(pipeline.outputs().get(order.get(i)))
+          .filter(each -> !each.hasLiteral())
+          .ifPresent(first::add);
     }
-    return Optional.of(new SortedCodes(pipeline, pages, order, resources));
+    Pages pages = Pages.of(pipeline, Subnets.columnsAmong(first, source), resources);
+    Optional<Subnets> leader =
+        first.isEmpty() ? Optional.empty() : Subnets.of(first.getFirst(), source);
+    return Optional.of(
+        leader.isPresent() && pages.sortedBy().equals(Optional.of(leader.get().column()))
+            ? new AscendingRuns(pipeline, pages, leader.get(), resources)
+            : new SortedCodes(pipeline, pages, order, resources));
   }
 
   @Override

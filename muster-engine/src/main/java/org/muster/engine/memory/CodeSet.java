@@ -56,6 +56,11 @@ final class CodeSet {
     return codes.isEmpty();
   }
 
+  /** Whether it has at most a quarter of the addresses. */
+  boolean isSparse() {
+    return codes.cardinality() <= size / 4;
+  }
+
   boolean isFull() {
     return codes.nextClearBit(0) >= size;
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
@@ -65,19 +64,7 @@ record EitherAddress(AddressDictionary dictionary, Scalar codes) {
               Type.Kind.INTEGER,
               Literal.newBuilder().setInteger(columns.indexOf(expression.getColumn()))));
     }
-    List<Expression> arguments = new ArrayList<>(expression.getCall().getArgumentsList());
-    if (expression.getCall().getOperator() != Call.Operator.CASE || arguments.size() % 2 == 0) {
-      return Optional.empty();
-    }
-    for (int place = 0; place < arguments.size(); place++) {
-      if (place % 2 == 1 || place == arguments.size() - 1) {
-        Optional<Expression> inner = choiceOf(arguments.get(place), source, columns);
-        if (inner.isEmpty()) {
-          return inner;
-        }
-        arguments.set(place, inner.get());
-      }
-    }
-    return Optional.of(Expressions.call(CodedSource.CODE, Call.Operator.CASE, arguments));
+    return Expressions.mapBranches(
+        expression, CodedSource.CODE, branch -> choiceOf(branch, source, columns));
   }
 }

@@ -2,7 +2,9 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +55,10 @@ final class GroupKeys {
   private final Map<Expression, Expression> restored = new HashMap<>();
   private final Map<Integer, List<String>> texts = new HashMap<>();
   private final Optional<Subnets> leader;
+
+  /** The keys in the order in which they were given parts. */
+  private final List<Expression> ordered;
+
   private Optional<Scalar> sourceIsNull = Optional.empty();
   private int fromCode;
   private int toCode;
@@ -85,13 +91,32 @@ final class GroupKeys {
       }
     }
     leader = found;
-    for (Expression key : HashJoin.concat(columnsFirst, keys)) {
+    ordered = List.copyOf(new LinkedHashSet<>(HashJoin.concat(columnsFirst, keys)));
+    for (Expression key : ordered) {
       add(key);
     }
   }
 
   List<Part> parts() {
     return parts;
+  }
+
+  /**
+   * The keys in an order that gives the same parts, but that one has changed places with the first.
+   * Empty unless both are columns of addresses.
+   */
+  Optional<List<Expression>> withFirst(int part) {
+    // Columns come first, and each has one part.
+    if (part == 0
+        || part >= ordered.size()
+        || !ordered.subList(0, part + 1).stream().allMatch(Expression::hasColumn)
+        || parts.getFirst().dictionary().isEmpty()
+        || parts.get(part).dictionary().isEmpty()) {
+      return Optional.empty();
+    }
+    List<Expression> swapped = new ArrayList<>(ordered);
+    Collections.swap(swapped, 0, part);
+    return Optional.of(swapped);
   }
 
   /** What the first part is, if the groups can be made one range of codes at a time. */
@@ -158,6 +183,7 @@ final class GroupKeys {
               .or(() -> coded(key))
               .or(() -> eitherAddress(key))
               .or(() -> codedText(key))
+              .or(() -> label(key))
               .orElseGet(() -> plain(key)));
     }
   }
@@ -260,17 +286,45 @@ final class GroupKeys {
         .coded()
         .flatMap(coded -> coded.source().codesOfText(key))
         .map(
-            codes -> {
-              List<String> all = pages.coded().orElseThrow().textsOf(key.getColumn());
-              texts.put(parts.size(), all);
-              Bounds bounds = new Bounds(0, all.size() - 1L, true);
-              return addPart(
-                  new Part(
-                      source.types().get(key.getColumn()),
-                      interpreter.compile(codes),
-                      Optional.empty(),
-                      Optional.of(bounds)));
-            });
+            codes ->
+                addTexts(
+                    source.types().get(key.getColumn()),
+                    codes,
+                    pages.coded().orElseThrow().textsOf(key.getColumn())));
+  }
+
+  /** A choice among constant texts is made among their numbers. */
+  private Optional<Expression> label(Expression key) {
+    List<String> labels = new ArrayList<>();
+    return Optional.of(key)
+        .filter(_ -> key.getType().getKind() == Type.Kind.TEXT)
+        .flatMap(_ -> numbered(key, labels))
+        .filter(_ -> !labels.isEmpty())
+        .map(numbers -> addTexts(key.getType(), numbers, labels));
+  }
+
+  private static Optional<Expression> numbered(Expression choice, List<String> labels) {
+    Type type = CodedSource.CODE.toBuilder().setNullable(true).build();
+    if (choice.hasLiteral()) {
+      if (!choice.getLiteral().hasText()) {
+        return Optional.of(Expressions.nullOf(type));
+      }
+      String text = choice.getLiteral().getText();
+      if (!labels.contains(text)) {
+        labels.add(text);
+      }
+      return Optional.of(
+          Expressions.literal(
+              Type.Kind.INTEGER, Literal.newBuilder().setInteger(labels.indexOf(text))));
+    }
+    return Expressions.mapBranches(choice, type, branch -> numbered(branch, labels));
+  }
+
+  private Expression addTexts(Type type, Expression codes, List<String> all) {
+    texts.put(parts.size(), all);
+    Bounds bounds = new Bounds(0, all.size() - 1L, true);
+    return addPart(
+        new Part(type, interpreter.compile(codes), Optional.empty(), Optional.of(bounds)));
   }
 
   private Expression plain(Expression key) {

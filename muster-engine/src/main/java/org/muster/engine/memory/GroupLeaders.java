@@ -77,7 +77,7 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
    * {@link Fallback}.
    */
   Pipeline run(Pipeline rows, Resources resources) {
-    OpenInput input = new OpenInput(rows, false, resources);
+    OpenInput input = new OpenInput(rows, false, List.of(), resources);
     // A window with no partition has one group, and a constant is the key of that.
     List<Expression> keys =
         partition.isEmpty()

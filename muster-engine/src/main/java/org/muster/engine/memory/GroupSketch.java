@@ -11,11 +11,13 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Matching;
 import org.muster.engine.kernels.Sketching;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
 
@@ -31,19 +33,19 @@ final class GroupSketch {
   /** Fewer rows are grouped about as quickly as they are sketched. */
   private static final int LEAST_ROWS = 2 * Page.MOST_ROWS;
 
-  /** The rows of one page, and the hashes of their keys. */
+  /** The rows of one page, or only the first if they follow it, and the hashes of their keys. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Hashed(Segment segment, int[] rows, int[] hashes) {}
 
   private final Pipeline input;
   private final StoredPages pages;
-  private final Scalar keys;
+  private final List<Scalar> keys;
   private final int buckets;
 
   private final int shift;
   private final List<Hashed> hashed = new ArrayList<>();
 
-  private GroupSketch(Pipeline input, StoredPages pages, Scalar keys, int buckets) {
+  private GroupSketch(Pipeline input, StoredPages pages, List<Scalar> keys, int buckets) {
     this.input = input;
     this.pages = pages;
     this.keys = keys;
@@ -84,10 +86,14 @@ final class GroupSketch {
     int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
     resources.requireHeap(rows + buckets / 2, Long.BYTES);
     CodedRows coded = pages.coded().orElseThrow();
-    Scalar values =
-        coded
-            .interpreter()
-            .compile(varying(input, keys).stream().map(coded.source()::identity).toList());
+    SharedCodes.Maker sharedCodes = new SharedCodes.Maker(rows, resources);
+    List<Scalar> values = new ArrayList<>();
+    for (Expression key : varying(input, keys)) {
+      values.add(
+          EitherAddress.of(key, coded, sharedCodes)
+              .map(EitherAddress::codes)
+              .orElseGet(() -> coded.interpreter().compile(coded.source().identity(key))));
+    }
     return Optional.of(new GroupSketch(input, pages, values, buckets));
   }
 
@@ -138,7 +144,12 @@ final class GroupSketch {
     Map<Segment, IntArrayList> chosen = new HashMap<>();
     int[] kept = new int[Page.MOST_ROWS];
     for (Hashed page : hashed) {
-      int count = Sketching.keep(page.hashes, shift, weights, least, page.rows, kept);
+      int count = Sketching.keep(page.hashes, shift, weights, least, kept);
+      if (page.rows.length == 1) {
+        Sketching.shift(kept, count, page.rows[0]);
+      } else {
+        Matching.pick(page.rows, kept, count, kept);
+      }
       IntArrayList rows = chosen.computeIfAbsent(page.segment, _ -> new IntArrayList());
       rows.addElements(rows.size(), kept, 0, count);
     }
@@ -154,8 +165,15 @@ final class GroupSketch {
     pages.forEach(
         (segment, page) -> {
           int[] hashes = new int[page.size()];
-          hashed.add(new Hashed(segment, Arrays.copyOf(page.rows(), page.size()), hashes));
-          for (Vector field : keys.evaluate(page)) {
+          int[] rows = page.rows();
+          hashed.add(
+              new Hashed(
+                  segment,
+                  Arrays.copyOf(rows, Picks.areRun(rows, page.size()) ? 1 : page.size()),
+                  hashes));
+          List<Vector> fields = new ArrayList<>();
+          keys.forEach(key -> Scalar.addFields(key, page, fields));
+          for (Vector field : fields) {
             boolean isText = field.field() == Field.VARCHAR;
             Sketching.include(isText ? field.placesIn(String::hashCode) : field.values(), hashes);
           }

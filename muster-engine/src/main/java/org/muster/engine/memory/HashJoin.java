@@ -120,13 +120,24 @@ public final class HashJoin {
 
   private Pipeline run(Pipeline left, Pipeline right, boolean keepsCodes, Resources resources) {
     List<Type> types = concat(left.types(), right.types());
-    OpenInput first = new OpenInput(left, keepsCodes, resources);
-    OpenInput second = new OpenInput(right, keepsCodes && givesPairs(kind), resources);
+    OpenInput first = new OpenInput(left, keepsCodes, List.of(), resources);
+    OpenInput second = new OpenInput(right, keepsCodes && givesPairs(kind), List.of(), resources);
+    Optional<Key> common = JoinRanges.worthSortingBy(keys, first, second);
+    if (common.isPresent() && !first.isSortedBy(common.get().left)) {
+      first = new OpenInput(left, keepsCodes, List.of(common.get().left), resources);
+    }
+    if (common.isPresent()
+        && first.isSortedBy(common.get().left)
+        && !second.isSortedBy(common.get().right)) {
+      second =
+          new OpenInput(
+              right, keepsCodes && givesPairs(kind), List.of(common.get().right), resources);
+    }
     // A NULL is decoded as the first code is, before it is masked.
     if ((mayBeNull(true) && first.lacksCodes()) || (mayBeNull(false) && second.lacksCodes())) {
       return run(left, right, false, resources);
     }
-    Band band = network.orElseGet(() -> bandOfBuiltSide(first, second, types));
+    Band band = network.isPresent() ? network.get() : bandOfBuiltSide(first, second, types);
     List<Expression> rest = band.others(others);
     // An inner join's pairs are filtered as any rows are, which decodes only what is read.
     List<Expression> tested = kind == Join.Kind.INNER ? List.of() : rest;

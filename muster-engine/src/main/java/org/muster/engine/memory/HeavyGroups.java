@@ -4,11 +4,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
-import org.muster.core.plan.Sort;
 import org.muster.core.plan.Type;
 import org.muster.engine.kernels.Rankings;
 import org.muster.engine.memory.expressions.Expressions;
@@ -36,14 +33,12 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
     return GroupSketch.suits(input, keys.stream().map(Expressions::column).toList());
   }
 
-  /** Whether the sort wants a few of many groups, by the greatest count or sum. */
-  public static boolean suit(Pipeline input, Grouping grouping, Sort sort) {
-    return InMemoryEngine.canFindLeading(sort, grouping.resultTypes())
-        && sort.getKeys(0).getDescending()
-        && sort.getKeys(0).getColumn() >= grouping.keyCount()
-        && WEIGHED.contains(rankedMeasure(grouping, sort).getFunction())
-        && rankedMeasure(grouping, sort).getType().getKind() != Type.Kind.DOUBLE
-        && wanted(sort) * MARGINS.getLast() <= BUCKETS_FOR_LEADERS / 2
+  /** Whether the ranking wants a few of many groups, by the greatest count or sum. */
+  public static boolean suit(Pipeline input, Grouping grouping, Ranking ranking) {
+    return ranking.total() >= grouping.keyCount()
+        && WEIGHED.contains(rankedMeasure(grouping, ranking).getFunction())
+        && rankedMeasure(grouping, ranking).getType().getKind() != Type.Kind.DOUBLE
+        && ranking.wanted() * MARGINS.getLast() <= BUCKETS_FOR_LEADERS / 2
         && GroupSketch.suits(input, grouping.columns().subList(0, grouping.keyCount()));
   }
 
@@ -59,45 +54,36 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
    * heaviest buckets are grouped. If enough of their groups reach the lightest one's weight, then
    * every group in the other buckets ranks below those.
    */
-  public Optional<Pipeline> leaders(Pipeline input, Grouping grouping, Sort sort) {
+  public Optional<Pipeline> leaders(Pipeline input, Grouping grouping, Ranking ranking) {
     Optional<Expression> weight =
-        Optional.of(rankedMeasure(grouping, sort))
+        Optional.of(rankedMeasure(grouping, ranking))
             .filter(measure -> measure.getFunction() == Measure.Function.SUM)
             .map(sum -> grouping.columns().get(sum.getArguments(0)));
     List<Expression> keys = grouping.columns().subList(0, grouping.keyCount());
     return GroupSketch.of(input, keys, BUCKETS_FOR_LEADERS, resources)
         .flatMap(
             sketch ->
-                leaders(
-                    sketch, sketch.weigh(weight, sort.getKeys(0).getNullsFirst()), grouping, sort));
+                leaders(sketch, sketch.weigh(weight, ranking.nullsLead()), grouping, ranking));
   }
 
   private Optional<Pipeline> leaders(
-      GroupSketch sketch, long[] weights, Grouping grouping, Sort sort) {
-    Expression ranked = Expressions.column(sort.getKeys(0).getColumn());
+      GroupSketch sketch, long[] weights, Grouping grouping, Ranking ranking) {
     for (int margin : MARGINS) {
-      long least = Rankings.nthGreatest(weights, weights.length, 0, wanted(sort) * margin);
+      long least = Rankings.nthGreatest(weights, weights.length, 0, ranking.wanted() * margin);
       Pipeline groups = engine.aggregate(sketch.groupsWeighing(least, weights), grouping);
-      if (countAtLeast(groups, ranked, least) >= wanted(sort)) {
+      if (least <= 0
+          || ranking.above(least - 1, groups).map(this::count).orElse(0L) >= ranking.wanted()) {
         return Optional.of(groups);
       }
     }
     return Optional.empty();
   }
 
-  private static Measure rankedMeasure(Grouping grouping, Sort sort) {
-    return grouping.aggregate().getMeasures(sort.getKeys(0).getColumn() - grouping.keyCount());
+  private static Measure rankedMeasure(Grouping grouping, Ranking ranking) {
+    return grouping.aggregate().getMeasures(ranking.total() - grouping.keyCount());
   }
 
-  private static int wanted(Sort sort) {
-    return (int) Math.max(1, sort.getOffset() + sort.getLimit());
-  }
-
-  private long countAtLeast(Pipeline groups, Expression total, long least) {
-    Expression bound =
-        Expressions.literal(Type.Kind.BIGINT, Literal.newBuilder().setInteger(least));
-    Pipeline heavy =
-        groups.filter(List.of(Expressions.condition(Call.Operator.GREATER_OR_EQUAL, total, bound)));
-    return engine.hold(heavy.project(List.of(total))).rows().count();
+  private long count(Pipeline groups) {
+    return engine.hold(groups.project(List.of(Expressions.truth()))).rows().count();
   }
 }

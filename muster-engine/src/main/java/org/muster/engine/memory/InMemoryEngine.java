@@ -52,14 +52,16 @@ public final class InMemoryEngine {
 
   /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
   public static boolean canFindLeading(Sort sort, List<Type> types) {
+    return hasSmallLimit(sort, types) && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
+  }
 
+  static boolean hasSmallLimit(Sort sort, List<Type> types) {
     return sort.hasLimit()
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
         && sort.getKeysCount() > 0
         && sort.getKeysList().stream()
-            .allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
-        && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
+            .allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size());
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {

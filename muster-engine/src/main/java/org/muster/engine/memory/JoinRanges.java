@@ -43,6 +43,25 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
         .filter(best -> best.areSorted() || built.countRows() > ROWS_IF_UNSORTED);
   }
 
+  /**
+   * If both sides are large, the key by which they had best be read: an address by which as many of
+   * them as possible are sorted already.
+   */
+  static Optional<HashJoin.Key> worthSortingBy(
+      List<HashJoin.Key> keys, OpenInput left, OpenInput right) {
+    if (Math.min(left.pages().mostRows(), right.pages().mostRows()) <= ROWS_IF_SORTED) {
+      return Optional.empty();
+    }
+    return keys.stream()
+        .filter(key -> left.dictionaryOf(key.left()).isPresent())
+        .filter(key -> right.dictionaryOf(key.right()).isPresent())
+        .max(
+            Comparator.comparingInt(
+                key ->
+                    (left.isSortedBy(key.left()) ? 2 : 0)
+                        + (right.isSortedBy(key.right()) ? 1 : 0)));
+  }
+
   boolean areSorted() {
     return built.isSorted() && probing.isSorted();
   }

@@ -50,6 +50,9 @@ final class JoinTable {
   private long[][] sortedSubjects = {};
   private boolean isWhole;
 
+  /** False if it matters only whether a key has any row. */
+  private final boolean isOrdered;
+
   /** The built side is the band's. Its own columns are held only if they are to be read. */
   JoinTable(
       OpenInput built,
@@ -62,6 +65,7 @@ final class JoinTable {
     this.built = built;
     this.probing = probing;
     this.band = band;
+    isOrdered = readsRows || !band.edges().isEmpty();
     boolean isLeft = band.isOnLeft();
     ranges = JoinRanges.of(equal, built, probing, isLeft);
     List<HashJoin.Key> ordered = new ArrayList<>(equal);
@@ -191,6 +195,9 @@ final class JoinTable {
     }
     starts = starts.length <= keys.count() ? new int[keys.count() + keys.count() / 4 + 1] : starts;
     Matching.findStarts(numberOfRow.values(), size(), keys.count(), starts);
+    if (!isOrdered) {
+      return;
+    }
     sorter.sort(lanesOf(HashJoin.concat(List.of(numberOfRow), unsortedSubjects.vectors())), size());
     subjects.clear();
     subjects.append(unsortedSubjects, order(), 0, size());

@@ -27,15 +27,20 @@ public final class Memory {
   private final Cache<TableKey, TableCopy> tables =
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
+  private final ResortedSegments resorted;
 
   /** Every scan asks, and the cache took a hundredth of a site's work. */
   private final Map<Table, Found> latest = new ConcurrentHashMap<>();
 
-  /** The account's limit is divided between the copies and the cache. */
+  /**
+   * The account's limit is divided between the copies and the cache. Resorted segments borrow what
+   * the copies leave of their part.
+   */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;
     copies = account.sibling(account.limit() * 92 / 100);
 
+    resorted = new ResortedSegments(account.sibling(copies.limit() / 2), this::unusedRoom, ticker);
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
   }
 
@@ -70,6 +75,10 @@ public final class Memory {
     return derived.find(key, type);
   }
 
+  ResortedSegments resorted() {
+    return resorted;
+  }
+
   /** The bytes of rows that are copied from the stores. */
   public long copiedBytes() {
     return tables.asMap().values().stream().mapToLong(TableCopy::bytes).sum();
@@ -80,6 +89,7 @@ public final class Memory {
     latest.clear();
     tables.cleanUp();
     derived.tidy();
+    resorted.tidy();
 
     var _ = claim();
   }
@@ -87,9 +97,16 @@ public final class Memory {
   /** Counts the copies anew, unless they have grown by more than the heap has room for. */
   private synchronized boolean claim() {
     long more = copiedBytes() - copies.held();
+    if (more > 0 && (unusedRoom() < 0 || more > copies.roomOnHeap())) {
+      resorted.clear();
+    }
     boolean granted = more <= Math.max(0, copies.roomOnHeap());
     copies.add(granted ? more : 0);
     return granted;
+  }
+
+  private long unusedRoom() {
+    return room() - resorted.bytes();
   }
 
   private long room() {

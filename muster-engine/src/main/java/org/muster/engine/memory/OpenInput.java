@@ -35,9 +35,12 @@ final class OpenInput {
   private final List<Expression> held;
   private final Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
 
-  OpenInput(Pipeline rows, boolean keepsCodes, Resources resources) {
+  /** It tries to be sorted by one of some expressions. */
+  OpenInput(Pipeline rows, boolean keepsCodes, List<Expression> wanted, Resources resources) {
     this.rows = rows;
-    pages = Pages.of(rows, resources);
+    List<Expression> columns = new ArrayList<>(rows.project(wanted).outputs());
+    columns.removeIf(each -> !each.hasColumn());
+    pages = Pages.of(rows, Subnets.columnsAmong(columns, rows.source()), resources);
     interpreter = new Interpreter(rows.source().types(), resources);
     held = new ArrayList<>(rows.outputs());
     for (int column = 0; keepsCodes && column < held.size(); column++) {

@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
@@ -11,14 +12,24 @@ import org.muster.engine.rows.Heap;
 sealed interface Pages permits RunPages, StoredPages {
   /** Throws {@link org.muster.engine.rows.Fallback} if the rows are not in memory. */
   static Pages of(Pipeline pipeline, Resources resources) {
+    return of(pipeline, List.of(), resources);
+  }
+
+  /**
+   * The same, for a reader that gains if they are {@link #sortedBy} any of some of the source's
+   * columns of addresses. They may still come in another order.
+   */
+  static Pages of(Pipeline pipeline, List<Integer> wanted, Resources resources) {
     return switch (pipeline.source()) {
       case Pipeline.Computed computed ->
           new RunPages(
               computed.types(), computed::runs, computed::count, pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
-      case Pipeline.Encoded encoded -> new RunPages(encoded, pipeline.conditions(), resources);
-      case Pipeline.Stored stored -> new StoredPages(stored, pipeline.conditions(), resources);
+      case Pipeline.Encoded encoded ->
+          new RunPages(encoded.inOrderOfAny(wanted), pipeline.conditions(), resources);
+      case Pipeline.Stored stored ->
+          new StoredPages(stored, pipeline.conditions(), wanted, resources);
     };
   }
 

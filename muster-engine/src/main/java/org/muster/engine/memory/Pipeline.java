@@ -87,8 +87,12 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
   }
 
-  /** Some of a copy's rows: their numbers, for each segment that has any. */
-  record Selection(RecentRows recent, Map<Segment, int[]> rows) {}
+  /**
+   * Some of a copy's rows: their numbers, for each segment that has any.
+   *
+   * @param sortedBy the column by which those segments are sorted
+   */
+  record Selection(RecentRows recent, Optional<Integer> sortedBy, Map<Segment, int[]> rows) {}
 
   /**
    * The result of an operator, whose addresses are still codes. The dictionaries are by column.
@@ -109,6 +113,18 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
           : new Encoded(new CodedLayout(columns, false), codes, dictionaries, List.of());
     }
 
+    /** The same rows, readable by ranges of one of some columns if that can be arranged. */
+    Encoded inOrderOfAny(List<Integer> wanted) {
+      if (wanted.isEmpty()
+          || codes.ranges().filter(by -> wanted.contains(by.column())).isPresent()) {
+        return this;
+      }
+      return codes
+          .inOrderOf(wanted.getFirst())
+          .map(other -> new Encoded(layout, other, dictionaries, searches))
+          .orElse(this);
+    }
+
     @Override
     public Encoded withSearches(List<Search> others) {
       return new Encoded(layout, codes, dictionaries, others);
@@ -116,7 +132,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   /** Rows that an operator gives. */
-  sealed interface Computed extends Source permits Held, Produced, Grouped {
+  sealed interface Computed extends Source permits Held, Produced, Grouped, Swapped {
     /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
@@ -135,6 +151,13 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     /** A new reader, if the rows can be read by ranges of a column's codes. */
     default Optional<RunPages.Ranges> ranges() {
+      return Optional.empty();
+    }
+
+    /**
+     * The same rows, made anew by ranges of a column of codes. Present if that is likely to pay.
+     */
+    default Optional<Computed> inOrderOf(int column) {
       return Optional.empty();
     }
   }

@@ -83,7 +83,7 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
     int count =
         by == By.SOURCE
             ? Rolling.bySource(
-                all.read(format.source().orElseThrow(), room).values(),
+                all.read(format.sortedBy().orElseThrow(), room).values(),
                 combinations,
                 groups,
                 firstRows)
@@ -104,7 +104,7 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
             all.read(place, room).values(), place == time ? 0 : -1, groups, total.values());
       } else {
         boolean isKey =
-            keys.get(place) || (by == By.SOURCE && format.source().equals(Optional.of(place)));
+            keys.get(place) || (by == By.SOURCE && format.sortedBy().equals(Optional.of(place)));
         // Nothing reads the other vectors, and one value throughout takes no room.
         weighted.appendTo(place, total, isKey ? firstRows : new int[count], count);
       }

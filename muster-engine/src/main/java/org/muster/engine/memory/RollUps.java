@@ -26,7 +26,7 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
 
   /** Those of these segments. What has been made already is used again. */
   RollUps of(List<Segment> sealed, SegmentFormat format) {
-    if (format.source().isEmpty()) {
+    if (format.sortedBy().isEmpty()) {
       return NONE;
     }
     Map<Segment, List<RollUp>> known =

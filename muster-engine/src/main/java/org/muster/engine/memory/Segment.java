@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,8 +13,9 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.muster.engine.kernels.Filters;
+import org.muster.engine.kernels.LaneSort;
 import org.muster.engine.kernels.Narrowing;
+import org.muster.engine.kernels.Reordering;
 import org.muster.engine.kernels.Searches;
 import org.muster.engine.kernels.Widening;
 import org.muster.engine.memory.expressions.Combinations;
@@ -22,6 +24,7 @@ import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Picks;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ValueSet;
 import org.muster.engine.rows.Vector;
 
@@ -29,6 +32,8 @@ import org.muster.engine.rows.Vector;
  * Rows that never change: for a log, those of about one minute, sorted by source and then by time.
  * A column of addresses is one vector here, which holds their serial numbers in an {@link
  * AddressDictionary}. One of texts holds their codes in a {@link TextDictionary}.
+ *
+ * <p>In a {@linkplain #resorted resorted} copy, the destination does all that the source does here.
  */
 final class Segment implements Page.Block {
   /** One of its vectors at full width then stays in the processor's cache while it is sorted. */
@@ -91,10 +96,10 @@ final class Segment implements Page.Block {
     hasTimes = format.time().isPresent();
     earliest = hasTimes ? bounds(format.time().orElseThrow()).least() : TimeWindow.ALWAYS;
     latest = hasTimes ? bounds(format.time().orElseThrow()).greatest() : TimeWindow.ALWAYS;
-    fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
+    fences = new int[format.sortedBy().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
     Arrays.setAll(
         fences,
-        fence -> (int) vectors[format.source().orElseThrow()].value(fence * ROWS_PER_FENCE));
+        fence -> (int) vectors[format.sortedBy().orElseThrow()].value(fence * ROWS_PER_FENCE));
     landmarks = new int[fences.length > NEAR_FENCES ? LANDMARKS : 0];
     bytes =
         size
@@ -203,8 +208,12 @@ final class Segment implements Page.Block {
   @Override
   public void appendTo(int place, Vector target, int[] rows, int count) {
     Vector ofEach = combined[place];
-    if (ofEach == null) {
-      vectors[place].appendTo(target, rows, count);
+    if (target.size() > 0) {
+      Vector more = new Vector(target.field());
+      appendTo(place, more, rows, count);
+      target.append(more, 0, count);
+    } else if (ofEach == null) {
+      vectors[place].copyTo(target, rows, count);
     } else {
       combinations.expand(ofEach, rows, count, target);
     }
@@ -232,7 +241,8 @@ final class Segment implements Page.Block {
         if (table == null) {
           Segment.this.appendTo(place < 0 ? ~place : place, target, rows, count);
         } else {
-          vectors[place].appendEntries(table, target, rows, count);
+          checkState(target.size() == 0, "codes are read only into empty vectors");
+          vectors[place].copyEntries(table, target, rows, count);
         }
       }
 
@@ -302,11 +312,7 @@ final class Segment implements Page.Block {
   Vector stored(int place, Vector room) {
     int count = combined[place] == null ? size : combinations.count();
     room.clear();
-    int[] rows = new int[Math.min(count, Page.MOST_ROWS)];
-    for (int first = 0; first < count; first += rows.length) {
-      Filters.selectAll(first, rows.length, rows, 0);
-      vectors[place].appendTo(room, rows, Math.min(rows.length, count - first));
-    }
+    vectors[place].copyTo(room, Rows.numbers(0, count), count);
     return room;
   }
 
@@ -321,6 +327,25 @@ final class Segment implements Page.Block {
     NarrowVector[] others = vectors.clone();
     others[place] = NarrowVector.ofPlaces(numbers);
     return new Segment(others, otherCombined, combinations.ofRows(), combinations.count(), format);
+  }
+
+  /** The same rows, by the format's address. Those that share one keep their order. */
+  Segment resorted(SegmentFormat format, LaneSort sorter) {
+    int place = format.sortedBy().orElseThrow();
+    long[] codes = stored(place, new Vector(Field.INTEGER)).values();
+    Widening.replace(codes, 0, size, format.dictionaryAt(place).codesOfSerials());
+    sorter.sort(new long[][] {codes}, size);
+    int[] order = sorter.order();
+    NarrowVector[] others = vectors.clone();
+    for (int each = 0; each < others.length; each++) {
+      others[each] = combined[each] == null ? vectors[each].reordered(order) : vectors[each];
+    }
+    return new Segment(
+        others,
+        combined,
+        Reordering.of(combinations.ofRows(), order),
+        combinations.count(),
+        format);
   }
 
   /** The serial number of the source of a row just before this one, or of itself. */

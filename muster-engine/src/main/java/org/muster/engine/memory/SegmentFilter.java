@@ -44,7 +44,7 @@ final class SegmentFilter {
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
   SegmentFilter(CodedRows rows, SegmentFormat format) {
-    sourcePlace = format.source().orElse(-1);
+    sourcePlace = format.sortedBy().orElse(-1);
     this.rows = rows;
     codesOfSerials = format.codesOfSerials();
     page = new Page(rows.source().types());

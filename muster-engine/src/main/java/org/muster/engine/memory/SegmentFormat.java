@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one table's rows lie in a {@link Segment}. Each number here is the place of a vector.
  *
- * @param source the address by which rows are sorted
+ * @param sortedBy the address by which rows are sorted
  */
 record SegmentFormat(
     Optional<Integer> time,
-    Optional<Integer> source,
+    Optional<Integer> sortedBy,
     Map<Integer, AddressDictionary> addresses,
     Map<Integer, TextDictionary> texts) {
   static SegmentFormat of(Pipeline.Stored table) {
@@ -32,7 +32,11 @@ record SegmentFormat(
 
   SegmentFormat with(
       Map<Integer, AddressDictionary> otherAddresses, Map<Integer, TextDictionary> otherTexts) {
-    return new SegmentFormat(time, source, otherAddresses, otherTexts);
+    return new SegmentFormat(time, sortedBy, otherAddresses, otherTexts);
+  }
+
+  SegmentFormat resortedBy(int place) {
+    return new SegmentFormat(time, Optional.of(place), addresses, texts);
   }
 
   AddressDictionary dictionaryAt(int place) {

@@ -76,10 +76,10 @@ record SegmentInput(List<Field> fields, List<Part> parts) {
 
   /** A segment of the rows, by source and then by time. */
   Segment sorted(SegmentFormat format) {
-    if (format.source().isEmpty()) {
+    if (format.sortedBy().isEmpty()) {
       return asTheyAre(format);
     }
-    int source = format.source().get();
+    int source = format.sortedBy().get();
     Vector codes = read(source, room());
     Widening.replace(codes.values(), 0, codes.size(), format.dictionaryAt(source).codesOfSerials());
     Rows keys = new Rows(List.of(codes, read(format.time().orElseThrow(), room())));

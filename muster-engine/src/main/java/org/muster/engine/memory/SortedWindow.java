@@ -98,11 +98,12 @@ final class SortedWindow {
     boolean keepsCodes =
         OpenInput.canKeepCodes(rows)
             && added.stream().noneMatch(type -> type.getKind() == Type.Kind.INET);
-    OpenInput input = new OpenInput(rows, keepsCodes, resources);
+    List<Expression> partitionBy =
+        Lists.transform(functions.getFirst().call().getPartitionByList(), Expressions::column);
+    OpenInput input = new OpenInput(rows, keepsCodes, partitionBy, resources);
     SortedWindow window = new SortedWindow(input, functions, ties, resources);
     Optional<Integer> codes =
-        functions.getFirst().call().getPartitionByList().stream()
-            .map(Expressions::column)
+        partitionBy.stream()
             .filter(input::isSortedBy)
             .findFirst()
             .flatMap(input::dictionaryOf)

@@ -3,7 +3,6 @@ package org.muster.engine.memory;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,30 +18,31 @@ import org.muster.engine.rows.ValueSet;
 
 /**
  * The pages of a site's recent rows. The conditions on the time make a window, which passes over
- * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
+ * most segments whole. A page has rows of one segment, so the codes of the address that it is
+ * sorted by ascend.
  */
 final class StoredPages implements Pages {
   private record Bar(int place, ValueSet values) {}
 
-  private static final Comparator<Segment> OLDEST_FIRST =
-      (one, other) -> Long.compare(one.latest(), other.latest());
-
   private final CodedRows stored;
   private final RecentRows recent;
-  private final Optional<Integer> sortedBy;
+  private final SegmentScans.Opened opened;
 
   /** From the oldest on. Their own places are only used within a call. */
-  private final List<SegmentScan> scans = new ArrayList<>();
+  private final List<SegmentScan> scans;
 
   private @Nullable Reading ofRanges;
   private @Nullable Bar bar;
   private @Nullable SourceHistogram histogram;
 
-  // Negative until they are known.
-  private long sought = -1;
+  /** Negative until it is known. */
   private long count = -1;
 
-  StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
+  StoredPages(
+      Pipeline.Stored source,
+      List<Expression> conditions,
+      List<Integer> wanted,
+      Resources resources) {
     TimeWindow window = source.windowOf(conditions);
     Optional<Pipeline.Selection> selection = source.selection();
     recent =
@@ -52,43 +52,8 @@ final class StoredPages implements Pages {
                 .recentRows(source.table(), window.from())
                 .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
     stored = new CodedRows(source, recent::dictionaryOf, recent::textsOf, resources);
-    sortedBy = source.source();
-    openScans(source, conditions, window, resources);
-  }
-
-  private void openScans(
-      Pipeline.Stored source, List<Expression> conditions, TimeWindow window, Resources resources) {
-    Optional<Pipeline.Selection> selection = source.selection();
-    SegmentFilter filter = new SegmentFilter(stored, recent.format());
-    List<Segment> segments = recent.segments(window, source.grain());
-    segments.sort(OLDEST_FIRST);
-    StoredConditions translator = new StoredConditions(stored);
-    List<StoredCondition> all = translator.of(conditions);
-    // Tests of addresses come first, and are quick as it is.
-    boolean mayBeKnown =
-        selection.isEmpty()
-            && source.grain().isEmpty()
-            && !all.isEmpty()
-            && !(all.getFirst() instanceof StoredCondition.HasAddress);
-    List<Expression> costly = new ArrayList<>();
-    List<Expression> rest = new ArrayList<>();
-    for (Expression each : conditions) {
-      (mayBeKnown && KnownRows.isWorthKnowing(each, source) ? costly : rest).add(each);
-    }
-    Map<Segment, int[]> known =
-        costly.isEmpty()
-            ? Map.of()
-            : KnownRows.of(source.table(), costly, resources.memory().orElseThrow())
-                .map(rows -> rows.in(segments, filter, translator.of(costly)))
-                .orElse(Map.of());
-    List<StoredCondition> ofKnown = known.isEmpty() ? all : translator.of(rest);
-    Map<Segment, int[]> chosen = selection.map(Pipeline.Selection::rows).orElse(known);
-    for (Segment segment : segments) {
-      int[] rows = chosen.get(segment);
-      if (selection.isEmpty() || rows != null) {
-        scans.add(new SegmentScan(segment, filter, rows == null ? all : ofKnown, rows));
-      }
-    }
+    opened = new SegmentScans(source, stored, recent, conditions, resources).open(window, wanted);
+    scans = opened.scans;
   }
 
   @Override
@@ -98,7 +63,7 @@ final class StoredPages implements Pages {
 
   @Override
   public Optional<Integer> sortedBy() {
-    return sortedBy;
+    return opened.sortedBy;
   }
 
   /** Bounds on a column that is one number. They cost no reading. */
@@ -119,19 +84,12 @@ final class StoredPages implements Pages {
   /** A bound on the number of rows, for which none is read. */
   @Override
   public long mostRows() {
-    if (sought < 0) {
-      long rows = 0;
-      for (SegmentScan scan : scans) {
-        rows += scan.countSought();
-      }
-      sought = rows;
-    }
-    return sought;
+    return opened.sought();
   }
 
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
-    AddressDictionary sources = stored.dictionaryOf(sortedBy.orElseThrow());
+    AddressDictionary sources = stored.dictionaryOf(sortedBy().orElseThrow());
     int end = fromCode + Math.min(mostCodes, sources.size() - fromCode);
     if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
       return end;
@@ -180,8 +138,8 @@ final class StoredPages implements Pages {
   }
 
   /**
-   * The rows whose sources have the codes from one to just before another. It ends the reading of
-   * the range before, and costs least if that had lower codes.
+   * The rows that have the codes from one to just before another. It ends the reading of the range
+   * before, and costs least if that had lower codes.
    */
   @Override
   public Iterator<Page> read(int fromCode, int toCode) {
@@ -201,7 +159,7 @@ final class StoredPages implements Pages {
 
   /** Of some rows of each segment, which ascend. */
   Pipeline.Selection selectionOf(Map<Segment, int[]> rows) {
-    return new Pipeline.Selection(recent, Map.copyOf(rows));
+    return new Pipeline.Selection(recent, sortedBy(), Map.copyOf(rows));
   }
 
   /** The room and the places of one reader. */

@@ -20,10 +20,15 @@ import org.muster.core.schema.TableDefinition;
  *
  * @param time present if the table is a log
  * @param source the column of addresses by which each segment is sorted, if there is such
+ * @param destination the one by which {@link ResortedSegments} are
  * @param weighted with the two further columns of a {@link RollUp}
  */
 record StoredTable(
-    Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
+    Optional<Integer> time,
+    Optional<Integer> source,
+    Optional<Integer> destination,
+    CodedLayout records,
+    CodedLayout weighted) {
   private static final Map<Table, StoredTable> ALL =
       new EnumMap<>(Maps.toMap(Schema.TABLES, StoredTable::workOut));
 
@@ -40,6 +45,7 @@ record StoredTable(
     return new StoredTable(
         definition.storedTime(),
         definition.endpoints().map(ends -> definition.position(ends.source()) - 1),
+        definition.endpoints().map(ends -> definition.position(ends.destination()) - 1),
         new CodedLayout(columns, true),
         new CodedLayout(Stream.concat(columns.stream(), more).toList(), true));
   }

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -32,6 +33,15 @@ record Subnets(int column, int ipv4Bits, int ipv6Bits) {
                 (int) arguments.get(1).getLiteral().getInteger(),
                 (int) arguments.get(2).getLiteral().getInteger()))
         : Optional.empty();
+  }
+
+  /** The source's columns of addresses that are among some expressions, or whose subnets are. */
+  static List<Integer> columnsAmong(List<Expression> expressions, Pipeline.Source source) {
+    List<Integer> columns = new ArrayList<>();
+    for (int i = 0; source instanceof CodedSource coded && i < expressions.size(); i++) {
+      of(expressions.get(i), coded).ifPresent(subnets -> columns.add(subnets.column));
+    }
+    return columns;
   }
 
   /** The least code from this one on that is the first of its subnet, or else the end. */

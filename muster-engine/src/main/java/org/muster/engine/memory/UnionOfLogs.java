@@ -26,7 +26,7 @@ final class UnionOfLogs {
       return Optional.empty();
     }
     List<OpenInput> scans =
-        inputs.stream().map(each -> new OpenInput(each, false, resources)).toList();
+        inputs.stream().map(each -> new OpenInput(each, false, List.of(), resources)).toList();
     long mostRows = scans.stream().mapToLong(scan -> scan.pages().mostRows()).sum();
     List<Type> types = new ArrayList<>(nullable);
     Map<Integer, SharedCodes> shared = sharedCodes(scans, mostRows, resources);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.muster.engine.kernels.Filters;
 import org.muster.engine.kernels.Narrowing;
+import org.muster.engine.kernels.Reordering;
 import org.muster.engine.kernels.Searches;
 import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.kernels.Widening;
@@ -88,7 +89,30 @@ public final class NarrowVector {
     bytes = 120 + (long) width * size + (long) Long.BYTES * outliers.length;
   }
 
-  /** The same, for places in a table, which {@link #appendEntries} reads. */
+  private NarrowVector(NarrowVector other, Object numbers) {
+    field = other.field;
+    bounds = other.bounds;
+    unit = other.unit;
+    outliers = other.outliers;
+    lastNumber = other.lastNumber;
+    width = other.width;
+    bytes = other.bytes;
+    this.numbers = numbers;
+  }
+
+  /** The same values. The order names the row that comes to each place. */
+  public NarrowVector reordered(int[] order) {
+    return new NarrowVector(
+        this,
+        switch (numbers) {
+          case byte[] bytesOfRows -> Reordering.of(bytesOfRows, order);
+          case char[] chars -> Reordering.of(chars, order);
+          case int[] ints -> Reordering.of(ints, order);
+          default -> Reordering.of((long[]) numbers, order);
+        });
+  }
+
+  /** The same, for places in a table, which {@link #copyEntries} reads. */
   public static NarrowVector ofPlaces(Vector places) {
     return new NarrowVector(Field.INTEGER, places, false);
   }
@@ -137,53 +161,50 @@ public final class NarrowVector {
     };
   }
 
-  /** Appends the first {@code count} rows named. */
-  public void appendTo(Vector target, int[] rows, int count) {
+  /** Fills an empty vector with the first {@code count} rows named. */
+  public void copyTo(Vector target, int[] rows, int count) {
     long least = bounds.least();
     if (width == 0 && !bounds.hasNulls()) {
       target.repeat(least, count);
       return;
     }
-    int first = target.grow(count);
+    target.grow(count);
     long[] values = target.values();
     if (width > 0 && width < Long.BYTES && Picks.areRun(rows, count)) {
-      widenRun(rows[0], count, values, first);
+      widenRun(rows[0], count, values);
     } else {
-      widen(rows, count, values, first);
+      widen(rows, count, values);
     }
     if (bounds.hasNulls()) {
-      target.makeNull(bounds.greatest() + unit, first);
+      target.makeNull(bounds.greatest() + unit, 0);
     }
   }
 
-  private void widenRun(int row, int count, long[] values, int first) {
+  private void widenRun(int row, int count, long[] values) {
     long least = bounds.least();
     if (outliers.length > 0) {
-      WideningRuns.patch(
-          (char[]) numbers, least, FIRST_OUTLIER, outliers, row, count, values, first);
+      WideningRuns.patch((char[]) numbers, least, FIRST_OUTLIER, outliers, row, count, values);
     } else if (width == Byte.BYTES) {
-      WideningRuns.scale((byte[]) numbers, least, unit, row, count, values, first);
+      WideningRuns.scale((byte[]) numbers, least, unit, row, count, values);
     } else if (width == Character.BYTES) {
-      WideningRuns.scale((char[]) numbers, least, unit, row, count, values, first);
+      WideningRuns.scale((char[]) numbers, least, unit, row, count, values);
     } else {
-      WideningRuns.scale((int[]) numbers, least, unit, row, count, values, first);
+      WideningRuns.scale((int[]) numbers, least, unit, row, count, values);
     }
   }
 
-  private void widen(int[] rows, int count, long[] values, int first) {
+  private void widen(int[] rows, int count, long[] values) {
     long least = bounds.least();
     if (outliers.length > 0) {
-      Widening.patch((char[]) numbers, least, FIRST_OUTLIER, outliers, rows, count, values, first);
+      Widening.patch((char[]) numbers, least, FIRST_OUTLIER, outliers, rows, count, values);
       return;
     }
     switch (width) {
-      case 0 -> ValueCopies.fill(values, first, first + count, least);
-      case Byte.BYTES -> Widening.scale((byte[]) numbers, least, unit, rows, count, values, first);
-      case Character.BYTES ->
-          Widening.scale((char[]) numbers, least, unit, rows, count, values, first);
-      case Integer.BYTES ->
-          Widening.scale((int[]) numbers, least, unit, rows, count, values, first);
-      default -> Widening.scale((long[]) numbers, least, unit, rows, count, values, first);
+      case 0 -> ValueCopies.fill(values, 0, count, least);
+      case Byte.BYTES -> Widening.scale((byte[]) numbers, least, unit, rows, count, values);
+      case Character.BYTES -> Widening.scale((char[]) numbers, least, unit, rows, count, values);
+      case Integer.BYTES -> Widening.scale((int[]) numbers, least, unit, rows, count, values);
+      default -> Widening.scale((long[]) numbers, least, unit, rows, count, values);
     }
   }
 
@@ -206,25 +227,25 @@ public final class NarrowVector {
     return row;
   }
 
-  /** Appends the entry of a table at the place that each of the rows has. */
-  public void appendEntries(int[] table, Vector target, int[] rows, int count) {
+  /** Fills an empty vector with the entry of a table at the place that each of the rows has. */
+  public void copyEntries(int[] table, Vector target, int[] rows, int count) {
     int base = (int) bounds.least();
-    int first = target.size();
+
     if (width < Character.BYTES) {
-      appendTo(target, rows, count);
-      Widening.replace(target.values(), first, first + count, table);
+      copyTo(target, rows, count);
+      Widening.replace(target.values(), 0, count, table);
       return;
     }
     target.grow(count);
     boolean isRun = Picks.areRun(rows, count);
     if (width == Character.BYTES && isRun) {
-      WideningRuns.lookUp((char[]) numbers, base, table, rows[0], count, target.values(), first);
+      WideningRuns.lookUp((char[]) numbers, base, table, rows[0], count, target.values());
     } else if (width == Character.BYTES) {
-      Widening.lookUp((char[]) numbers, base, table, rows, count, target.values(), first);
+      Widening.lookUp((char[]) numbers, base, table, rows, count, target.values());
     } else if (isRun) {
-      WideningRuns.lookUp((int[]) numbers, base, table, rows[0], count, target.values(), first);
+      WideningRuns.lookUp((int[]) numbers, base, table, rows[0], count, target.values());
     } else {
-      Widening.lookUp((int[]) numbers, base, table, rows, count, target.values(), first);
+      Widening.lookUp((int[]) numbers, base, table, rows, count, target.values());
     }
   }
 

@@ -23,10 +23,24 @@ record BlocklistPrefilter(Containment containment) implements Operator.Pruner {
             && !(step.operator() instanceof ListLookUp)
             && Trees.readsOnlyBlocklist(join.getRight())
         ? Containment.of(step, planner)
-            .map(
-                containment ->
-                    step.over(step.input().prunedBy(new BlocklistPrefilter(containment))))
+            .map(containment -> step.over(pruned(step.input(), containment)))
         : Optional.empty();
+  }
+
+  /** In the logs if the address comes from there, so that no group is made only to be dropped. */
+  private static Step pruned(Step rows, Containment containment) {
+    return ColumnOrigin.prune(
+            rows,
+            containment.address(),
+            (origin, column) ->
+                Optional.of(origin)
+                    .filter(Step::readsLogs)
+                    .map(
+                        logs ->
+                            logs.prunedBy(
+                                new BlocklistPrefilter(
+                                    new Containment(column, containment.networks())))))
+        .orElseGet(() -> rows.prunedBy(new BlocklistPrefilter(containment)));
   }
 
   @Override

@@ -35,6 +35,7 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
   /** With more keys than this share of the rows, too few would be dropped. */
   private static final int LEAST_ROWS_PER_KEY = 4;
 
+  private static final int MOST_KEYS = 4;
   private static final int MOST_LISTED = 100_000;
   private static final int MOST_CONSTANTS = 500;
 
@@ -47,11 +48,18 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
         || step.operator() instanceof ListLookUp) {
       return Optional.empty();
     }
-    return join.getConditionsList().stream()
-        .flatMap(condition -> of(condition.getCall(), step.input().types().size(), right).stream())
-        .findFirst()
-        .flatMap(filter -> filter.push(step.input()))
-        .map(step::over);
+    List<DynamicFilter> filters =
+        join.getConditionsList().stream()
+            .flatMap(each -> of(each.getCall(), step.input().types().size(), right).stream())
+            .limit(MOST_KEYS)
+            .toList();
+    Optional<Step> pruned = Optional.empty();
+    for (DynamicFilter filter : filters) {
+      Optional<Step> fewer =
+          ColumnOrigin.prune(pruned.orElse(step.input()), filter.column, filter::above);
+      pruned = fewer.isPresent() ? fewer : pruned;
+    }
+    return pruned.map(step::over);
   }
 
   /** Present if the condition equates a column of each side, or has the right one hold the left. */
@@ -72,46 +80,24 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
         : Optional.empty();
   }
 
-  /** The step with this filter just above the rows that it starts from, if it can get there. */
-  private Optional<Step> push(Step step) {
+  /**
+   * The step with such a filter of one of its columns, if it gives the rows that others start from.
+   */
+  private Optional<Step> above(Step step, int ownColumn) {
     Relation relation = step.relation();
-    if (relation.hasScan() || relation.hasShared() || step.operator() instanceof MergeAggregate) {
-      Type.Kind kind = byContainment ? Type.Kind.INET : keys.types().get(keyColumn).getKind();
-      // Only addresses and ports are looked up in the logs, and equal decimals may be spelled
-      // differently.
-      boolean suits =
-          relation.hasScan()
-              ? kind == Type.Kind.INET || kind == Type.Kind.INTEGER
-              : !byContainment && kind != Type.Kind.DECIMAL && !step.readsLogs();
-      return suits && step.inMemory() && step.types().get(column).getKind() == kind
-          ? Optional.of(step.prunedBy(this))
-          : Optional.empty();
-    }
-    return columnBelow(step)
-        .filter(_ -> step.operator().mayLoseRows())
-        .flatMap(
-            below -> new DynamicFilter(below, keys, keyColumn, byContainment).push(step.input()))
-        .map(step::over);
-  }
-
-  /** The same column in the step's first input, if rows may as well be dropped there. */
-  private Optional<Integer> columnBelow(Step step) {
-    Relation relation = step.relation();
-    return switch (relation.getKindCase()) {
-      case FILTER -> Optional.of(column);
-      case JOIN ->
-          Optional.of(column)
-              .filter(
-                  _ ->
-                      List.of(Join.Kind.SEMI, Join.Kind.ANTI)
-                          .contains(relation.getJoin().getKind()));
-      case PROJECT ->
-          Optional.of(relation.getProject().getExpressions(column))
-              .filter(Expression::hasColumn)
-              .map(Expression::getColumn);
-      case AGGREGATE -> relation.getAggregate().getKeysList().stream().skip(column).findFirst();
-      default -> Optional.of(column).filter(_ -> step.onlyPrunes());
-    };
+    Type.Kind kind = byContainment ? Type.Kind.INET : keys.types().get(keyColumn).getKind();
+    // Only addresses and ports are looked up in the logs, and equal decimals may be spelled
+    // differently.
+    boolean suits =
+        relation.hasScan()
+            ? kind == Type.Kind.INET || kind == Type.Kind.INTEGER
+            : (relation.hasShared() || step.operator() instanceof MergeAggregate)
+                && !byContainment
+                && kind != Type.Kind.DECIMAL
+                && !step.readsLogs();
+    return suits && step.inMemory() && step.types().get(ownColumn).getKind() == kind
+        ? Optional.of(step.prunedBy(new DynamicFilter(ownColumn, keys, keyColumn, byContainment)))
+        : Optional.empty();
   }
 
   @Override

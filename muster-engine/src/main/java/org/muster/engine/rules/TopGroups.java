@@ -2,23 +2,38 @@ package org.muster.engine.rules;
 
 import java.util.List;
 import java.util.Optional;
-import org.muster.core.plan.Sort;
+import java.util.function.Supplier;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HeavyGroups;
+import org.muster.engine.memory.Ranking;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
 import org.muster.engine.physical.StepResult;
 
 /** An aggregate below a top-N, which groups only the rows that a sketch leaves in the running. */
-record TopGroups(HashAggregate whole, Sort sort) implements Operator {
+record TopGroups(HashAggregate whole, Ranking ranking) implements Operator {
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
-    Sort sort = step.relation().getSort();
-    Step groups = step.input();
-    return groups.operator() instanceof HashAggregate whole
-            && HeavyGroups.suit(groups.input().outline(), whole.grouping(), sort)
-        ? Optional.of(step.over(groups.with(new TopGroups(whole, sort))))
+    return Optional.of(step.input())
+        .filter(Step::inMemory)
+        .flatMap(
+            rows -> sketched(rows, () -> Ranking.of(step.relation().getSort(), rows.outline())))
+        .map(step::over);
+  }
+
+  /**
+   * A HAVING in between often leaves too few of the heavy groups, and the sketch is then wasted.
+   */
+  private static Optional<Step> sketched(Step step, Supplier<Optional<Ranking>> ranking) {
+    if (step.operator() instanceof ProjectRows) {
+      return sketched(step.input(), ranking).map(step::over);
+    }
+    return step.operator() instanceof HashAggregate whole && step.input().readsLogs()
+        ? ranking
+            .get()
+            .filter(found -> HeavyGroups.suit(step.input().outline(), whole.grouping(), found))
+            .map(found -> step.with(new TopGroups(whole, found)))
         : Optional.empty();
   }
 
@@ -35,7 +50,7 @@ record TopGroups(HashAggregate whole, Sort sort) implements Operator {
         List.of(executor.resultOf(step.input())),
         inputs ->
             executor
-                .shortcut(() -> heavy.leaders(inputs.getFirst(), whole.grouping(), sort))
+                .shortcut(() -> heavy.leaders(inputs.getFirst(), whole.grouping(), ranking))
                 .map(groups -> Grouping.asTyped(groups, whole.types()))
                 .orElseGet(() -> whole.compute(inputs, executor.engine())));
   }

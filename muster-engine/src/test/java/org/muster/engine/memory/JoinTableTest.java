@@ -47,7 +47,8 @@ class JoinTableTest {
     HeldRows held = new HeldRows();
     held.accept(rows);
     OneMegabyte heap = new OneMegabyte();
-    OpenInput side = new OpenInput(Pipeline.of(new Pipeline.Held(TYPES, held)), false, heap);
+    OpenInput side =
+        new OpenInput(Pipeline.of(new Pipeline.Held(TYPES, held)), false, List.of(), heap);
     Band band = Band.ofSide(true, List.of(), HashJoin.concat(TYPES, TYPES), 1);
     JoinTable table = new JoinTable(side, side, List.of(), band, true, heap);
 
@@ -59,7 +60,7 @@ class JoinTableTest {
   @Test
   void aWholeTableIsFreedWhenItsReaderFallsBackAndIsBuiltAgainForTheNext() {
     OneMegabyte heap = new OneMegabyte();
-    OpenInput side = new OpenInput(zeroes(5_000), false, heap);
+    OpenInput side = new OpenInput(zeroes(5_000), false, List.of(), heap);
     Band band = Band.ofSide(true, List.of(), HashJoin.concat(TYPES, TYPES), 1);
     JoinTable table = new JoinTable(side, side, List.of(), band, true, heap);
     table.buildWhole();

@@ -40,7 +40,7 @@ class NarrowVectorTest {
       copy.append(values, 0, ROWS);
       NarrowVector narrow = new NarrowVector(values.field(), copy);
       Vector widened = new Vector(values.field());
-      narrow.appendTo(widened, Rows.numbers(0, ROWS), ROWS);
+      narrow.copyTo(widened, Rows.numbers(0, ROWS), ROWS);
       assertThat(
               IntStream.range(0, ROWS)
                   .allMatch(

@@ -78,7 +78,7 @@ public final class SiteBenchmark {
   private static final int FULL_SIZE = 3000;
   private static final long ORIGIN = 4_000_000_000_000L;
   private static final LogDesign LOGS =
-      new LogDesign(1, 1, ORIGIN, 30, new LogDesign.TwoWay(1, 1_000_000));
+      new LogDesign(1, 1, ORIGIN, 30, new LogDesign.TwoWay(1, 1_000_000), 0, false, true);
   private static final Map<String, Integer> SITES = Map.of("median", 0, "flooded", 1, "largest", 4);
   private static final List<String> GIANTS =
       Boolean.getBoolean("giant") ? List.of("site-0001") : List.of();

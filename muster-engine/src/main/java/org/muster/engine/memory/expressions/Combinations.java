@@ -1,7 +1,9 @@
 package org.muster.engine.memory.expressions;
 
 import org.muster.engine.kernels.Widening;
+import org.muster.engine.kernels.WideningRuns;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -23,20 +25,27 @@ public record Combinations(byte[] ofRows, int count, Page.Block values) {
     return page.turnTo(values, ALL, count);
   }
 
-  /** Appends, for each of some rows, the value that a vector has for its combination. */
+  /** Fills an empty vector with the value that another has for each of some rows' combinations. */
   public void expand(Vector ofEach, int[] rows, int size, Vector target) {
     if (ofEach.isPlain() && ofEach.isConstant()) {
       target.repeat(ofEach.value(0), size);
       return;
     }
-    int first = target.grow(size);
-    Widening.lookUp(ofRows, ofEach.values(), rows, size, target.values(), first);
+    target.grow(size);
     boolean[] nulls = ofEach.nulls();
-    if (nulls != null) {
-      Widening.lookUp(ofRows, nulls, rows, size, target.allNulls(), first);
+    if (Picks.areRun(rows, size)) {
+      WideningRuns.lookUp(ofRows, ofEach.values(), rows[0], size, target.values());
+      if (nulls != null) {
+        WideningRuns.lookUp(ofRows, nulls, rows[0], size, target.allNulls());
+      }
+    } else {
+      Widening.lookUp(ofRows, ofEach.values(), rows, size, target.values());
+      if (nulls != null) {
+        Widening.lookUp(ofRows, nulls, rows, size, target.allNulls());
+      }
     }
     if (ofEach.field() == Field.VARCHAR) {
-      target.adoptTexts(ofEach.dictionary(), first);
+      target.adoptTexts(ofEach.dictionary(), 0);
     }
   }
 }

@@ -3,6 +3,8 @@ package org.muster.engine.memory.expressions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -126,6 +128,25 @@ public final class Expressions {
       results.add(each.hasColumn() ? ofColumn.apply(each.getColumn()) : substitute(each, ofColumn));
     }
     return results;
+  }
+
+  /** A CASE with other values in its branches. Empty for another call, or if a branch gets none. */
+  public static Optional<Expression> mapBranches(
+      Expression choice, Type type, Function<Expression, Optional<Expression>> change) {
+    List<Expression> arguments = new ArrayList<>(choice.getCall().getArgumentsList());
+    if (choice.getCall().getOperator() != Call.Operator.CASE || arguments.size() % 2 == 0) {
+      return Optional.empty();
+    }
+    for (int place = 0; place < arguments.size(); place++) {
+      if (place % 2 == 1 || place == arguments.size() - 1) {
+        Optional<Expression> value = change.apply(arguments.get(place));
+        if (value.isEmpty()) {
+          return value;
+        }
+        arguments.set(place, value.get());
+      }
+    }
+    return Optional.of(call(type, Call.Operator.CASE, arguments));
   }
 
   /** The expression with the site's name written out. */

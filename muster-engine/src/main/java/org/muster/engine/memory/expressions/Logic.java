@@ -107,6 +107,14 @@ final class Logic {
   private static void compare(List<Vector> left, List<Vector> right, long[] orders, int size) {
     for (int field = left.size() - 1; field >= 0; field--) {
       Vector one = left.get(field);
+      Vector other = right.get(field);
+      // Two IPv4 addresses differ only in their last field.
+      if (field < left.size() - 1
+          && one.repeats()
+          && other.repeats()
+          && one.value(0) == other.value(0)) {
+        continue;
+      }
       long[] ones = one.narrowValues();
       long[] others =
           one.field() == Field.VARCHAR

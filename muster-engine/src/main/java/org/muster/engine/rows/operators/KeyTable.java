@@ -58,6 +58,16 @@ public final class KeyTable {
   private int count;
   private boolean fewWereNew;
 
+  /** Those added since it was last cleared, and in the time before that. */
+  private long addedRows;
+
+  private long lastRows;
+
+  /**
+   * Whether, in that time, few rows had a key that another had, or that was not its code's first.
+   */
+  private boolean mostWereNew = true;
+
   private int firstCode;
   private int codeCount;
   private int firstCount;
@@ -104,6 +114,7 @@ public final class KeyTable {
   /** Writes the number of each row's key, and gives new keys the next numbers. */
   public void add(List<Vector> fields, int[] numbers) {
     List<Lane> lanes = lanesOf(fields, true);
+    addedRows += fields.getFirst().size();
     for (int from = 0, size = fields.getFirst().size(); from < size; from += ROWS_AT_A_TIME) {
       int to = Math.min(size, from + ROWS_AT_A_TIME);
       makeRoomAtHand(to - from);
@@ -134,10 +145,13 @@ public final class KeyTable {
 
   /**
    * Promises an empty table that, until it is cleared, the first field will be a code within a
-   * range, and no key will be sought. The first key of each code is then kept in an array. In a
-   * flood, hardly any has a second.
+   * range, and no key will be sought. The first key of each code may then be kept in an array. In a
+   * flood, hardly any has a second. Where many do, hashing all the rows is quicker.
    */
   public void expectCodes(int from, int to) {
+    if (!mostWereNew || to - from < lastRows / 2) {
+      return;
+    }
     firstCode = from;
     codeCount = to - from;
     firstCount = 0;
@@ -225,6 +239,11 @@ public final class KeyTable {
 
   /** Forgets all keys, and keeps its room. */
   public void clear() {
+    if (addedRows > 0) {
+      mostWereNew = (codeCount > 0 ? firstCount : count) >= addedRows * 3 / 4;
+      lastRows = addedRows;
+      addedRows = 0;
+    }
     clear(slots, count == 0 ? 0 : slots.length);
     count = 0;
     codeCount = 0;

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,13 +147,19 @@ public final class Totals {
       totals[measure].drain(groups, count, rest.get(measure));
     }
     Accumulators.clear(groups, count, rowCounts);
-    forgetValues(_ -> true);
+    for (Total total : totals) {
+      if (total.firstOccurrences != null) {
+        total.firstOccurrences.clear();
+      }
+    }
   }
 
   /** Says that no group will be given a DISTINCT value of some fields again that it has had. */
   public void forgetValues(IntPredicate ofField) {
     for (Total total : totals) {
-      if (total.firstOccurrences != null && ofField.test(total.step.field)) {
+      if (total.firstOccurrences != null
+          && total.firstOccurrences.hashes()
+          && ofField.test(total.step.field)) {
         total.firstOccurrences.clear();
       }
     }
@@ -168,6 +175,10 @@ public final class Totals {
     private final long empty;
     private long[] results = {};
     private long @Nullable [] carries;
+
+    /** No sum is further from zero than this, so until it saturates no row need be checked. */
+    private long reach;
+
     private long @Nullable [] nullCounts;
 
     Total(Step step) {
@@ -218,38 +229,36 @@ public final class Totals {
 
     /** A NULL holds zero, so it can be added like the rest. */
     private void sum(int[] groups, int count, Vector input, boolean isOneGroup) {
-      long ofAll = isOneGroup ? Accumulators.smallSum(count, input.values()) : -1;
-      if (ofAll >= 0) {
-        addExactly(groups[0], ofAll);
-      } else if (!sumInOneWord(groups, count, input)) {
-        long[] values = input.values();
-        Accumulators.subtract(groups, count, values, results);
-        for (int row = 0; row < count; row++) {
-          addExactly(groups[row], values[row]);
-        }
+      long bits =
+          input.repeats()
+              ? input.value(0) ^ (input.value(0) >> 63)
+              : Accumulators.magnitudeBits(input.values(), count);
+      reach =
+          LongMath.saturatedAdd(
+              reach, LongMath.saturatedMultiply(LongMath.saturatedAdd(bits, 1), count));
+      if (reach == Long.MAX_VALUE) {
+        sumWithCarries(groups, count, input.values());
+      } else if (isOneGroup) {
+        results[groups[0]] += Accumulators.sumOfAll(count, input.values());
+      } else if (input.repeats()) {
+        Accumulators.sum(groups, count, input.value(0), results);
+      } else if (uncounted) {
+        uncounted = false;
+        Accumulators.countAndSum(groups, count, input.values(), rowCounts, results);
+      } else {
+        Accumulators.sum(groups, count, input.values(), results);
       }
       for (int row = 0; input.carries() != null && row < count; row++) {
         carry(groups[row], input.carry(row));
       }
     }
 
-    private boolean sumInOneWord(int[] groups, int count, Vector input) {
-      if (input.repeats()) {
-        return Accumulators.sum(groups, count, input.value(0), results);
-      }
-      if (uncounted) {
-        uncounted = false;
-        return Accumulators.countAndSum(groups, count, input.values(), rowCounts, results);
-      }
-      return Accumulators.sum(groups, count, input.values(), results);
-    }
-
-    private void addExactly(int group, long value) {
-      long before = results[group];
-      long after = before + value;
-      results[group] = after;
-      if (((before ^ after) & (value ^ after)) < 0) {
-        carry(group, value < 0 ? -1 : 1);
+    private void sumWithCarries(int[] groups, int count, long[] values) {
+      for (int row = 0;
+          (row = Accumulators.sumWhileExact(groups, row, count, values, results)) < count;
+          row++) {
+        results[groups[row]] += values[row];
+        carry(groups[row], values[row] < 0 ? -1 : 1);
       }
     }
 
@@ -276,6 +285,7 @@ public final class Totals {
         target.setCarry(first + i, carries[groups[i]]);
       }
       carries = null;
+      reach = 0;
       // Only the one group of an aggregate without keys can have no rows.
       if (nullCounts != null || count == 1) {
         drainNulls(groups, count, target, first);
