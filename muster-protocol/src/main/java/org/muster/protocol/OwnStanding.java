@@ -1,5 +1,6 @@
 package org.muster.protocol;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.recovery.Recovery;
@@ -23,7 +24,7 @@ record OwnStanding(BooleanSupplier hasStarted, Recovery recovery) implements Wit
   }
 
   @Override
-  public void whenNoted(long sequence, Runnable task) {
-    recovery.whenNoted(sequence, task);
+  public void whenNoted(long sequence, List<String> readers, Runnable task) {
+    recovery.whenNoted(sequence, readers, task);
   }
 }

@@ -80,9 +80,20 @@ public final class Calls {
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
   public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
     if (!links.detector().suspects(site)) {
-      var notice = request(procedure, URGENT).setCall(NOTICE).setBody(request.toByteString());
-      links.send(site, Frame.newBuilder().setRequest(notice).build(), URGENT);
+      links.send(site, noticeOf(procedure, request), URGENT);
     }
+  }
+
+  /** Sends a notice through a member that may reach the site though this peer cannot. */
+  public <Q extends MessageLite> void noticeThrough(
+      String relay, String site, Procedure<Q, ?> procedure, Q request) {
+    var _ =
+        links.sendBy(new Route(site, relay), noticeOf(procedure, request), URGENT, Router.IGNORE);
+  }
+
+  private <Q extends MessageLite> Frame noticeOf(Procedure<Q, ?> procedure, Q request) {
+    var notice = request(procedure, URGENT).setCall(NOTICE).setBody(request.toByteString());
+    return Frame.newBuilder().setRequest(notice).build();
   }
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */

@@ -1,5 +1,6 @@
 package org.muster.protocol.recovery;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,40 +8,42 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Keeps the witnesses' notes about this site up to date, and replaces witnesses that are away. It
- * exists only once the witnesses have been heard, because a new note replaces the one that would
- * show a loss.
+ * Decides when this site's witnesses get a new note, and who they are. It exists only once the
+ * witnesses have been heard, because a new note replaces the one that would show a loss.
  *
  * <p>A change of witnesses takes effect when a quorum of the old ones has a note that names the new
  * ones. So a site that asks the old ones is led to the new. If too few of the old are left, half of
  * them and their reserves together will do, since a {@link WitnessInquiry} never overlooks that
- * many.
+ * many. While most witnesses are in reach, such a change waits for a note that goes anyway.
  */
 final class Announcer {
-  /** The interval for announcing batches that neither a client nor a query waits for. */
+  /** A batch that neither a client nor a query waits for is announced within this time. */
   static final long ANNOUNCE_EVERY_MILLIS = 10_000;
 
   /** The interval at which an idle site repeats its note, because witnesses lose disks. */
   static final long REPEAT_EVERY_MILLIS = 60_000;
 
-  /** How often the choice of witnesses is reviewed. */
   private static final long REVIEW_EVERY_MILLIS = 2_000;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Overlay overlay;
   private final Loop loop;
-  private final NotePace pace;
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
-  private final BiConsumer<String, NoteReply> replies;
+  private final Announcements announcements;
+  private final Overtaking overtaking;
 
   /** The witnesses for which the note was repeated at once. None can have that done more often. */
   private final Set<String> renewedSinceReview = new HashSet<>();
+
+  /** The witnesses that have started since the last review, and may have lost the note. */
+  private final Set<String> started = new LinkedHashSet<>();
 
   /** The witnesses that a later start is sure to ask, or to be led to. */
   private Witnesses settled;
@@ -51,14 +54,10 @@ final class Announcer {
   private long revision;
   private Note lastSigned = Note.getDefaultInstance();
   private volatile Note lastNoted = Note.getDefaultInstance();
-  private long lastNotedAt;
-  private Note lastFollowedUp = Note.getDefaultInstance();
-  private long lastFollowedUpAt;
-  private @Nullable Announcement lastAnnouncement;
-  private boolean renewalIsDue;
+  private long repeatAt = NEVER;
 
-  /** Whether the witnesses may hold a note that this peer does not know of. */
-  private boolean mayBeOvertaken;
+  /** When a review first found that the last note is out of date. */
+  private long outdatedSince = NEVER;
 
   /**
    * @param inquiry has found the witnesses of the site's last run
@@ -73,39 +72,45 @@ final class Announcer {
       BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.loop = overlay.loop();
-    this.pace = new NotePace(overlay);
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
-    this.replies = replies;
+    announcements = new Announcements(overlay, replies, this::reachedQuorum);
+    overtaking = new Overtaking(overlay.detector(), announcements);
     settled = inquiry.witnesses();
     named = settled;
     revision = inquiry.revision() + 1;
   }
 
   void start() {
-    loop.schedule(loop.random().nextLong(ANNOUNCE_EVERY_MILLIS), this::announceRegularly);
-    loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+    loop.schedule(loop.random().nextLong(REVIEW_EVERY_MILLIS), this::review);
   }
 
   /**
-   * Has the note repeated soon if that site is a witness, since it may have lost its disk. If it
-   * knows that it has, it gets the note before it is ready, because this site may be stopped next.
+   * Has the note repeated soon for that site if it is a witness, since it may have lost its disk.
+   * If it knows that it has, it gets the note before it is ready, because this site may be stopped
+   * next.
    */
   void heardStartOf(String site, boolean wentBack) {
     if (named.sites().contains(site)) {
       if (wentBack && !hasNothingToProtect() && renewedSinceReview.add(site)) {
-        announce(note());
+        announcements.repeatFor(site);
       } else {
-        renewalIsDue = true;
+        started.add(site);
       }
     }
   }
 
-  /** Has the next note ask for replies, and {@link #whenQuorumHas} wait for them. */
-  void askAgain() {
-    if (!mayBeOvertaken) {
-      mayBeOvertaken = true;
-      lastAnnouncement = null;
+  /** Asks the witnesses what they hold. Until they have said so, every contribution waits. */
+  void suspectOvertaking() {
+    overtaking.suspect();
+    var _ = whenAllHaveNoted(() -> {});
+  }
+
+  void madeConnection(String member) {
+    if (named.sites().contains(member)) {
+      overtaking.suspect();
+    } else {
+      overtaking.suspectIfReaderIs(member);
     }
   }
 
@@ -114,22 +119,37 @@ final class Announcer {
     return lastNoted.getSequence();
   }
 
-  /** Runs the task once a quorum has noted the batches up to this one, or never. */
-  void whenQuorumHas(long sequence, Runnable task) {
-    if (sequence <= lastNoted.getSequence() && !mayBeOvertaken) {
-      task.run();
-    } else {
-      current().whenQuorumHasIt(task);
-    }
+  /** Whether these members may be sent rows of the batches up to this one without a wait. */
+  boolean isNoted(long sequence, Collection<String> readers) {
+    return sequence <= lastNoted.getSequence()
+        && announcements.hasQuorumSince(overtaking.firstTrustedFor(readers));
+  }
+
+  /** Returns the note that {@link #isNoted} depends on, and sends it unless it is under way. */
+  Announcement announce(long sequence, Collection<String> readers) {
+    long first = overtaking.firstTrustedFor(readers);
+    return announcements
+        .first(each -> each.number >= first && each.note.getSequence() >= sequence)
+        .orElseGet(this::announce);
+  }
+
+  /** Runs the task once a quorum has that note, or never. */
+  Cancellable whenQuorumHas(Announcement announcement, Runnable task) {
+    return announcements.await(announcement, false, task);
   }
 
   /** Runs the task once the witnesses have noted every batch so far, or never. */
-  void whenAllHaveNoted(Runnable task) {
+  Cancellable whenAllHaveNoted(Runnable task) {
     if (hasNothingToProtect()) {
       task.run();
-    } else {
-      current().whenAllHaveIt(task);
+      return Cancellable.NOTHING;
     }
+    Announcement newest = announcements.newest();
+    boolean serves =
+        newest != null
+            && newest.number >= overtaking.firstTrustedForAll()
+            && Notes.withoutEdition(newest.note).equals(Notes.withoutEdition(unsigned()));
+    return announcements.await(newest != null && serves ? newest : announce(), true, task);
   }
 
   /** The old notes let a restored disk prove that it is complete, until a new batch comes. */
@@ -138,79 +158,59 @@ final class Announcer {
     return note.getRecovering() && note.getSequence() == sequenceAtStart;
   }
 
-  private Announcement current() {
-    Note note = note();
-    return lastAnnouncement != null
-            && (lastAnnouncement.serves(note) || lastAnnouncement.isBeingWrittenLike(note))
-        ? lastAnnouncement
-        : announce(note);
-  }
-
-  private void reviewWitnesses() {
-    loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+  private void review() {
+    loop.schedule(REVIEW_EVERY_MILLIS, this::review);
     renewedSinceReview.clear();
-    if ((chooseWitnesses() || renewalIsDue) && !hasNothingToProtect()) {
-      renewalIsDue = false;
-      announce(note());
-    }
-  }
-
-  private void announceRegularly() {
-    loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
+    overtaking.tidy();
+    announcements.tidy();
     if (hasNothingToProtect()) {
       return;
     }
-    Note note = note();
-    if (lastAnnouncement != null && lastAnnouncement.isBeingWrittenLike(note)) {
-      return;
+    started.forEach(announcements::repeatFor);
+    started.clear();
+    Note note = unsigned();
+    if (isLastSigned(note)) {
+      outdatedSince = NEVER;
+    } else {
+      outdatedSince = Math.min(outdatedSince, loop.now());
     }
-    boolean repeatIsDue = loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS;
-    if (repeatIsDue || (!note.equals(lastNoted) && !followUp(note))) {
-      announce(note);
+    if (loop.now() >= repeatAt || (needsOtherWitnesses() && chooseWitnesses())) {
+      announce();
+    } else if (loop.now() - outdatedSince >= ANNOUNCE_EVERY_MILLIS - REVIEW_EVERY_MILLIS) {
+      if (Notes.withoutEdition(note).equals(Notes.withoutEdition(lastSigned))) {
+        announcements.sendLazily(sign(), named.sites());
+      } else {
+        announce();
+      }
     }
   }
 
-  /**
-   * Sends a note without waiting for replies. If it is lost, the next note makes up for it. If no
-   * other follows, it is sent again with replies.
-   */
-  private boolean followUp(Note note) {
-    if (note.equals(lastFollowedUp)) {
-      return loop.now() - lastFollowedUpAt < 2 * ANNOUNCE_EVERY_MILLIS;
-    }
-    boolean sent =
-        !note.getRecovering()
-            && lastAnnouncement != null
-            && lastAnnouncement.followUp(named.sites(), note);
-    if (sent) {
-      lastFollowedUp = note;
-      lastFollowedUpAt = loop.now();
-    }
-    return sent;
+  /** Whether the roster has changed who the witnesses should be, or a start would have to wait. */
+  private boolean needsOtherWitnesses() {
+    Predicate<String> isInReach = site -> !overlay.detector().suspects(site);
+    return named.sites().stream().anyMatch(overlay.roster()::hasDeparted)
+        || !named.haveReadQuorum(isInReach)
+        || named.count() < Witnesses.COUNT
+        || !Witnesses.candidatesOf(overlay.self(), overlay).containsAll(named.sites());
   }
 
-  private Announcement announce(Note note) {
+  private Announcement announce() {
+    chooseWitnesses();
     Witnesses before = settled;
     Witnesses after = named;
-    Predicate<Set<String>> isQuorum =
-        holders ->
-            after.haveWriteQuorum(holders::contains) && canAppoint(before, holders::contains);
-    Announcement announcement = new Announcement(overlay, note, pace, isQuorum, replies);
-    lastAnnouncement = announcement;
-    Set<String> sites = new LinkedHashSet<>(after.sites());
-    sites.addAll(before.sites());
-    sites.addAll(Witnesses.inReach(overlay));
-    announcement.send(sites, !after.equals(before));
-    announcement.whenQuorumHasIt(
-        () -> {
-          mayBeOvertaken &= !announcement.equals(lastAnnouncement);
-          if (Notes.PROGRESS.compare(note, lastNoted) >= 0) {
-            settled = after;
-            lastNoted = note;
-            lastNotedAt = loop.now();
-          }
-        });
-    return announcement;
+    Set<String> audience = new LinkedHashSet<>(after.sites());
+    audience.addAll(before.sites());
+    audience.addAll(Witnesses.inReach(overlay));
+    repeatAt = loop.now() + REPEAT_EVERY_MILLIS;
+    return announcements.send(
+        sign(), after, has -> after.haveWriteQuorum(has) && canAppoint(before, has), audience);
+  }
+
+  private void reachedQuorum(Announcement announcement) {
+    if (Notes.PROGRESS.compare(announcement.note, lastNoted) >= 0) {
+      settled = announcement.named;
+      lastNoted = announcement.note;
+    }
   }
 
   /** Whether those that pass the test are enough to name the successors of these witnesses. */
@@ -235,14 +235,22 @@ final class Announcer {
     return true;
   }
 
-  private Note note() {
-    chooseWitnesses();
+  private Note unsigned() {
     List<Long> ids = named.sites().stream().map(Member::idOf).toList();
-    Note unsigned = present.get().addAllWitnesses(ids).setRevision(revision).build();
-    if (lastSigned.getSignature().isEmpty()
-        || !unsigned.equals(lastSigned.toBuilder().clearSignature().build())) {
+    return present.get().addAllWitnesses(ids).setRevision(revision).build();
+  }
+
+  private boolean isLastSigned(Note unsigned) {
+    return !lastSigned.getSignature().isEmpty()
+        && unsigned.equals(lastSigned.toBuilder().clearSignature().build());
+  }
+
+  private Note sign() {
+    Note unsigned = unsigned();
+    if (!isLastSigned(unsigned)) {
       lastSigned = Notes.sign(overlay, unsigned);
     }
+    outdatedSince = NEVER;
     return lastSigned;
   }
 }

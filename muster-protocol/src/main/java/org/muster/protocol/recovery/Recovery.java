@@ -18,10 +18,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.overlay.Calls;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.slf4j.Logger;
@@ -51,6 +50,7 @@ public final class Recovery {
   private final Edition edition;
   private final Anchor anchor;
   private final Reboots reboots;
+  private final NoteLines provisionalLines;
   private final long lastWriteMillis;
 
   private final long run;
@@ -123,6 +123,7 @@ public final class Recovery {
     markedNote = new MarkedNote(loop, marks);
     incarnation = new OwnIncarnation(overlay, disk, markedNote.atStart(), this::present);
     reboots = new Reboots(overlay, incarnation, marks.boot());
+    provisionalLines = new NoteLines(overlay);
     lastWriteMillis =
         Math.max(edition.writtenBeforeStartMillis(), history.writtenAtOpeningMillis());
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
@@ -201,19 +202,15 @@ public final class Recovery {
    */
   public void wasDisplaced() {
     if (announcer != null) {
-      announcer.askAgain();
-      announcer.whenAllHaveNoted(() -> {});
+      announcer.suspectOvertaking();
     }
   }
 
-  /**
-   * Has the witnesses asked again with the next note or contribution. A machine that was set back
-   * with its memory sees no other sign of that than new connections.
-   */
-  public void madeConnection() {
+  /** A machine that was set back with its memory may see no other sign than new connections. */
+  public void madeConnection(String member) {
     watchClock();
     if (announcer != null) {
-      announcer.askAgain();
+      announcer.madeConnection(member);
     }
   }
 
@@ -221,8 +218,7 @@ public final class Recovery {
     if (reboots.noticeClockJump()) {
       witness.clockJumped();
       if (announcer != null) {
-        announcer.askAgain();
-        announcer.whenAllHaveNoted(() -> {});
+        announcer.suspectOvertaking();
       }
     }
   }
@@ -321,16 +317,19 @@ public final class Recovery {
               unnotedBatches += isNoted(sequence) ? 0 : newBatches;
               task.run();
             });
-    limitWait(once);
+    once.waits.add(loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once));
     if (standing == Standing.INTACT) {
       mark();
+    } else {
+      // If it is still waiting halfway there, even a site whose disk is in doubt marks its batches.
+      once.waits.add(loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS / 2, this::mark));
     }
     if (announcer != null) {
-      announcer.whenAllHaveNoted(once);
+      once.waits.add(announcer.whenAllHaveNoted(once));
     } else {
       noteProvisionally();
       afterCheck.add(once);
-      loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, () -> afterCheck.remove(once));
+      once.waits.add(() -> afterCheck.remove(once));
     }
   }
 
@@ -345,40 +344,38 @@ public final class Recovery {
   }
 
   /**
-   * Runs the task once a quorum has noted the batches up to this one, or after a second. It may run
-   * before this returns. Only an intact site may call it.
+   * Runs the task once a quorum has noted the batches up to this one, or their note has been
+   * awaited for a second. It may run before this returns. Only an intact site may call it.
+   *
+   * @param readers the members that are to get rows of those batches
    */
-  public void whenNoted(long sequence, Runnable task) {
-    Once once = new Once(task);
+  public void whenNoted(long sequence, List<String> readers, Runnable task) {
+    Announcer started = requireNonNull(announcer);
     if (sequence > Math.max(markedNote.sequence(), atStart.sequence())) {
       mark();
     }
-    requireNonNull(announcer).whenQuorumHas(sequence, () -> afterLookUps(once));
-    if (!once.done) {
-      limitWait(once);
+    Once once = new Once(task);
+    long deadline = loop.now() + ACKNOWLEDGE_WITHIN_MILLIS;
+    if (started.isNoted(sequence, readers)) {
+      afterLookUps(once);
+    } else {
+      Announcement announcement = started.announce(sequence, readers);
+      once.waits.add(started.whenQuorumHas(announcement, () -> afterLookUps(once)));
+      // An earlier answer or acknowledgement that gave up has confirmed these batches already.
+      if (beingLookedUp.isEmpty()) {
+        deadline = Math.min(announcement.awaitedSince, loop.now()) + ACKNOWLEDGE_WITHIN_MILLIS;
+      }
     }
-  }
-
-  /**
-   * Runs the task after a second at the latest. If it is still waiting halfway there, even a site
-   * whose disk is in doubt marks its batches.
-   */
-  private void limitWait(Once task) {
-    loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, task);
-    loop.schedule(
-        ACKNOWLEDGE_WITHIN_MILLIS / 2,
-        () -> {
-          if (!task.done) {
-            mark();
-          }
-        });
+    if (!once.isDone()) {
+      once.waits.add(loop.schedule(Math.max(0, deadline - loop.now()), once));
+    }
   }
 
   /** The replies that made the quorum may have brought a note that shows a loss. */
   private void afterLookUps(Once task) {
     if (beingLookedUp.isEmpty()) {
       task.run();
-    } else if (!task.done) {
+    } else if (!task.isDone()) {
       loop.schedule(CHECK_EVERY_MILLIS, () -> afterLookUps(task));
     }
   }
@@ -392,7 +389,11 @@ public final class Recovery {
   /** Begins to have the newest batch noted, unless it has been. Only an intact site may call it. */
   public void announce() {
     watchClock();
-    requireNonNull(announcer).whenQuorumHas(history.newest().sequence(), () -> {});
+    Announcer started = requireNonNull(announcer);
+    long sequence = history.newest().sequence();
+    if (!started.isNoted(sequence, List.of())) {
+      var _ = started.announce(sequence, List.of());
+    }
   }
 
   /** Returns the last batch that a quorum has noted, or that may have been acknowledged. */
@@ -413,11 +414,7 @@ public final class Recovery {
             .setDurable(true)
             .build();
     for (String site : inquiry.everyone()) {
-      Cancellable call =
-          overlay
-              .calls()
-              .call(site, Witness.NOTE, request, Calls.URGENT, reply -> compare(site, reply));
-      loop.schedule(Announcement.LIFETIME_MILLIS, call::cancel);
+      provisionalLines.send(site, request, reply -> compare(site, reply));
     }
   }
 
@@ -573,7 +570,7 @@ public final class Recovery {
     awaitFirstMembers();
     List<Runnable> waiting = List.copyOf(afterCheck);
     afterCheck.clear();
-    announcer.whenAllHaveNoted(() -> waiting.forEach(Runnable::run));
+    var _ = announcer.whenAllHaveNoted(() -> waiting.forEach(Runnable::run));
     announcer.start();
     edition.follow(() -> witness.savedNews() + copies.getAsLong());
   }
@@ -621,6 +618,7 @@ public final class Recovery {
   }
 
   private void endInquiry() {
+    provisionalLines.close(_ -> true);
     inquiry.awaitLatecomers();
     incarnation.inquiryEnded();
     if (rosterCaughtUp.getAsBoolean() && inquiry.silent().isEmpty()) {
@@ -849,16 +847,22 @@ public final class Recovery {
 
   private static final class Once implements Runnable {
     private final Runnable task;
-    private boolean done;
+
+    /** The timers and waits that end when it has run. */
+    private final Scope waits = new Scope();
 
     Once(Runnable task) {
       this.task = task;
     }
 
+    boolean isDone() {
+      return waits.isCancelled();
+    }
+
     @Override
     public void run() {
-      if (!done) {
-        done = true;
+      if (!isDone()) {
+        waits.cancel();
         task.run();
       }
     }

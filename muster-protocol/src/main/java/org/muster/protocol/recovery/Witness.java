@@ -3,9 +3,6 @@ package org.muster.protocol.recovery;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,12 +11,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Disk;
-import org.muster.core.runtime.Scope;
-import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
@@ -36,18 +32,11 @@ final class Witness {
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 
-  private static final Procedure<PassedNote, Empty> PASS =
-      new Procedure<>("note.pass", PassedNote.parser(), Empty.parser(), RenewalPolicy.PATIENT);
-
-  private static final long HAND_OVER_EVERY_MILLIS = 5_000;
-
-  /** A reply waits for a write, and giving up on a slow one would only have it asked for again. */
-  private static final long PASSING_MILLIS = 60_000;
-
   private static final int LARGEST_NOTE_BYTES = 384;
 
   private final Overlay overlay;
-  private final NotebookWriter writer;
+  private final NotebookFile file;
+  private final HandOver handOver;
   private final SoleNotes soleNotes;
   private final BiConsumer<String, Boolean> starts;
   private final Map<String, Note> notes;
@@ -60,11 +49,6 @@ final class Witness {
 
   /** The sites that have sent a note since the last reboot or lost disk. It is saved lazily. */
   private final Set<String> firstHand = new TreeSet<>();
-
-  /**
-   * For each site, the members that have its present note from this witness, or are being sent it.
-   */
-  private final Map<String, Set<String>> passedTo = new HashMap<>();
 
   private boolean incomplete;
 
@@ -81,9 +65,9 @@ final class Witness {
       throws IOException {
     this.overlay = overlay;
     this.starts = starts;
-    SavedFile file = new SavedFile(overlay.loop(), disk, "notebook");
-    writer = new NotebookWriter(overlay.loop(), file, this::notebook);
-    Optional<Notebook> saved = file.load(Notebook.parser());
+    SavedFile stored = new SavedFile(overlay.loop(), disk, "notebook");
+    file = new NotebookFile(overlay.loop(), stored, this::notebook);
+    Optional<Notebook> saved = stored.load(Notebook.parser());
     Notebook notebook = saved.orElse(Notebook.getDefaultInstance());
     notes = new TreeMap<>(notebook.getNotesMap());
     provisional = new TreeMap<>(notebook.getProvisionalMap());
@@ -96,6 +80,7 @@ final class Witness {
     if (notebook.getBoot() == boot) {
       firstHand.addAll(notebook.getFirstHandList());
     }
+    handOver = new HandOver(overlay, () -> unchecked ? Set.of() : notes.keySet(), this::toPass);
     soleNotes = new SoleNotes(overlay.loop(), marks);
     soleNotes.bySite().forEach(this::recall);
   }
@@ -109,10 +94,9 @@ final class Witness {
 
   void start() {
     overlay.calls().serve(NOTE, this::handle);
-    overlay.calls().serve(PASS, this::takePassed);
+    overlay.calls().serve(HandOver.PASS, this::takePassed);
     saveLazily();
-    handOver();
-    forgetTakers();
+    handOver.start();
   }
 
   void rosterHasCaughtUp() {
@@ -125,7 +109,7 @@ final class Witness {
   private void recordSitesKnownAtLoss() {
     if (incomplete && knownAtLoss.isEmpty() && rosterAtStart != null) {
       rosterAtStart.everyKey().keySet().forEach(site -> knownAtLoss.add(Member.idOf(site)));
-      writer.saveNewState();
+      file.saveNewState();
     }
   }
 
@@ -136,7 +120,7 @@ final class Witness {
 
   /** Returns a count that rises when the notebook on the disk has gained something. */
   long savedNews() {
-    return writer.savedNews();
+    return file.savedNews();
   }
 
   boolean isUnchecked() {
@@ -146,7 +130,7 @@ final class Witness {
   /** This peer has compared its disk with what all the members in reach remember of it. */
   void ownDiskWasCompared() {
     if (unchecked && beganWithoutNotebook) {
-      writer.saveNewState();
+      file.saveNewState();
     }
     unchecked = false;
   }
@@ -158,13 +142,13 @@ final class Witness {
     firstHand.clear();
     knownAtLoss.clear();
     recordSitesKnownAtLoss();
-    writer.saveNewState();
+    file.saveNewState();
   }
 
   /** The machine may have been set back together with its memory. */
   void clockJumped() {
     firstHand.clear();
-    writer.saveNewState();
+    file.saveNewState();
   }
 
   private boolean vouchesFor(String site) {
@@ -195,30 +179,28 @@ final class Witness {
     Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
     if (request.hasNote()) {
       keep(site, request.getNote());
+      handOver.heardNoteOf(site);
       firstHand.add(site);
       if (incomplete && renewed.add(site)) {
-        writer.changed(site);
+        file.changed(site);
       }
       setDubious(site, false);
     }
     if (request.hasProvisional() && supersedes(site, request.getProvisional(), provisional)) {
       provisional.put(site, request.getProvisional());
       soleNotes.offer(site, request.getProvisional(), witnessCountOf(site));
-      writer.countNews();
-      writer.changed(site);
+      file.countNews();
+      file.changed(site);
     }
     if (request.getStarting()) {
       starts.accept(site, request.getWentBack());
-      passedTo.values().forEach(takers -> takers.remove(site));
+      handOver.heardStartOf(site);
     }
-    if (request.getPassToCount() > 0) {
-      Witnesses.candidatesOf(site, overlay).stream()
-          .filter(request.getPassToList()::contains)
-          .forEach(other -> pass(site, other));
-    }
-    if (request.getDurable()) {
-      writer.save(
-          site, request.getSpare(), saved -> responder.reply(reply.setUnsaved(!saved).build()));
+    Consumer<Boolean> replyOnceSaved = saved -> responder.reply(reply.setUnsaved(!saved).build());
+    if (request.getSpare()) {
+      file.saveSpare(site, replyOnceSaved);
+    } else if (request.getDurable()) {
+      file.save(site, replyOnceSaved);
     } else {
       responder.reply(reply.build());
     }
@@ -235,19 +217,19 @@ final class Witness {
     if (supersedes(site, note, notes)) {
       Note earlier = notes.put(site, note);
       if (earlier == null || Notes.SUBSTANCE.compare(note, earlier) > 0) {
-        writer.countNews();
+        file.countNews();
       }
       soleNotes.offer(site, note, note.getWitnessesCount());
-      passedTo.remove(site);
+      handOver.noteChanged(site);
       provisional.computeIfPresent(
           site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);
-      writer.changed(site);
+      file.changed(site);
     }
   }
 
   private void setDubious(String site, boolean isDubious) {
     if (isDubious ? dubious.add(site) : dubious.remove(site)) {
-      writer.changed(site);
+      file.changed(site);
     }
   }
 
@@ -256,8 +238,10 @@ final class Witness {
     return note.getSerializedSize() <= LARGEST_NOTE_BYTES
         && note.getGeneration() <= overlay.roster().generationOf(site)
         && (earlier == null || earlier.getSignature().isEmpty() || isLater(site, note, earlier))
-        // The link may have been proved with a key that has only just been replaced.
-        && (note.getGeneration() == 0 || Notes.isSignedBy(overlay, site, note));
+        // The link proves who sent it, unless it may rest on a key that has just been replaced.
+        && (note.getGeneration() == 0
+            || !overlay.roster().wasReadmitted(site)
+            || Notes.isSignedBy(overlay, site, note));
   }
 
   private boolean isLater(String site, Note note, Note earlier) {
@@ -269,66 +253,12 @@ final class Witness {
             > 0;
   }
 
-  /**
-   * Passes the notes of absent sites to the members that are now nearest to them. Those may have
-   * joined since, taken the place of witnesses that departed, or missed the note. Such a site will
-   * ask them when it returns, and the note leads it to its witnesses.
-   */
-  private void handOver() {
-    overlay.loop().schedule(HAND_OVER_EVERY_MILLIS, this::handOver);
-    if (!unchecked) {
-      notes.keySet().stream()
-          .filter(site -> !overlay.detector().isReachable(site))
-          .forEach(this::handOver);
-    }
-  }
-
-  /** A member that loses its disk tells only its own vicinity that it has started. */
-  private void forgetTakers() {
-    overlay.loop().schedule(Announcer.REPEAT_EVERY_MILLIS, this::forgetTakers);
-    passedTo.keySet().removeIf(site -> !overlay.roster().hasDeparted(site));
-  }
-
-  private void handOver(String site) {
-    List<Long> named = notes.getOrDefault(site, Note.getDefaultInstance()).getWitnessesList();
-    if (Witnesses.vicinityOf(site, overlay).contains(overlay.self())
-        || named.contains(Member.idOf(overlay.self()))) {
-      List<String> takers =
-          Witnesses.candidatesOf(site, overlay).stream()
-              .filter(other -> !overlay.detector().suspects(other))
-              .limit(Witnesses.COUNT)
-              .filter(other -> !other.equals(overlay.self()))
-              .toList();
-      if (overlay.roster().hasDeparted(site)) {
-        // Such notes are many, so they follow only the changes that this run sees.
-        passedTo.putIfAbsent(site, new HashSet<>(takers));
-      }
-      takers.forEach(other -> pass(site, other));
-    }
-  }
-
-  private void pass(String site, String other) {
-    Note note = notes.get(site);
-    if (note == null) {
-      return;
-    }
-    Set<String> takers = passedTo.computeIfAbsent(site, _ -> new HashSet<>());
-    if (takers.add(other)) {
-      PassedNote passed =
-          PassedNote.newBuilder()
-              .setSite(site)
-              .setNote(note)
-              .setDubious(isForgetfulOf(site))
-              .build();
-      Scope passing = new Scope();
-      passing.add(overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> passing.cancel()));
-      Runnable giveUp =
-          () -> {
-            passing.cancel();
-            takers.remove(other);
-          };
-      passing.add(overlay.loop().schedule(PASSING_MILLIS, giveUp));
-    }
+  private PassedNote toPass(String site) {
+    return PassedNote.newBuilder()
+        .setSite(site)
+        .setNote(notes.getOrDefault(site, Note.getDefaultInstance()))
+        .setDubious(isForgetfulOf(site))
+        .build();
   }
 
   private void takePassed(PassedNote passed, Responder<Empty> responder) {
@@ -344,7 +274,7 @@ final class Witness {
         setDubious(site, passed.getDubious());
       }
     }
-    writer.save(site, false, _ -> responder.reply(Empty.getDefaultInstance()));
+    file.save(site, _ -> responder.reply(Empty.getDefaultInstance()));
   }
 
   /**
@@ -361,7 +291,7 @@ final class Witness {
   }
 
   private void saveLazily() {
-    writer.saveAll();
+    file.saveAll();
     long jitter = overlay.loop().random().nextLong(LAZY_SAVE_MILLIS / 4);
     overlay.loop().schedule(LAZY_SAVE_MILLIS - jitter, this::saveLazily);
   }

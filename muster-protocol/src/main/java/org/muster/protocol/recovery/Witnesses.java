@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
-import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -60,17 +59,9 @@ record Witnesses(List<String> sites, int count) {
   /** Returns this site's nearest candidates that are not suspected. */
   static List<String> inReach(Overlay overlay) {
     return candidatesOf(overlay.self(), overlay).stream()
-        .filter(site -> !isAway(site, overlay))
+        .filter(site -> !overlay.detector().suspects(site))
         .limit(COUNT)
         .toList();
-  }
-
-  /** Among starved peers suspicions come and go, and each change of witnesses costs more notes. */
-  static boolean isAway(String site, Overlay overlay) {
-    FailureDetector detector = overlay.detector();
-    return detector.suspects(site)
-        && (!overlay.links().isStarvedWithMost()
-            || (detector.isAbsent(site) && !detector.isAcknowledged(site)));
   }
 
   Witnesses withoutDeparted(Roster roster) {

@@ -542,7 +542,7 @@ class RoleScriptsTest {
     }
 
     @Override
-    public void whenNoted(long sequence, Runnable task) {
+    public void whenNoted(long sequence, List<String> readers, Runnable task) {
       task.run();
     }
   }

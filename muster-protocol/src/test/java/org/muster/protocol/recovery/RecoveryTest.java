@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Member;
@@ -215,6 +216,112 @@ class RecoveryTest {
   }
 
   @Test
+  void aSlowWitnessHasOneNoteOutstandingAndThenGetsTheNewest() {
+    Site site = startPact();
+    // The editions that follow the start have been announced by then.
+    world.runFor(20_000);
+    Site slow = site.witnesses().getFirst();
+    slow.host.loop().slowDisk(2_000);
+    Multiset<String> told = notesFrom(site);
+    for (int batch = 0; batch < 10; batch++) {
+      site.beginToIngest();
+      world.runFor(150);
+    }
+    assertThat(site.recovery.isNoted(8)).isTrue();
+    world.runFor(5_000);
+
+    assertThat(told.count(slow.name)).isEqualTo(2);
+    assertThat(slow.lastBatchOnDiskOf(site)).isEqualTo(10);
+  }
+
+  @Test
+  void quickSparesHaveEveryBatchWhileFiveWitnessesDisksHang() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    site.witnesses().subList(0, 5).forEach(witness -> witness.host.loop().stallDisk());
+    for (long batch : LongStream.rangeClosed(1, 100).toArray()) {
+      site.ingest();
+      assertThat(site.lastWasNoted).isFalse();
+      assertThat(sites.values())
+          .filteredOn(each -> each.lastBatchOnDiskOf(site) == batch)
+          .hasSize(3 + 24);
+    }
+  }
+
+  @Test
+  void slowSparesAllGetTheLastBatchOnceTheWitnessesHaveStalled() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    sites.values().forEach(each -> each.host.loop().slowDisk(1_000));
+    site.ingest();
+    world.runFor(10_000);
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    site.ingest();
+    world.runFor(20_000);
+
+    assertThat(sites.values()).filteredOn(each -> each.lastBatchOnDiskOf(site) == 2).hasSize(24);
+  }
+
+  @Test
+  void contributionsOfOneSnapshotWaitOneSecondBetweenThem() {
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    site.batches.add(++contents);
+    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    assertThat(site.contribute(List.of())).isZero();
+
+    site.batches.add(++contents);
+    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+  }
+
+  @Test
+  void aNewConnectionDelaysOnlyTheRowsThatWouldLeaveByIt() {
+    Site site = startPact();
+    site.ingest();
+    List<String> others = names(site.nearest(Witnesses.COUNT + 2)).reversed();
+    Multiset<String> told = notesFrom(site);
+    site.recovery.madeConnection(others.get(0));
+
+    assertThat(site.contribute(List.of(others.get(1)))).isZero();
+    assertThat(told).isEmpty();
+    assertThat(site.contribute(List.of(others.get(0)))).isPositive();
+    assertThat(site.contribute(List.of(others.get(0)))).isZero();
+  }
+
+  @Test
+  void aShortAbsenceMakesNobodyWriteAndItsEndRepeatsEachNoteOnce() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS + 5_000);
+    Multiset<String> requests = HashMultiset.create();
+    world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
+    long before = writes();
+    site.host.crash();
+    world.runFor(30_000);
+    assertThat(writes()).isEqualTo(before);
+    assertThat(requests).doesNotContain("note", "note.pass");
+
+    long witnessed = sites.values().stream().filter(each -> each.nearest(8).contains(site)).count();
+    site.boot();
+    world.runFor(5_000);
+    // It asks its vicinity, and tells its own witnesses.
+    assertThat((long) requests.count("note")).isEqualTo(5 * Witnesses.COUNT + witnessed);
+  }
+
+  private Multiset<String> notesFrom(Site site) {
+    Multiset<String> told = HashMultiset.create();
+    world
+        .network()
+        .observe(
+            (from, to, frame) -> {
+              if (from.equals(site.name) && frame.getRequest().getProcedure().equals("note")) {
+                told.add(to);
+              }
+            });
+    return told;
+  }
+
+  @Test
   void whileAllDisksAreSlowOnlyTheWitnessesAreCalledAndTheirRepliesCount() {
     roster = SeededPact.of(48).roster();
     Site site = startPact();
@@ -341,7 +448,7 @@ class RecoveryTest {
   }
 
   @Test
-  void batchesThatNoClientWaitsOnAreNotedTooWithFewReplies() {
+  void batchesThatNoClientWaitsOnAreNotedTooWithOneNoteInTenSeconds() {
     Site site = startPact();
     int[] replies = {0};
     world
@@ -351,7 +458,7 @@ class RecoveryTest {
       site.batches.add(++contents);
       world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 500);
     }
-    assertThat(replies[0]).isEqualTo(Witnesses.COUNT);
+    assertThat(replies[0]).isLessThanOrEqualTo(10 * Witnesses.COUNT);
     site.batches.removeLast();
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
@@ -1915,13 +2022,15 @@ class RecoveryTest {
     site.recovery.wasDisplaced();
 
     Standing whenItAnswers =
-        world.await(5_000, done -> site.recovery.whenNoted(1, () -> done.accept(site.standing())));
+        world.await(
+            5_000,
+            done -> site.recovery.whenNoted(1, List.of(), () -> done.accept(site.standing())));
     assertThat(whenItAnswers).isEqualTo(RECOVERING);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 5})
-  void aRunningPeerThatIsSetBackWithItsMemoryIsNotCounted(int batchesSince) {
+  @CsvSource({"0, true", "2, true", "5, true", "0, false", "2, false", "5, false"})
+  void aRunningPeerThatIsSetBackWithItsMemoryIsNotCounted(int batchesSince, boolean isWitness) {
     Site site = startPact();
     for (int batch = 0; batch < 100; batch++) {
       site.ingest();
@@ -1931,11 +2040,14 @@ class RecoveryTest {
     for (int batch = 0; batch < batchesSince; batch++) {
       site.batches.add(++contents);
     }
-    site.recovery.madeConnection();
+    String reader = site.nearest(2 * Witnesses.COUNT).getLast().name;
+    site.recovery.madeConnection(isWitness ? site.witnesses().getFirst().name : reader);
 
     Standing whenItAnswers =
         world.await(
-            5_000, done -> site.recovery.whenNoted(100, () -> done.accept(site.standing())));
+            5_000,
+            done ->
+                site.recovery.whenNoted(100, List.of(reader), () -> done.accept(site.standing())));
     assertThat(whenItAnswers).isEqualTo(RECOVERING);
     assertThat(site.accept()).isTrue();
     assertThat(site.restart()).isEqualTo(INTACT);
@@ -2471,6 +2583,15 @@ class RecoveryTest {
               5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
       lastWasNoted = recovery.isNoted(batches.size());
       return took;
+    }
+
+    /** Returns how long rows of the newest batch waited for the witnesses. */
+    long contribute(List<String> readers) {
+      long start = world.now();
+      return world.<Long>await(
+          5_000,
+          done ->
+              recovery.whenNoted(batches.size(), readers, () -> done.accept(world.now() - start)));
     }
 
     List<Boolean> unconfirmedReboots() {

@@ -48,7 +48,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private Supplier<Claim.Builder> disk = Claim::newBuilder;
   private Consumer<String> yielded = _ -> {};
   private Runnable displaced = () -> {};
-  private Runnable connected = () -> {};
+  private Consumer<String> connected = _ -> {};
   private boolean isLeaving;
   private boolean closed;
   private boolean reviewIsDue;
@@ -106,8 +106,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     displaced = task;
   }
 
-  /** Has the task run for each new connection, before any frame of it is delivered. */
-  public void afterConnecting(Runnable task) {
+  /** Tells the task the member at each new connection, before any frame of it is delivered. */
+  public void afterConnecting(Consumer<String> task) {
     connected = task;
   }
 
@@ -369,7 +369,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public void taken(Connection connection) {
-      loop.run(connected);
+      loop.run(() -> connected.accept(connection.authenticated().member().site()));
       if (linkedRuns.add(connection.authenticated().member().site(), connection.run())) {
         connection.say(Contest.newBuilder().setWasDisplaced(true).build());
       }

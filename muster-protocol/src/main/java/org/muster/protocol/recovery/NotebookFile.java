@@ -10,20 +10,15 @@ import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 
 /**
- * Decides when a witness's notebook is written. A request causes a write only if its site's entry
- * is neither on the disk nor on its way there. Notes are repeated when disks are slow, so a repeat
- * must cost them nothing.
+ * Knows which entries of a witness's notebook are on the disk. A request causes a write only if its
+ * site's entry is neither there nor on its way, and all that come during one write share the next.
  */
-final class NotebookWriter {
-  /**
-   * A note may have to wait for two writes. If each takes longer than this, a spare note cannot
-   * count on being on the disk when its batch is acknowledged.
-   */
-  private static final long SLOW_MILLIS =
-      (Recovery.ACKNOWLEDGE_WITHIN_MILLIS - Announcement.GRACE_MILLIS) / 2;
+final class NotebookFile {
+  /** On a slower disk, a spare's note would not be written before its batch is acknowledged. */
+  private static final long SLOW_MILLIS = 300;
 
-  /** After a slow write, spare notes wait so long for a write that is needed anyway. */
-  private static final long REST_MILLIS = 5_000;
+  /** How long a spare's note on such a disk waits for a write that is needed anyway. */
+  private static final long SPARE_DELAY_MILLIS = 5_000;
 
   private record Waiter(long change, boolean isSpare, Consumer<Boolean> done) {}
 
@@ -37,9 +32,9 @@ final class NotebookWriter {
   private long news;
   private long savedNews;
   private boolean isWriting;
-  private long restsUntil = Long.MIN_VALUE;
+  private long sparesDueAt = Long.MIN_VALUE;
 
-  NotebookWriter(Loop loop, SavedFile file, Supplier<ByteString> notebook) {
+  NotebookFile(Loop loop, SavedFile file, Supplier<ByteString> notebook) {
     this.loop = loop;
     this.file = file;
     this.notebook = notebook;
@@ -65,35 +60,33 @@ final class NotebookWriter {
   }
 
   void saveAll() {
-    await(new Waiter(changes, false, _ -> {}));
+    await(changes, false, _ -> {});
   }
 
-  /**
-   * Tells {@code done} whether the site's entry is on the disk.
-   *
-   * @param isSpare whether this peer only stands in for witnesses that are late
-   */
-  void save(String site, boolean isSpare, Consumer<Boolean> done) {
-    await(new Waiter(lastChangeOf.getOrDefault(site, 0L), isSpare, done));
+  /** Tells {@code done} whether the site's entry is on the disk. */
+  void save(String site, Consumer<Boolean> done) {
+    await(lastChangeOf.getOrDefault(site, 0L), false, done);
   }
 
-  private void await(Waiter waiter) {
-    if (waiter.change() <= savedChanges) {
-      waiter.done().accept(true);
+  /** The same, for a site whose witnesses are late. If this disk is slow too, that is no hurry. */
+  void saveSpare(String site, Consumer<Boolean> done) {
+    await(lastChangeOf.getOrDefault(site, 0L), true, done);
+  }
+
+  private void await(long change, boolean isSpare, Consumer<Boolean> done) {
+    if (change <= savedChanges) {
+      done.accept(true);
     } else {
-      waiting.add(waiter);
+      waiting.add(new Waiter(change, isSpare, done));
       writeIfDue();
     }
   }
 
   private void writeIfDue() {
-    boolean isRested = loop.now() >= restsUntil;
-    if (!isWriting && waiting.stream().anyMatch(waiter -> isRested || !waiter.isSpare())) {
-      write();
+    if (isWriting
+        || waiting.stream().allMatch(waiter -> waiter.isSpare() && loop.now() < sparesDueAt)) {
+      return;
     }
-  }
-
-  private void write() {
     isWriting = true;
     long written = changes;
     long writtenNews = news;
@@ -106,10 +99,10 @@ final class NotebookWriter {
             savedChanges = written;
             savedNews = writtenNews;
           }
-          restsUntil = loop.now();
+          sparesDueAt = loop.now();
           if (loop.now() - startedAt > SLOW_MILLIS) {
-            restsUntil += REST_MILLIS;
-            loop.schedule(REST_MILLIS, this::writeIfDue);
+            sparesDueAt += SPARE_DELAY_MILLIS;
+            loop.schedule(SPARE_DELAY_MILLIS, this::writeIfDue);
           }
           List<Waiter> served = waiting.stream().filter(each -> each.change() <= written).toList();
           waiting.removeIf(each -> each.change() <= written);

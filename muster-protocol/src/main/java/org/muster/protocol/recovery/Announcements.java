@@ -1,0 +1,346 @@
+package org.muster.protocol.recovery;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.ReplyListener;
+
+/** Sends this site's notes, keeps track of who has which on disk, and tells those who wait. */
+final class Announcements {
+  /** How long an acknowledgement waits for the slowest witnesses, once it has a quorum. */
+  private static final long GRACE_MILLIS = 400;
+
+  /** A note without a quorum goes to the {@link Spares} after this time. */
+  private static final long LATE_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS / 2;
+
+  /** If no note reaches a quorum for this long, the witnesses are not merely slow. */
+  private static final long STALLED_MILLIS = 10_000;
+
+  private final class Waiter implements Cancellable {
+    private final Announcement announcement;
+    private final boolean wantsAll;
+    private final Runnable task;
+
+    Waiter(Announcement announcement, boolean wantsAll, Runnable task) {
+      this.announcement = announcement;
+      this.wantsAll = wantsAll;
+      this.task = task;
+    }
+
+    boolean isServed() {
+      return hasQuorum(announcement)
+          && (!wantsAll || announcement.graceIsOver || allInReachHave(announcement));
+    }
+
+    @Override
+    public void cancel() {
+      waiters.remove(this);
+    }
+  }
+
+  private final Overlay overlay;
+  private final Loop loop;
+  private final FailureDetector detector;
+  private final NoteLines lines;
+  private final Spares spares;
+  private final BiConsumer<String, NoteReply> replies;
+  private final Consumer<Announcement> reachedQuorum;
+
+  /** The last announcement that each member has on its disk. */
+  private final Map<String, Announcement> written = new LinkedHashMap<>();
+
+  /** The last that each has replied to, even if only to say that it could not write it. */
+  private final Map<String, Announcement> answered = new LinkedHashMap<>();
+
+  /** The announcements of the last second or so, oldest first, and always the newest. */
+  private final Deque<Announcement> recent = new ArrayDeque<>();
+
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private long lastNumber;
+  private long lastWithQuorum;
+
+  /** Since when a note has been under way without any reaching a quorum. */
+  private long stalledSince;
+
+  /**
+   * @param replies hears what the members held before, in case the site has lost that
+   * @param reachedQuorum hears of it before those who wait do
+   */
+  Announcements(
+      Overlay overlay,
+      BiConsumer<String, NoteReply> replies,
+      Consumer<Announcement> reachedQuorum) {
+    this.overlay = overlay;
+    this.replies = replies;
+    this.reachedQuorum = reachedQuorum;
+    loop = overlay.loop();
+    detector = overlay.detector();
+    lines = new NoteLines(overlay);
+    spares = new Spares(overlay, lines);
+  }
+
+  /** The number that the next announcement will have. */
+  long nextNumber() {
+    return lastNumber + 1;
+  }
+
+  boolean hasQuorumSince(long number) {
+    return lastWithQuorum >= number;
+  }
+
+  @Nullable Announcement newest() {
+    return recent.peekLast();
+  }
+
+  /** Returns the oldest recent announcement that passes the test. */
+  Optional<Announcement> first(Predicate<Announcement> test) {
+    return recent.stream().filter(test).findFirst();
+  }
+
+  Announcement send(
+      Note note, Witnesses named, Predicate<Predicate<String>> isQuorum, Set<String> audience) {
+    if (hasQuorumSince(lastNumber)) {
+      stalledSince = loop.now();
+    }
+    Announcement announcement =
+        new Announcement(++lastNumber, note, named, isQuorum, audience, loop.now());
+    while (!recent.isEmpty()
+        && loop.now() - recent.getFirst().sentAt > 2 * Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
+      recent.removeFirst();
+    }
+    recent.add(announcement);
+    announcement.timer = loop.schedule(GRACE_MILLIS, () -> endGrace(announcement));
+    audience.forEach(member -> tell(member, announcement));
+    // The only member needs nobody's reply.
+    checkQuorum(announcement);
+    review();
+    return announcement;
+  }
+
+  /** Sends a note that shows no new batch, which the members may write whenever they like. */
+  void sendLazily(Note note, List<String> members) {
+    NoteRequest request = NoteRequest.newBuilder().setNote(note).build();
+    members.forEach(member -> lines.send(member, request, reply -> replies.accept(member, reply)));
+  }
+
+  /** Gives the newest note to a member that may have lost it. */
+  void repeatFor(String member) {
+    if (!recent.isEmpty()) {
+      tell(member, recent.getLast());
+    }
+  }
+
+  /**
+   * Runs the task once a quorum has the note, or never. It may run before this returns.
+   *
+   * @param wantsAll whether the other witnesses must have it too, or have had their chance. The
+   *     note then outlasts the loss of some witnesses' disks
+   */
+  Cancellable await(Announcement announcement, boolean wantsAll, Runnable task) {
+    Waiter waiter = new Waiter(announcement, wantsAll, task);
+    if (waiter.isServed()) {
+      task.run();
+      return Cancellable.NOTHING;
+    }
+    waiters.add(waiter);
+    if (!announcement.isAwaited()) {
+      announcement.awaitedSince = loop.now();
+      if (announcement.isLate) {
+        tellSpares(announcement);
+      }
+    }
+    return waiter;
+  }
+
+  /** Call it every few seconds. */
+  void tidy() {
+    Announcement newest = recent.peekLast();
+    if (newest == null) {
+      return;
+    }
+    Predicate<String> hasDeparted = overlay.roster()::hasDeparted;
+    written.keySet().removeIf(hasDeparted);
+    answered.keySet().removeIf(hasDeparted);
+    lines.close(
+        hasDeparted.or(member -> !newest.audience.contains(member) && detector.isAbsent(member)));
+    if (!hasQuorum(newest) && loop.now() - stalledSince >= STALLED_MILLIS) {
+      stalledSince = loop.now();
+      // Each of these has never been told, or has said that it could not write the note.
+      Set<String> everyone = new LinkedHashSet<>(newest.audience);
+      everyone.addAll(spares.all());
+      everyone.stream()
+          .filter(member -> !has(member, newest) && !lines.isBusy(member))
+          .forEach(member -> tell(member, newest));
+    }
+  }
+
+  private void tell(String member, Announcement announcement) {
+    long toldAt = loop.now();
+    lines.send(
+        member,
+        request(announcement, member),
+        new ReplyListener<>() {
+          @Override
+          public void replied(NoteReply reply) {
+            if (!announcement.audience.contains(member)) {
+              spares.replied(member, !reply.getUnsaved() && loop.now() - toldAt <= LATE_MILLIS);
+            }
+            heard(member, announcement, reply);
+          }
+
+          @Override
+          public void silent() {
+            review();
+          }
+        });
+  }
+
+  private NoteRequest request(Announcement announcement, String member) {
+    return NoteRequest.newBuilder()
+        .setNote(announcement.note)
+        .setDurable(true)
+        .setSpare(!announcement.audience.contains(member) && hasQuorumInReach(announcement))
+        .build();
+  }
+
+  /** Without one, the spares are also those who appoint new witnesses. */
+  private boolean hasQuorumInReach(Announcement announcement) {
+    return announcement.isQuorum.test(
+        member -> announcement.audience.contains(member) && !detector.suspects(member));
+  }
+
+  private void heard(String member, Announcement announcement, NoteReply reply) {
+    replies.accept(member, reply);
+    answered.merge(member, announcement, Announcements::later);
+    if (!reply.getUnsaved()) {
+      written.merge(member, announcement, Announcements::later);
+      if (!hasQuorum(announcement)) {
+        // This member may complete the quorum of an earlier note, which it has skipped.
+        written.values().stream()
+            .filter(other -> other.number <= announcement.number && !hasQuorum(other))
+            .distinct()
+            .toList()
+            .forEach(this::checkQuorum);
+      }
+      if (announcement.graceIsOver) {
+        goRoundCuts(announcement);
+      }
+    }
+    review();
+  }
+
+  private static Announcement later(Announcement one, Announcement other) {
+    return one.number > other.number ? one : other;
+  }
+
+  private void checkQuorum(Announcement announcement) {
+    if (!hasQuorum(announcement)
+        && announcement.isQuorum.test(member -> has(member, announcement))) {
+      lastWithQuorum = announcement.number;
+      stalledSince = loop.now();
+      reachedQuorum.accept(announcement);
+    }
+  }
+
+  private void endGrace(Announcement announcement) {
+    announcement.graceIsOver = true;
+    goRoundCuts(announcement);
+    if (!hasQuorum(announcement)) {
+      boolean isInReach = announcement.isQuorum.test(member -> !isCutOff(member));
+      announcement.timer =
+          loop.schedule(isInReach ? LATE_MILLIS - GRACE_MILLIS : 0, () -> tellSpares(announcement));
+    }
+    review();
+  }
+
+  private void tellSpares(Announcement announcement) {
+    announcement.isLate = true;
+    Announcement newest = recent.getLast();
+    if (hasQuorum(announcement)) {
+      return;
+    }
+    Predicate<String> isUntold =
+        member -> !newest.audience.contains(member) && !newest.spares.contains(member);
+    List<String> chosen =
+        hasQuorumInReach(newest)
+            ? spares.choose(isUntold, announcement.isAwaited())
+            : spares.all().stream().filter(isUntold).toList();
+    newest.spares.addAll(chosen);
+    chosen.forEach(member -> tell(member, newest));
+  }
+
+  /**
+   * Sends the note through a witness that has it, to those whose machines are not taking what this
+   * site sends. That may complete the quorum, or leave a note that outlasts the quorum's disks.
+   */
+  private void goRoundCuts(Announcement announcement) {
+    List<String> cutOff =
+        announcement.audience.stream()
+            .filter(member -> !hasAnswered(member, announcement) && !detector.isAbsent(member))
+            .filter(this::isCutOff)
+            .toList();
+    if (cutOff.isEmpty()) {
+      return;
+    }
+    cutOff.forEach(member -> detector.check(member, GRACE_MILLIS));
+    for (String relay : announcement.audience) {
+      boolean isNeeded = announcement.relays.isEmpty() || !hasQuorum(announcement);
+      if (isNeeded && has(relay, announcement) && announcement.relays.add(relay)) {
+        cutOff.forEach(
+            member ->
+                overlay
+                    .calls()
+                    .noticeThrough(relay, member, Witness.NOTE, request(announcement, member)));
+      }
+    }
+  }
+
+  private boolean isCutOff(String member) {
+    return !detector.isAcknowledged(member);
+  }
+
+  private void review() {
+    for (Announcement announcement : recent) {
+      if (!announcement.graceIsOver
+          && hasQuorum(announcement)
+          && announcement.audience.stream().allMatch(member -> hasAnswered(member, announcement))) {
+        announcement.graceIsOver = true;
+        announcement.timer.cancel();
+      }
+    }
+    List<Waiter> served = new ArrayList<>();
+    waiters.removeIf(waiter -> waiter.isServed() && served.add(waiter));
+    served.forEach(waiter -> waiter.task.run());
+  }
+
+  private boolean allInReachHave(Announcement announcement) {
+    return announcement.audience.stream()
+        .allMatch(member -> hasAnswered(member, announcement) || detector.suspects(member));
+  }
+
+  private boolean hasQuorum(Announcement announcement) {
+    return hasQuorumSince(announcement.number);
+  }
+
+  private boolean has(String member, Announcement announcement) {
+    return written.get(member) instanceof Announcement last && last.number >= announcement.number;
+  }
+
+  private boolean hasAnswered(String member, Announcement announcement) {
+    return answered.get(member) instanceof Announcement last && last.number >= announcement.number;
+  }
+}
