@@ -72,7 +72,7 @@ public final class Links {
    * Whether this peer and most others are starved together, as on one overloaded machine. A late
    * reply then says little of its sender, and asking another instead only adds to the load.
    */
-  public boolean isStarvedWithMost() {
+  boolean isStarvedWithMost() {
     return starvation.isWidespread();
   }
 
