@@ -22,6 +22,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Layout;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
@@ -79,6 +80,7 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
         new Computed.Value<>(Contributions.absent(MissingSite.Reason.OVERLOADED));
     return queue(
         query,
+        LookUps.isLookUp(query.getPlan()),
         new Task<>(loop, site, scan, ifShed, computed -> done.accept(contributionOf(computed))));
   }
 
@@ -105,7 +107,7 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
     var _ =
-        submit(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
+        submitScan(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
   }
 
   @Override
@@ -157,7 +159,7 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
     Step<OwnRows> step =
         computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
-    return asFuture(done -> submit(query, step, done));
+    return asFuture(done -> submitScan(query, step, done));
   }
 
   private <T> CompletableFuture<T> asFuture(Function<Consumer<T>, Cancellable> start) {
@@ -227,6 +229,12 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
     return queue(query, workspace -> step.compute(computation(query, workspace)), done);
   }
 
+  /** For a scan that no other site waits for. */
+  private <T> Cancellable submitScan(Query query, Step<T> step, Consumer<Computed<T>> done) {
+    return queue(
+        query, false, task(workspace -> step.compute(computation(query, workspace)), done));
+  }
+
   private Computation computation(Query query, Workspace workspace) {
     return new Computation(
         query, new QueryLists(query, workers.lists()), workspace, workers.spool(), planCounts);
@@ -234,13 +242,17 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
 
   private <T> Cancellable queue(
       Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
-    Computed<T> ifShed =
-        new Computed.PeerFault<>("too much work is waiting, or its memory is full");
-    return queue(query, new Task<>(loop, site, calculation, ifShed, done));
+    return queue(query, true, task(calculation, done));
   }
 
-  private Cancellable queue(Query query, Task<?> task) {
-    Cancellable queued = workers.submit(query, task);
+  private <T> Task<T> task(Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
+    Computed<T> ifShed =
+        new Computed.PeerFault<>("too much work is waiting, or its memory is full");
+    return new Task<>(loop, site, calculation, ifShed, done);
+  }
+
+  private Cancellable queue(Query query, boolean isUrgent, Task<?> task) {
+    Cancellable queued = workers.submit(query, isUrgent, task);
     return () -> {
       if (task.end()) {
         queued.cancel();

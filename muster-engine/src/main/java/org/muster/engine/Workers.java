@@ -86,7 +86,8 @@ public final class Workers implements AutoCloseable {
     this.scanThreads = scanThreads;
   }
 
-  Cancellable submit(Query query, Work work) {
+  /** An urgent job is one that other sites wait for, or a look-up. See {@link Lanes}. */
+  Cancellable submit(Query query, boolean isUrgent, Work work) {
     return lanes.submit(
         Precedence.of(query),
         query.getKey(),
@@ -115,6 +116,11 @@ public final class Workers implements AutoCloseable {
           @Override
           public String asker() {
             return query.getAskingSite();
+          }
+
+          @Override
+          public boolean isUrgent() {
+            return isUrgent;
           }
         });
   }

@@ -35,6 +35,7 @@ class WorkersTest {
   private static Cancellable submit(Workers workers, long issuedAt, long key, Runnable body) {
     return workers.submit(
         Query.newBuilder().setIssuedAtMillis(issuedAt).setKey(key).build(),
+        false,
         new Workers.Work() {
           @Override
           public void run(Workspace workspace) {

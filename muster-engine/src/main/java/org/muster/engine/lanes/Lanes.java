@@ -1,5 +1,7 @@
 package org.muster.engine.lanes;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -15,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
@@ -40,7 +43,9 @@ import org.slf4j.LoggerFactory;
  * cannot take all the threads by repeating such a question.
  *
  * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
- * almost no processor time on a machine that is busy with other work.
+ * almost no processor time on a machine that is busy with other work. But one thread keeps the
+ * process's own priority, for <em>urgent</em> jobs. It uses a free place in the second lane, and so
+ * no further memory. While it or that lane is busy, urgent jobs are served like any others.
  *
  * <p>Thread-safe.
  */
@@ -83,6 +88,11 @@ public final class Lanes implements AutoCloseable {
     default String asker() {
       return "";
     }
+
+    /** Whether it should not wait behind the running jobs, nor yield to other processes. */
+    default boolean isUrgent() {
+      return false;
+    }
   }
 
   /** How soon the supervisor looks at the jobs again. Waking it costs as much as a small job. */
@@ -113,9 +123,9 @@ public final class Lanes implements AutoCloseable {
       this.next = next;
     }
 
-    /** How many waiting jobs could start now. */
-    int startable() {
-      return Math.min(waiting.size(), places - running.size());
+    /** Whether one more job could enter without passing any that wait. */
+    boolean hasRoom() {
+      return running.size() + waiting.size() < places;
     }
   }
 
@@ -186,6 +196,10 @@ public final class Lanes implements AutoCloseable {
   }
 
   private final List<Lane> lanes;
+
+  /** Those of the first lane's waiting jobs that the thread for urgent jobs may take. */
+  private final NavigableSet<Job> urgent = new TreeSet<>();
+
   private final Set<Run> stuck = new LinkedHashSet<>();
   private final ProcessorWait processorWait = new ProcessorWait(System.nanoTime());
   private final Slowdown slowdown = new Slowdown();
@@ -195,6 +209,8 @@ public final class Lanes implements AutoCloseable {
   private final Thread.Builder threadBuilder;
   private final Set<Thread> threads = new LinkedHashSet<>();
   private final Thread supervisor;
+  private final Thread forUrgent;
+  private boolean isUrgentThreadFree = true;
   private int idleThreads;
   private long submitted;
   private Watch watch = Watch.NONE;
@@ -202,7 +218,7 @@ public final class Lanes implements AutoCloseable {
   private volatile boolean closed;
 
   /**
-   * Threads start only when they are needed.
+   * Most threads start only when they are needed.
    *
    * @param places how many short jobs may run at once; the other lanes' sizes follow from it
    * @param niceness how far the threads' priority is below the process's, as Linux counts it
@@ -240,6 +256,9 @@ public final class Lanes implements AutoCloseable {
     threadBuilder = Thread.ofPlatform().name(name + "-", 0).daemon().stackSize(STACK_BYTES);
     supervisor = Thread.ofPlatform().name(name + "-lanes").daemon().unstarted(this::supervise);
     supervisor.start();
+    // Started here, because a thread inherits the priority of the thread that starts it.
+    forUrgent = threadBuilder.start(() -> serve(this::takeUrgent));
+    threads.add(forUrgent);
   }
 
   /** Within a lane, jobs start in the order of precedence, then of key, then of submission. */
@@ -319,17 +338,23 @@ public final class Lanes implements AutoCloseable {
     synchronized (this) {
       closed = true;
       lanes.forEach(lane -> lane.waiting.clear());
+      urgent.clear();
       runs().forEach(run -> run.job.cancelled = true);
       started = List.copyOf(threads);
       notifyAll();
     }
     LockSupport.unpark(supervisor);
+    LockSupport.unpark(forUrgent);
     started.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
   }
 
   private synchronized void cancel(Job job) {
     job.cancelled = true;
     lanes.forEach(lane -> lane.waiting.remove(job));
+    urgent.remove(job);
+    if (canStartUrgent()) {
+      LockSupport.unpark(forUrgent);
+    }
     if (job.isRunning && watch != Watch.CLOSE) {
       watch = Watch.CLOSE;
       LockSupport.unpark(supervisor);
@@ -345,8 +370,13 @@ public final class Lanes implements AutoCloseable {
       return;
     }
     lane.waiting.add(job);
+    if (lane == lanes.getFirst() && job.work.isUrgent()) {
+      urgent.add(job);
+    }
     if (closed || lane.waiting.size() > maxWaiting) {
-      lane.waiting.removeLast().work.shed();
+      Job last = lane.waiting.removeLast();
+      urgent.remove(last);
+      last.work.shed();
     }
   }
 
@@ -354,14 +384,27 @@ public final class Lanes implements AutoCloseable {
   private void startWhatCanStart() {
     int startable = 0;
     for (Lane lane : lanes) {
-      startable += lane.startable();
+      startable += startableIn(lane);
+    }
+    if (canStartUrgent()) {
+      LockSupport.unpark(forUrgent);
     }
     for (int i = 0; i < startable; i++) {
       notify();
     }
     for (; idleThreads < startable; idleThreads++) {
-      threads.add(threadBuilder.start(ThreadPriority.lowered(niceness, this::serve)));
+      threads.add(threadBuilder.start(ThreadPriority.lowered(niceness, () -> serve(this::take))));
     }
+  }
+
+  /** How many of the lane's waiting jobs the ordinary threads could start now. */
+  private int startableIn(Lane lane) {
+    int forUrgentThread = lane == lanes.getFirst() && canStartUrgent() ? 1 : 0;
+    return Math.min(lane.waiting.size() - forUrgentThread, lane.places - lane.running.size());
+  }
+
+  private boolean canStartUrgent() {
+    return isUrgentThreadFree && !urgent.isEmpty() && lanes.get(1).hasRoom();
   }
 
   private List<Run> runs() {
@@ -373,8 +416,8 @@ public final class Lanes implements AutoCloseable {
     return new ArrayList<>(runs);
   }
 
-  private void serve() {
-    for (Run run = take(); run != null; run = take()) {
+  private void serve(Supplier<@Nullable Run> next) {
+    for (Run run = next.get(); run != null; run = next.get()) {
       boolean stopped = false;
       try {
         Run current = run;
@@ -396,8 +439,12 @@ public final class Lanes implements AutoCloseable {
     try {
       while (!closed) {
         for (Lane lane : lanes) {
-          if (lane.startable() > 0) {
-            return start(lane);
+          if (startableIn(lane) > 0) {
+            Job job = nextIn(lane);
+            lane.waiting.remove(job);
+            urgent.remove(job);
+            idleThreads--;
+            return start(job, lane);
           }
         }
         wait();
@@ -411,10 +458,33 @@ public final class Lanes implements AutoCloseable {
     return null;
   }
 
-  private Run start(Lane lane) {
-    Run run = new Run(lane.waiting.removeFirst(), lane);
+  /** Passes over the job that the thread for urgent jobs is about to take. */
+  private Job nextIn(Lane lane) {
+    Job first = lane.waiting.getFirst();
+    return canStartUrgent() && first == urgent.getFirst()
+        ? requireNonNull(lane.waiting.higher(first))
+        : first;
+  }
+
+  /** Waits for an urgent job. Null if the thread is to end. */
+  private @Nullable Run takeUrgent() {
+    while (!closed) {
+      synchronized (this) {
+        if (canStartUrgent()) {
+          Job job = urgent.removeFirst();
+          lanes.getFirst().waiting.remove(job);
+          isUrgentThreadFree = false;
+          return start(job, lanes.get(1));
+        }
+      }
+      LockSupport.park();
+    }
+    return null;
+  }
+
+  private Run start(Job job, Lane lane) {
+    Run run = new Run(job, lane);
     enter(run, lane);
-    idleThreads--;
     run.job.isRunning = true;
     hasStartedSinceLook = true;
     if (watch == Watch.NONE) {
@@ -432,9 +502,18 @@ public final class Lanes implements AutoCloseable {
     slowdown.add(now - run.startedAtNanos, worked);
     stuck.remove(run);
     leaveLane(run);
-    idleThreads++;
-    if (stopped && run.restartIn != null && !run.job.cancelled) {
-      enqueue(run.job, run.restartIn);
+    boolean wasUrgentThread = Thread.currentThread().equals(forUrgent);
+    if (wasUrgentThread) {
+      isUrgentThreadFree = true;
+    } else {
+      idleThreads++;
+    }
+    boolean startsAgain = stopped && run.restartIn != null && !run.job.cancelled;
+    if (startsAgain) {
+      enqueue(run.job, requireNonNull(run.restartIn));
+    }
+    // Otherwise only this thread's place has become free, and it takes the next job itself.
+    if (startsAgain || wasUrgentThread || canStartUrgent()) {
       startWhatCanStart();
     }
   }
@@ -513,7 +592,7 @@ public final class Lanes implements AutoCloseable {
   }
 
   private void move(Run run, Lane next) {
-    if (next.running.size() + next.waiting.size() < next.places) {
+    if (next.hasRoom()) {
       leaveLane(run);
       enter(run, next);
       startWhatCanStart();

@@ -13,7 +13,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -228,6 +231,93 @@ class LanesTest {
           .satisfiesAnyOf(
               text -> assertThat(text).isEmpty(),
               text -> assertThat(Integer.parseInt(text)).isGreaterThanOrEqualTo(15));
+    }
+  }
+
+  @Test
+  void anUrgentJobPassesTheRunningOnesAtTheProcesssOwnPriority() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 10)) {
+      Deaf scan = new Deaf("", new CompletableFuture<>());
+      lanes.submit(0, 0, scan);
+      assertThat(scan.started).succeedsWithin(PATIENCE);
+
+      CompletableFuture<String> niceness = new CompletableFuture<>();
+      lanes.submit(1, 0, new Urgent(() -> niceness.complete(niceness())));
+
+      assertThat(niceness).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(niceness());
+      scan.end.complete(null);
+    }
+  }
+
+  @Test
+  void urgentJobsDoNotWaitForOneThatHoldsTheirThread() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 10)) {
+      Deaf merge = new Deaf("", new CompletableFuture<>());
+      lanes.submit(0, 0, new Urgent(merge::run));
+      assertThat(merge.started).succeedsWithin(PATIENCE);
+
+      CompletableFuture<Boolean> lookUp = new CompletableFuture<>();
+      lanes.submit(1, 0, new Urgent(() -> lookUp.complete(true)));
+
+      assertThat(lookUp).succeedsWithin(Duration.ofSeconds(20));
+      merge.end.complete(null);
+    }
+  }
+
+  /** Each round ends with nothing left to wake a thread, so a lost waking would stop it. */
+  @Test
+  void everyJobRunsOnceWhateverTheMixOfUrgentLongAndCancelledOnes() throws InterruptedException {
+    Random random = new Random(1);
+    try (Lanes lanes = new Lanes("test", 2, 100, 0)) {
+      for (int round = 0; round < 5_000; round++) {
+        int jobs = 1 + random.nextInt(6);
+        Semaphore runs = new Semaphore(0);
+        for (int job = 0; job < jobs; job++) {
+          boolean isLong = random.nextInt(4) == 0;
+          Runnable body =
+              () -> {
+                if (isLong) {
+                  Lanes.declareLong();
+                }
+                runs.release();
+              };
+          lanes.submit(
+              random.nextInt(3), 0, random.nextBoolean() ? new Urgent(body) : work(body::run));
+          if (random.nextInt(4) == 0) {
+            lanes.submit(random.nextInt(3), 0, new Urgent(() -> {})).cancel();
+          }
+        }
+        assertThat(runs.tryAcquire(jobs, 20, TimeUnit.SECONDS)).as("round %d", round).isTrue();
+        assertThat(runs.availablePermits()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void threadsThatAWorkerStartsDoNotAddItsNicenessToTheirOwn() {
+    CompletableFuture<String> byWorker = new CompletableFuture<>();
+    CompletableFuture<String> byProcess = new CompletableFuture<>();
+    try (Lanes lanes = new Lanes("test", 1, 100, 10);
+        ScanThreads threads = new ScanThreads(1)) {
+      lanes.submit(0, 0, work(() -> threads.runAll(List.of(() -> byWorker.complete(niceness())))));
+      Thread.ofPlatform().start(ThreadPriority.lowered(15, () -> byProcess.complete(niceness())));
+
+      assertThat(byWorker).succeedsWithin(PATIENCE).isEqualTo(byProcess.join());
+    }
+  }
+
+  private record Urgent(Runnable body) implements Lanes.Work {
+    @Override
+    public void run() {
+      body.run();
+    }
+
+    @Override
+    public void shed() {}
+
+    @Override
+    public boolean isUrgent() {
+      return true;
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.execution.Computed;
+import org.muster.core.execution.Engine;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
@@ -15,9 +16,9 @@ import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.protocol.query.role.Context;
 
 /**
- * Takes one contribution through its steps, which stand here in their order: await the lists, be
- * admitted and logged, scan, hold, await a train, hash, await the witnesses, be released and
- * logged, and sign.
+ * Takes one contribution through its steps, which stand here in their order: await the lists, await
+ * a turn, be admitted and logged, scan, hold, hash, await the witnesses, be released and logged,
+ * and sign.
  */
 final class ContributionRun implements Cancellable {
   /** A signed contribution, and what must be asked before each copy of its rows leaves. */
@@ -25,9 +26,8 @@ final class ContributionRun implements Cancellable {
 
   private final Context context;
   private final Witnesses witnesses;
-  private final Trains trains;
+  private final SiteQueue.Turn turn;
   private final Query query;
-  private final boolean isUrgent;
   private final Supplier<List<String>> aggregators;
   private final Map<String, String> checkers;
   private final Consumer<Result> done;
@@ -37,10 +37,7 @@ final class ContributionRun implements Cancellable {
   /** The query with its lists' contents, until the engine has it. */
   private Query withLists;
 
-  private Cancellable expected = Cancellable.NOTHING;
-
   /**
-   * @param isUrgent whether the result must not wait for a train
    * @param aggregators gives those that wait for the contribution just then
    * @param checkers the checker of each aggregator that has asked so far
    * @param done is not called before {@link #start} returns
@@ -48,17 +45,15 @@ final class ContributionRun implements Cancellable {
   ContributionRun(
       Context context,
       Witnesses witnesses,
-      Trains trains,
+      SiteQueue queue,
       Query query,
-      boolean isUrgent,
       Supplier<List<String>> aggregators,
       Map<String, String> checkers,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
-    this.trains = trains;
+    this.turn = queue.turnAt(Place.of(query));
     this.query = query;
-    this.isUrgent = isUrgent;
     this.aggregators = aggregators;
     this.checkers = checkers;
     this.done = done;
@@ -67,13 +62,18 @@ final class ContributionRun implements Cancellable {
   }
 
   void start() {
-    scope.add(context.lists().withContents(query, this::admit, this::lackLists));
+    scope.add(context.lists().withContents(query, this::awaitTurn, this::lackLists));
   }
 
   private void lackLists() {
     boolean hadRoom =
         query.getPlan().getListsList().stream().allMatch(context.lists()::hasPlaceFor);
     finish(absent(hadRoom ? Reason.FAILED : Reason.OVERLOADED));
+  }
+
+  private Cancellable awaitTurn(Query full) {
+    turn.await(() -> scope.add(admit(full)));
+    return turn;
   }
 
   private Cancellable admit(Query full) {
@@ -88,19 +88,30 @@ final class ContributionRun implements Cancellable {
   }
 
   private void scan() {
-    expected = trains.expectResult();
-    scope.add(expected);
+    Engine.Attempts attempts =
+        new Engine.Attempts() {
+          @Override
+          public void started() {
+            check.attempts().started();
+            turn.begin();
+          }
+
+          @Override
+          public void stopped() {
+            check.attempts().stopped();
+          }
+        };
     scope.add(
         context
             .engine()
-            .contribute(withLists, witnesses.confirmedSequence(), check.attempts(), this::hold));
+            .contribute(withLists, witnesses.confirmedSequence(), attempts, this::hold));
     withLists = query;
   }
 
   /** Rows for which neither the heap nor the disk has room are given up. */
   private void hold(Contribution computed) {
     check.workEnded();
-    expected.cancel();
+    turn.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -114,11 +125,7 @@ final class ContributionRun implements Cancellable {
                 List.of(rows.getBundle()),
                 orAbsent(
                     Reason.OVERLOADED,
-                    held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
-  }
-
-  private void awaitTrain(Contribution.Rows rows) {
-    scope.add(trains.release(() -> hash(rows), isUrgent));
+                    held -> hash(rows.toBuilder().setBundle(held).build()))));
   }
 
   private void hash(Contribution.Rows rows) {

@@ -31,7 +31,6 @@ import org.muster.protocol.query.trust.Appointments;
 import org.muster.protocol.query.wire.Appointment;
 import org.muster.protocol.query.wire.ContributeReply;
 import org.muster.protocol.query.wire.ContributeRequest;
-import org.muster.protocol.query.wire.FewSites;
 import org.muster.protocol.scheduling.Timetable;
 
 /**
@@ -47,16 +46,11 @@ public final class Contributor {
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
-  /** Requests that wait for a train are in no account of memory, so a larger one does not wait. */
-  private static final int LARGEST_WAITING_REQUEST_BYTES = 64 << 10;
-
-  private static final long RELAXED_MILLIS = 1_000;
-
-  /** Jobs that wait this long for a processor show that others want it. */
-  private static final long CONTENDED_MILLIS = 5;
-
-  /** A large pact's queries take this long with no queue, and batching would only add to that. */
-  private static final long LARGE_PACT_MILLIS = 2_000;
+  /**
+   * Unread requests are in no account of memory. Any beyond this much are read at once, and wait in
+   * their askers' accounts.
+   */
+  private static final int MOST_UNREAD_BYTES = 4 << 20;
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
@@ -89,12 +83,13 @@ public final class Contributor {
   /** The last replies for rows that have been pushed, which may outlast the rows here. */
   private final SoftTable<Pushed, ContributeReply> pushed;
 
-  private final DeltaQueue queue;
-  private final Trains trains;
-  private final Pacing pacing;
+  private final SiteQueue queue;
+  private final DeltaQueue forLink;
 
   private final MemoryAccount kept;
   private IntConsumer counter = _ -> {};
+  private int unreadBytes;
+  private int underWay;
 
   public Contributor(
       Context context, Witnesses witnesses, BatchCodec codec, EngineLoad engineLoad) {
@@ -105,12 +100,10 @@ public final class Contributor {
     this.pushed = new SoftTable<>(context.loop(), _ -> {});
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
-    this.queue = new DeltaQueue(context, codec);
-    this.trains =
-        new Trains(context.loop(), this::addedWaitMillis, engineLoad::processorWaitMillis);
-    this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
+    this.forLink = new DeltaQueue(context, codec);
+    this.queue = new SiteQueue(context.loop());
     context.admission().watch(queue::backlogMillis);
-    context.admission().watch(pacing::backlogMillis);
+    context.admission().watch(forLink::backlogMillis);
   }
 
   public void countWith(IntConsumer bytes) {
@@ -121,6 +114,11 @@ public final class Contributor {
     return entries.size();
   }
 
+  /** How many queries this site has yet to contribute to, or to give to its link. */
+  public int queueLength() {
+    return queue.waiting() + underWay + forLink.waiting();
+  }
+
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
     if (request.getTrial()) {
@@ -129,55 +127,24 @@ public final class Contributor {
       responder.onAbandoned(emptyJob::cancel);
       return;
     }
-    trains.coalesceEventsFor(
-        RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
-    if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
-      // Other sites' replies are slow too, and probing for each would cost what trains save.
-      context.overlay().calls().relaxFor(RELAXED_MILLIS);
+    int bytes = request.getSerializedSize();
+    boolean isKnown = entries.get(request.getQuery().getSignature()) != null;
+    if (isKnown || bytes > MOST_UNREAD_BYTES - unreadBytes) {
+      open(request, responder);
+      return;
     }
-    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
-      // A full train leaves at once, and the handler that the step then sets must be the last.
-      Scope seat = new Scope();
-      responder.onAbandoned(seat::cancel);
-      seat.add(trains.takeUp(() -> pace(request, responder)));
-      if (isUrgent(request)) {
-        trains.departEarly();
-      }
-    } else {
-      pace(request, responder);
-    }
-  }
-
-  /** The part of the pact's usual wait that is a sign of load. */
-  private long addedWaitMillis() {
-    long idle = FewSites.isLarge(context.overlay().roster()) ? LARGE_PACT_MILLIS : 0;
-    return Math.max(0, context.admission().usualWaitMillis() - idle);
-  }
-
-  private static boolean isUrgent(ContributeRequest request) {
-    return request.getMayWaitMillis() == 0;
-  }
-
-  private void pace(
-      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    Scope place = new Scope();
-    responder.onAbandoned(place::cancel);
-    place.add(
-        pacing.inTurn(
-            request.getPrecedence(),
-            Math.min(request.getMayWaitMillis(), Pacing.LONGEST_MILLIS) - responder.ageMillis(),
-            request.getSerializedSize(),
-            () -> open(request, responder)));
-  }
-
-  /** Contributions that wait for a link together take less of it, so those are best made early. */
-  private int earlyInAGap() {
-    boolean mayWorkAhead =
-        engineLoad.processorWaitMillis() < CONTENDED_MILLIS
-            || queue.backlogMillis() > Pacing.GAP_MILLIS;
-    return mayWorkAhead && !context.admission().isOnlyForLookUps()
-        ? Pacing.EARLY_IN_A_GAP
-        : Pacing.earlyIfContended(engineLoad.idlePercent());
+    SiteQueue.Turn turn = queue.turnAt(Place.claimedBy(request));
+    Scope unread = new Scope();
+    unread.add(turn);
+    unreadBytes += bytes;
+    unread.add(() -> unreadBytes -= bytes);
+    responder.onAbandoned(unread::cancel);
+    turn.await(
+        () -> {
+          // If the request is sound, its run is first in the queue, and takes this seat again.
+          unread.cancel();
+          open(request, responder);
+        });
   }
 
   private void open(
@@ -234,7 +201,7 @@ public final class Contributor {
       return;
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
-    Entry entry = known == null ? start(key, admitted.orElseThrow(), isUrgent(request)) : known;
+    Entry entry = known == null ? start(key, admitted.orElseThrow()) : known;
     entry.work.add(lease);
     if (context.overlay().roster().knows(request.getChecker())) {
       entry.checkersByAggregator.put(responder.caller(), request.getChecker());
@@ -248,7 +215,7 @@ public final class Contributor {
                     reply -> pushed.put(name, reply, PUSHED_MILLIS),
                     request,
                     responder)
-                .start(queue);
+                .start(forLink);
     if (entry.result != null) {
       deliver.accept(entry.result);
       return;
@@ -268,17 +235,18 @@ public final class Contributor {
         entry -> entry.result == null && entry.query.getAskingSite().equals(asker));
   }
 
-  private Entry start(ByteString key, Query query, boolean isUrgent) {
+  private Entry start(ByteString key, Query query) {
     Entry entry = new Entry(query);
     entry.work.add(context.queries().hold(query));
+    underWay++;
+    entry.work.add(() -> underWay--);
     entries.put(key, entry, Timetable.longestWork(query));
     ContributionRun run =
         new ContributionRun(
             context,
             witnesses,
-            trains,
+            queue,
             query,
-            isUrgent,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             entry.checkersByAggregator,
             result -> computed(key, entry, result));

@@ -64,6 +64,10 @@ final class DeltaQueue {
     return () -> waiting.remove(delivery);
   }
 
+  int waiting() {
+    return waiting.size();
+  }
+
   /** How long the oldest contribution has waited. */
   long backlogMillis() {
     return waiting.isEmpty() ? 0 : context.loop().now() - waiting.getFirst().readyAt();
