@@ -27,6 +27,8 @@ final class ContributionRun implements Cancellable {
   private final Context context;
   private final Witnesses witnesses;
   private final SiteQueue.Turn turn;
+  private final Ticks ticks;
+  private Cancellable expected = Cancellable.NOTHING;
   private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Map<String, String> checkers;
@@ -46,12 +48,14 @@ final class ContributionRun implements Cancellable {
       Context context,
       Witnesses witnesses,
       SiteQueue queue,
+      Ticks ticks,
       Query query,
       Supplier<List<String>> aggregators,
       Map<String, String> checkers,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
+    this.ticks = ticks;
     this.turn = queue.turnAt(Place.of(query));
     this.query = query;
     this.aggregators = aggregators;
@@ -88,6 +92,8 @@ final class ContributionRun implements Cancellable {
   }
 
   private void scan() {
+    expected = ticks.expectResult();
+    scope.add(expected);
     Engine.Attempts attempts =
         new Engine.Attempts() {
           @Override
@@ -112,6 +118,7 @@ final class ContributionRun implements Cancellable {
   private void hold(Contribution computed) {
     check.workEnded();
     turn.cancel();
+    expected.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -125,7 +132,7 @@ final class ContributionRun implements Cancellable {
                 List.of(rows.getBundle()),
                 orAbsent(
                     Reason.OVERLOADED,
-                    held -> hash(rows.toBuilder().setBundle(held).build()))));
+                    held -> scope.add(ticks.release(query, () -> hash(rows.toBuilder().setBundle(held).build()))))));
   }
 
   private void hash(Contribution.Rows rows) {
