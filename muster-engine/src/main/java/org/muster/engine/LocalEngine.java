@@ -107,7 +107,8 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
     var _ =
-        submitScan(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
+        submitScan(
+            query, computation -> contributions.ofEarlier(query, earlier, computation), done);
   }
 
   @Override
@@ -204,16 +205,6 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public long backlogMillis() {
     return workers.backlogMillis();
-  }
-
-  @Override
-  public long processorWaitMillis() {
-    return workers.processorWaitMillis();
-  }
-
-  @Override
-  public int idlePercent() {
-    return workers.idlePercent();
   }
 
   @Override

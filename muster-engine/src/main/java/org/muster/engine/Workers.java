@@ -18,7 +18,6 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.lanes.IdleShare;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
@@ -50,7 +49,6 @@ public final class Workers implements AutoCloseable {
   private final Path spillDirectory;
   private final Spool spool;
   private final Lanes lanes;
-  private final IdleShare idleShare = new IdleShare();
   private final ScanThreads scanThreads;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
@@ -143,14 +141,6 @@ public final class Workers implements AutoCloseable {
 
   long backlogMillis() {
     return lanes.backlogMillis();
-  }
-
-  long processorWaitMillis() {
-    return lanes.processorWaitMillis();
-  }
-
-  int idlePercent() {
-    return idleShare.percent();
   }
 
   int slowdownPercent() {

@@ -10,16 +10,6 @@ public interface EngineLoad {
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();
 
-  /** How long each job has lately waited for a processor, after its turn had come. */
-  default long processorWaitMillis() {
-    return 0;
-  }
-
-  /** How much of the time the machine's processors have just had nothing to do. */
-  default int idlePercent() {
-    return 0;
-  }
-
   /** By how much waits for a processor have lengthened the work, over a longer time. */
   default int slowdownPercent() {
     return 0;

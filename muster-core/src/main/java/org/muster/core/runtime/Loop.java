@@ -33,12 +33,6 @@ public interface Loop {
 
   Cancellable schedule(long delayMillis, Runnable task);
 
-  /** For so long, frames and timers may wait up to a period for others, to save processor time. */
-  default void coalesceFor(long millis, long periodMillis) {}
-
-  /** Says that events are about to follow one another, and so should not wait. */
-  default void hurry() {}
-
   /**
    * Runs work that may wait for a disk off the loop, then {@code done} on it. Work must not throw.
    */

@@ -201,7 +201,6 @@ public final class Lanes implements AutoCloseable {
   private final NavigableSet<Job> urgent = new TreeSet<>();
 
   private final Set<Run> stuck = new LinkedHashSet<>();
-  private final ProcessorWait processorWait = new ProcessorWait(System.nanoTime());
   private final Slowdown slowdown = new Slowdown();
   private final Duration timeToStop;
   private final int maxWaiting;
@@ -312,11 +311,6 @@ public final class Lanes implements AutoCloseable {
       nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
     }
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
-  }
-
-  /** See {@link ProcessorWait}. */
-  public synchronized long processorWaitMillis() {
-    return processorWait.meanMillis(System.nanoTime());
   }
 
   /** See {@link Slowdown}. */
@@ -498,7 +492,6 @@ public final class Lanes implements AutoCloseable {
     run.job.isRunning = false;
     long now = System.nanoTime();
     long worked = run.processorNanos();
-    processorWait.add(now - run.startedAtNanos - worked, now);
     slowdown.add(now - run.startedAtNanos, worked);
     stuck.remove(run);
     leaveLane(run);

@@ -194,6 +194,7 @@ public final class Dataflow {
     counters.put("chunks_held", (long) context.transfers().held());
     counters.put("outgoing_bytes_held", context.transfers().outgoingBytes());
     counters.put("spilled_bytes", context.transfers().spilledBytes());
+    counters.put("contributions_queued", (long) contributor.queueLength());
     counters.put("contributions_held", (long) contributor.size());
     counters.put("lists_fetched", context.lists().fetched());
     counters.put("list_bytes", context.lists().keptBytes());

@@ -17,7 +17,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.channels.spi.SelectorProvider;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,9 +33,7 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 4;
   private static final int MAX_OFFLOAD_THREADS = 16;
 
-  private record LoopThread(EventLoopGroup group, Coalescing coalescing) {}
-
-  private final List<LoopThread> loopThreads = new ArrayList<>();
+  private final List<EventLoopGroup> loopThreads = new ArrayList<>();
   private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
   private final ThreadPoolExecutor forComputing;
@@ -50,13 +47,7 @@ public final class EventLoops implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     ThreadFactory factory = new DefaultThreadFactory("loop", true);
     while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
-      Coalescing coalescing = new Coalescing();
-      IoHandlerFactory sockets =
-          Epoll.isAvailable()
-              ? EpollIoHandler.newFactory(0, () -> coalescing)
-              : NioIoHandler.newFactory(SelectorProvider.provider(), () -> coalescing);
-      loopThreads.add(
-          new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, sockets), coalescing));
+      loopThreads.add(new MultiThreadIoEventLoopGroup(1, factory, sockets()));
     }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
@@ -105,10 +96,9 @@ public final class EventLoops implements AutoCloseable {
   }
 
   NettyLoop newLoop(Clock wallClock) {
-    LoopThread thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
+    EventLoopGroup thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
     return new NettyLoop(
-        thread.group().next(),
-        thread.coalescing(),
+        thread.next(),
         forDisks,
         forComputing,
         wallClock,
@@ -130,7 +120,7 @@ public final class EventLoops implements AutoCloseable {
     forDisks.shutdown();
     forComputing.shutdown();
     loopThreads.stream()
-        .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
+        .map(thread -> thread.shutdownGracefully(0, 2, SECONDS))
         .toList()
         .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {

@@ -27,7 +27,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
-  private final Coalescing coalescing;
   private final Executor forDisks;
   private final Executor forComputing;
   private final Clock wallClock;
@@ -39,14 +38,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   NettyLoop(
       EventLoop eventLoop,
-      Coalescing coalescing,
       Executor forDisks,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
-    this.coalescing = coalescing;
     this.forDisks = forDisks;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
@@ -79,9 +76,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public void execute(Runnable task) {
     try {
       eventLoop.execute(() -> run(task));
-      if (!eventLoop.inEventLoop()) {
-        coalescing.wake();
-      }
     } catch (RejectedExecutionException e) {
       LOG.debug("A task came after the process began to stop", e);
     }
@@ -95,16 +89,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     } catch (RejectedExecutionException e) {
       return Cancellable.NOTHING;
     }
-  }
-
-  @Override
-  public void coalesceFor(long millis, long periodMillis) {
-    coalescing.allowFor(millis, periodMillis);
-  }
-
-  @Override
-  public void hurry() {
-    coalescing.suspend();
   }
 
   @Override

@@ -160,9 +160,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       }
       usedAt = loop.now();
       Frame frame = reassembler.add(kind, chunk);
-      if (reassembler.awaitsMuch()) {
-        loop.hurry();
-      }
       link.read(this, frame);
     } catch (IOException e) {
       LOG.warn("Closing the link to {}, which sent {}", link.site(), e.getMessage());

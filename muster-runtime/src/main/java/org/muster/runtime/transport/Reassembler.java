@@ -38,7 +38,6 @@ final class Reassembler {
 
   private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
   private static final int SURE_BYTES = 8 << 20;
-  private static final int SOCKET_BYTES = 128 << 10;
 
   private final MemoryAccount budget;
   private final Deque<Unfinished> unfinished = new ArrayDeque<>(1);
@@ -60,11 +59,6 @@ final class Reassembler {
       case Chunks.MORE -> append(content);
       default -> throw new ProtocolException("a chunk of unexpected kind " + kind);
     };
-  }
-
-  /** Whether more is to come than a socket is sure to hold while the loop rests. */
-  boolean awaitsMuch() {
-    return announcedBytes > SOCKET_BYTES;
   }
 
   void clear() {

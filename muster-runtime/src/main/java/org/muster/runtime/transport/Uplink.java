@@ -146,10 +146,6 @@ final class Uplink {
     for (Link link : links) {
       link.flush();
       wake(link);
-      // A full socket or a paced line would fall idle while the loop rests.
-      if (!link.outbox().isEmpty() && (!link.canWrite() || pace.waitMillis() > 0)) {
-        loop.hurry();
-      }
     }
     // The callbacks run last, because they may send or disconnect.
     callbacks.forEach(loop::run);

@@ -103,13 +103,6 @@ public final class SimulatedLoop implements Loop {
     return timed == null ? scheduleInWorld(delayMillis, task) : timed.schedule(delayMillis, task);
   }
 
-  @Override
-  public void coalesceFor(long millis, long periodMillis) {
-    if (timed != null) {
-      timed.coalesceFor(millis, periodMillis);
-    }
-  }
-
   /** For the transport's own steps, which touch other hosts and cost nothing. */
   Cancellable scheduleInWorld(long delayMillis, Runnable task) {
     Timer timer = new Timer(task);

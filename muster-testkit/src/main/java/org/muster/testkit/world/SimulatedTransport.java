@@ -206,8 +206,7 @@ public final class SimulatedTransport implements Transport {
     if (timed == null) {
       receiver().heard(site);
     } else {
-      timed.hurry();
-      timed.post(cause, costOf(timed, 0, bytes), false, () -> receiver().heard(site));
+      timed.post(cause, costOf(timed, 0, bytes), () -> receiver().heard(site));
     }
   }
 
@@ -216,7 +215,7 @@ public final class SimulatedTransport implements Transport {
     if (timed == null) {
       receiver().received(site, frame);
     } else {
-      timed.post(cause, costOf(timed, 1, bytes), false, () -> receiver().received(site, frame));
+      timed.post(cause, costOf(timed, 1, bytes), () -> receiver().received(site, frame));
     }
   }
 
@@ -229,7 +228,7 @@ public final class SimulatedTransport implements Transport {
       news.run();
     } else {
       Trail cause = Trail.NONE.then(event, 0, timed.now(), host);
-      timed.post(cause, cost.applyAsDouble(timed.machine().tariff()), false, news);
+      timed.post(cause, cost.applyAsDouble(timed.machine().tariff()), news);
     }
   }
 

@@ -15,8 +15,6 @@ public final class TimedMachine {
   /** Linux's weight for a niceness of 10, which the engine's threads have, against that for 0. */
   private static final double NICE_WEIGHT = 110 / 1024.0;
 
-  private static final double IDLE_MEMORY_MILLIS = 200;
-
   private final int cores;
   private final EventQueue world;
   private final EventQueue timers = new EventQueue();
@@ -29,7 +27,6 @@ public final class TimedMachine {
   private double kernelMillis;
   private long frozenUntil;
   private double busyMillis;
-  private double recentlyIdle = 1;
   private @Nullable Throwable failure;
 
   TimedMachine(int cores, EventQueue world) {
@@ -60,11 +57,6 @@ public final class TimedMachine {
   /** For how long the mean core has been busy. */
   public double busyMillis() {
     return busyMillis / cores;
-  }
-
-  /** Over the last fraction of a second. */
-  public int idlePercent() {
-    return (int) (100 * recentlyIdle);
   }
 
   Tariff tariff() {
@@ -107,7 +99,6 @@ public final class TimedMachine {
       while (timers.runNext(now)) {}
       double used = now < frozenUntil ? cores : runThreads(now);
       busyMillis += used;
-      recentlyIdle += (1 - used / cores - recentlyIdle) / IDLE_MEMORY_MILLIS;
     } catch (RuntimeException | Error e) {
       failure = e;
     }
@@ -131,7 +122,7 @@ public final class TimedMachine {
     int nice = 0;
     double weight = otherCores;
     for (TimedProcess loop : loops) {
-      weight += loop.canRun(now) ? 1 : 0;
+      weight += loop.isRunning() ? 1 : 0;
     }
     for (TimedThread thread : threads) {
       if (thread.canRun()) {

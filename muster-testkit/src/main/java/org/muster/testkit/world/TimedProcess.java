@@ -16,7 +16,6 @@ public final class TimedProcess {
   /** After a shorter sleep, most of what the loop needs is still in the caches. */
   private static final long WARM_MILLIS = 2;
 
-  private static final long HASTE_MILLIS = 30;
   private static final int SYNCS_PER_WRITE = 2;
 
   /** The spread of the logarithm of a sync's wait. */
@@ -33,11 +32,7 @@ public final class TimedProcess {
   private ColdCode coldEngine = ColdCode.none();
   private boolean hasWork;
   private double owedMillis;
-  private long wakesAt;
   private long ranAt;
-  private long coalescesUntil;
-  private long hurriesUntil;
-  private long periodMillis = 1;
   private double loopMillis;
   private double engineMillis;
   private double asideMillis;
@@ -60,7 +55,7 @@ public final class TimedProcess {
     return host;
   }
 
-  public TimedMachine machine() {
+  TimedMachine machine() {
     return machine;
   }
 
@@ -89,14 +84,20 @@ public final class TimedProcess {
     return coldEngine.cost(millis);
   }
 
-  /** Runs work at the engine's priority. The callback runs off the loop, with the time used. */
-  public Cancellable startEngineThread(double millis, DoubleConsumer finished) {
-    return start(millis, true, finished);
+  /**
+   * Runs a job of the engine. The callback runs off the loop, with the time used.
+   *
+   * @param isNice whether it runs below the loop's priority
+   */
+  public Cancellable startEngineThread(double millis, boolean isNice, DoubleConsumer finished) {
+    TimedThread thread = new TimedThread(this, millis, true, isNice, finished);
+    machine.add(thread);
+    return thread;
   }
 
   /** Wakes the loop for a task, as another thread of the process does. */
   public void execute(Trail cause, Runnable task) {
-    post(cause, 0, true, task);
+    post(cause, 0, task);
   }
 
   /** Writes and syncs a file that the simulation does not keep. */
@@ -117,7 +118,7 @@ public final class TimedProcess {
   Cancellable schedule(long delayMillis, Runnable task) {
     Timer timer = new Timer(task);
     if (delayMillis <= 0) {
-      post(trail, 0, true, timer::fire);
+      post(trail, 0, timer::fire);
     } else {
       machine.after(delayMillis, timer);
     }
@@ -129,7 +130,6 @@ public final class TimedProcess {
     long from = now();
     start(
         machine.tariff().offload(),
-        false,
         _ -> {
           long writes = host.writes();
           T result = work.get();
@@ -144,22 +144,12 @@ public final class TimedProcess {
     compute(tariff.offload() + millis, work.getClass(), () -> done.accept(work.get()));
   }
 
-  void coalesceFor(long millis, long period) {
-    coalescesUntil = now() + millis;
-    periodMillis = period;
-  }
-
-  void hurry() {
-    hurriesUntil = now() + HASTE_MILLIS;
-  }
-
   /**
    * Queues a callback.
    *
    * @param millis what it costs before it begins
-   * @param wakes whether it ends the rest of a loop that coalesces its events
    */
-  void post(Trail cause, double millis, boolean wakes, Runnable task) {
+  void post(Trail cause, double millis, Runnable task) {
     if (loop.isStopped()) {
       return;
     }
@@ -167,12 +157,7 @@ public final class TimedProcess {
     ready.add(new Callback(task, millis, now, cause));
     if (!hasWork) {
       hasWork = true;
-      boolean rests = now < coalescesUntil && now >= hurriesUntil;
-      wakesAt = rests ? now + Math.floorMod(ranAt - now, periodMillis) : now;
       machine.add(this);
-    }
-    if (wakes) {
-      wakesAt = Math.min(wakesAt, now);
     }
   }
 
@@ -184,13 +169,9 @@ public final class TimedProcess {
     return loop.isStopped();
   }
 
-  boolean canRun(long now) {
-    return now >= wakesAt && isRunning();
-  }
-
   /** Runs for at most this share of a millisecond, and returns the share that it used. */
   double runLoop(long now, double share) {
-    if (!canRun(now)) {
+    if (!isRunning()) {
       return 0;
     }
     Tariff tariff = machine.tariff();
@@ -202,11 +183,7 @@ public final class TimedProcess {
     while (owedMillis < budget && !ready.isEmpty()) {
       Callback next = ready.remove();
       charge(tariff.callback() + next.millis());
-      long polledAt = Math.max(next.readyAt(), wakesAt);
-      trail =
-          next.trail()
-              .then(Wait.POLL, next.readyAt(), polledAt, host)
-              .then(Wait.LOOP, polledAt, now, host);
+      trail = next.trail().then(Wait.LOOP, next.readyAt(), now, host);
       loop.step(next.task());
     }
     trail = Trail.NONE;
@@ -233,7 +210,7 @@ public final class TimedProcess {
   private void compute(double millis, Class<?> owner, Runnable done) {
     Trail cause = trail;
     long from = now();
-    start(millis, false, _ -> execute(cause.then(Wait.COMPUTING, from, now(), host, owner), done));
+    start(millis, _ -> execute(cause.then(Wait.COMPUTING, from, now(), host, owner), done));
   }
 
   private void awaitDisk(Trail cause, long from, long count, Class<?> owner, Runnable done) {
@@ -246,11 +223,11 @@ public final class TimedProcess {
     Tariff tariff = machine.tariff();
     double wait =
         count * tariff.syncWait() * StrictMath.exp(SYNC_SPREAD * loop.random().nextGaussian());
-    start(count * tariff.sync(), false, _ -> machine.after(Math.round(wait), finish));
+    start(count * tariff.sync(), _ -> machine.after(Math.round(wait), finish));
   }
 
-  private Cancellable start(double millis, boolean nice, DoubleConsumer finished) {
-    TimedThread thread = new TimedThread(this, millis, nice, finished);
+  private Cancellable start(double millis, DoubleConsumer finished) {
+    TimedThread thread = new TimedThread(this, millis, false, false, finished);
     machine.add(thread);
     return thread;
   }
@@ -267,7 +244,7 @@ public final class TimedProcess {
     @Override
     public void run() {
       if (task != null) {
-        post(cause.then(Wait.TIMER, setAt, now(), host, task.getClass()), 0, false, this::fire);
+        post(cause.then(Wait.TIMER, setAt, now(), host, task.getClass()), 0, this::fire);
         cause = Trail.NONE;
       }
     }

@@ -6,6 +6,7 @@ import org.muster.core.runtime.Cancellable;
 /** One piece of work that a process does beside its loop. */
 final class TimedThread implements Cancellable {
   private final TimedProcess process;
+  private final boolean ofEngine;
   private final boolean nice;
   private final DoubleConsumer finished;
   private double leftMillis;
@@ -13,8 +14,14 @@ final class TimedThread implements Cancellable {
   private boolean ended;
 
   /** The callback is given the processor time that the work took. */
-  TimedThread(TimedProcess process, double millis, boolean nice, DoubleConsumer finished) {
+  TimedThread(
+      TimedProcess process,
+      double millis,
+      boolean ofEngine,
+      boolean nice,
+      DoubleConsumer finished) {
     this.process = process;
+    this.ofEngine = ofEngine;
     this.nice = nice;
     this.finished = finished;
     leftMillis = millis;
@@ -43,7 +50,7 @@ final class TimedThread implements Cancellable {
     double used = ended ? leftMillis / speed : share;
     leftMillis -= used * speed;
     usedMillis += used;
-    process.countThread(used, nice);
+    process.countThread(used, ofEngine);
     if (ended) {
       finished.accept(usedMillis);
     }

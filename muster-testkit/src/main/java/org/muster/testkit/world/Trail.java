@@ -27,8 +27,6 @@ public record Trail(
     FLIGHT,
     /** Its wait for a connection and for both hosts' lines. */
     LINK,
-    /** The next poll of a loop that coalesces its events. */
-    POLL,
     /** A loop that was busy, or had no processor. */
     LOOP,
     TIMER,

@@ -44,7 +44,7 @@ class TimedMachineTest {
   @Test
   void theEngineGetsATenthOfACoreThatALoopWants() {
     host.loop().execute(() -> process.charge(10_000));
-    process.startEngineThread(100, _ -> noteTime());
+    process.startEngineThread(100, true, _ -> noteTime());
     world.runFor(2_000);
     assertThat(times).singleElement().satisfies(time -> assertThat(time).isBetween(1_020L, 1_040L));
   }
@@ -60,15 +60,6 @@ class TimedMachineTest {
     world.schedule(800, host::crash);
     world.runFor(1_000);
     assertThat(times).containsExactly(300L, 700L);
-  }
-
-  @Test
-  void aCoalescingLoopRunsTimersAtItsNextPollAndTasksAtOnce() {
-    host.loop().coalesceFor(1_000, 30);
-    host.loop().schedule(10, this::noteTime);
-    world.schedule(40, () -> host.loop().execute(this::noteTime));
-    world.runFor(1_000);
-    assertThat(times).containsExactly(30L, 40L);
   }
 
   @Test

@@ -11,7 +11,8 @@ import org.muster.testkit.world.Trail;
 
 /**
  * The engine's threads on a shared machine. As in the real engine's lanes, two short jobs run at a
- * time, and a job that proves long moves to a second lane.
+ * time, and a job that proves long moves to a second lane. One more thread, at the loop's priority,
+ * takes urgent jobs while the second lane has room.
  */
 final class EngineThreads implements Jobs {
   private static final int PLACES = 2;
@@ -19,8 +20,6 @@ final class EngineThreads implements Jobs {
 
   // The real engine's readings are averaged with these.
   private static final double LONGEST_COUNTED_MILLIS = 100;
-  private static final double WAIT_MEMORY_MILLIS = 4_000;
-  private static final int ENOUGH_JOBS = 20;
   private static final double SLOWDOWN_KEPT = 1 - 1 / 128.0;
   private static final double SLOWDOWN_PRIOR_MILLIS = 50;
   private static final double TYPICAL_JOBS = 8;
@@ -28,10 +27,8 @@ final class EngineThreads implements Jobs {
   private final TimedProcess process;
   private final Lane second = new Lane(Double.MAX_VALUE, null);
   private final Lane first = new Lane(SHORT_MILLIS, second);
+  private @Nullable Job onUrgentThread;
   private long jobCount;
-  private long waitsAt;
-  private double waits;
-  private double waitMillis;
   private double waitedMillis;
   private double workedMillis;
 
@@ -40,8 +37,9 @@ final class EngineThreads implements Jobs {
   }
 
   @Override
-  public Cancellable submit(Query query, double millis, Runnable started, Runnable done) {
-    Job job = new Job(query, millis, started, done);
+  public Cancellable submit(
+      Query query, boolean isUrgent, double millis, Runnable started, Runnable done) {
+    Job job = new Job(query, isUrgent, millis, started, done);
     first.add(job);
     return job;
   }
@@ -57,34 +55,28 @@ final class EngineThreads implements Jobs {
   }
 
   @Override
-  public long processorWaitMillis() {
-    forgetOldWaits();
-    return Math.round(waitMillis / Math.max(waits, ENOUGH_JOBS));
-  }
-
-  @Override
-  public int idlePercent() {
-    return process.machine().idlePercent();
-  }
-
-  @Override
   public int slowdownPercent() {
     return (int) (100 * waitedMillis / (workedMillis + SLOWDOWN_PRIOR_MILLIS));
   }
 
-  private void forgetOldWaits() {
-    double kept = StrictMath.exp((waitsAt - process.now()) / WAIT_MEMORY_MILLIS);
-    waits *= kept;
-    waitMillis *= kept;
-    waitsAt = process.now();
+  private void startWhatCanStart() {
+    second.fill();
+    if (onUrgentThread == null && second.running < PLACES) {
+      first.waiting.stream().filter(job -> job.isUrgent).findFirst().ifPresent(this::startUrgent);
+    }
+    first.fill();
+  }
+
+  private void startUrgent(Job job) {
+    first.waiting.remove(job);
+    onUrgentThread = job;
+    job.begin();
+    second.run(job);
   }
 
   /** The clock counts whole milliseconds, of which a job may have left the last half unused. */
   private void record(long clockMillis, double processorMillis) {
     double waited = Math.max(0, clockMillis - Math.ceil(processorMillis));
-    forgetOldWaits();
-    waits++;
-    waitMillis += Math.min(waited, LONGEST_COUNTED_MILLIS);
     double weight = LONGEST_COUNTED_MILLIS / Math.max(LONGEST_COUNTED_MILLIS, (double) clockMillis);
     waitedMillis = SLOWDOWN_KEPT * waitedMillis + weight * waited;
     workedMillis = SLOWDOWN_KEPT * workedMillis + weight * processorMillis;
@@ -114,22 +106,27 @@ final class EngineThreads implements Jobs {
       job.lane = this;
       job.since = process.now();
       waiting.add(job);
-      fill();
+      startWhatCanStart();
     }
 
     void fill() {
       while (running < PLACES && !waiting.isEmpty()) {
         Job job = waiting.removeFirst();
-        running++;
-        job.waited(Trail.Wait.QUEUE);
         if (next != null) {
-          job.started.run();
-          job.leftMillis = process.engineCost(job.leftMillis);
+          job.begin();
         }
-        double millis = Math.min(job.leftMillis, limitMillis);
-        job.leftMillis -= millis;
-        job.thread = process.startEngineThread(millis, used -> finish(job, used));
+        run(job);
       }
+    }
+
+    void run(Job job) {
+      running++;
+      job.lane = this;
+      job.waited(Trail.Wait.QUEUE);
+      double millis = Math.min(job.leftMillis, limitMillis);
+      job.leftMillis -= millis;
+      job.thread =
+          process.startEngineThread(millis, job != onUrgentThread, used -> finish(job, used));
     }
 
     private void finish(Job job, double processorMillis) {
@@ -137,20 +134,20 @@ final class EngineThreads implements Jobs {
       typicalMillis += (took - typicalMillis) / TYPICAL_JOBS;
       record(took, processorMillis);
       job.waited(Trail.Wait.ENGINE);
-      job.thread = null;
-      running--;
+      job.leaveThread();
       if (next != null && job.leftMillis > 0) {
         next.add(job);
       } else {
         process.execute(job.trail, job::deliver);
       }
-      fill();
+      startWhatCanStart();
     }
   }
 
   private final class Job implements Cancellable {
     private final long precedence;
     private final long key;
+    private final boolean isUrgent;
     private final long number = jobCount++;
     private final Runnable started;
     private final Runnable done;
@@ -161,12 +158,18 @@ final class EngineThreads implements Jobs {
     private long since;
     private boolean cancelled;
 
-    Job(Query query, double millis, Runnable started, Runnable done) {
+    Job(Query query, boolean isUrgent, double millis, Runnable started, Runnable done) {
+      this.isUrgent = isUrgent;
       precedence = Precedence.of(query);
       key = query.getKey();
       leftMillis = millis;
       this.started = started;
       this.done = done;
+    }
+
+    void begin() {
+      started.run();
+      leftMillis = process.engineCost(leftMillis);
     }
 
     void waited(Trail.Wait wait) {
@@ -186,9 +189,16 @@ final class EngineThreads implements Jobs {
       lane.waiting.remove(this);
       if (thread != null) {
         thread.cancel();
-        thread = null;
-        lane.running--;
-        lane.fill();
+        leaveThread();
+        startWhatCanStart();
+      }
+    }
+
+    void leaveThread() {
+      thread = null;
+      lane.running--;
+      if (onUrgentThread == this) {
+        onUrgentThread = null;
       }
     }
   }

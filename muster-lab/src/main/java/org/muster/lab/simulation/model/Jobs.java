@@ -5,16 +5,13 @@ import org.muster.core.runtime.Cancellable;
 
 /** Where a model engine's work waits and runs. The readings are those that an engine reports. */
 interface Jobs {
-  Cancellable submit(Query query, double millis, Runnable started, Runnable done);
+  /** An urgent job is a step of a role, or a look-up. */
+  Cancellable submit(Query query, boolean isUrgent, double millis, Runnable started, Runnable done);
 
   /** How many are running or waiting. */
   int size();
 
   long backlogMillis();
-
-  long processorWaitMillis();
-
-  int idlePercent();
 
   int slowdownPercent();
 }

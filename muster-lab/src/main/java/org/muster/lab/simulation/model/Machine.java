@@ -19,10 +19,6 @@ public record Machine(List<ModelSite> sites, int cores, double speed) {
     return Math.max(1, (1.0 + running()) / cores) / speed;
   }
 
-  int idlePercent() {
-    return 100 * Math.max(0, cores - running()) / cores;
-  }
-
   private int running() {
     return (int) sites.stream().filter(ModelSite::isComputing).count();
   }

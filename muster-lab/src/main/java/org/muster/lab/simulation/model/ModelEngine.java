@@ -24,6 +24,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Layout;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
@@ -64,6 +65,7 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     double millis = site.charge(plan.costs().scanMillis().applyAsDouble(site));
     return work.submit(
         query,
+        LookUps.isLookUp(query.getPlan()),
         millis + site.scanDelayMillis(),
         attempts::started,
         () -> done.accept(contribution(query, plan, leastSequence)));
@@ -197,16 +199,6 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
   }
 
   @Override
-  public long processorWaitMillis() {
-    return work.processorWaitMillis();
-  }
-
-  @Override
-  public int idlePercent() {
-    return work.idlePercent();
-  }
-
-  @Override
   public int slowdownPercent() {
     return work.slowdownPercent();
   }
@@ -226,6 +218,7 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
         "An engine was given a plan of another version");
     return work.submit(
         query,
+        true,
         site.charge(coreMillis),
         () -> {},
         () ->

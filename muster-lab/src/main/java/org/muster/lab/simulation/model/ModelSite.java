@@ -206,15 +206,6 @@ public final class ModelSite implements OwnBatches {
     return stretched;
   }
 
-  /** How much longer a job of this length would take, if it started now. */
-  long processorWaitMillis(double millis) {
-    return Math.round(millis * (machine.slowdown() - 1));
-  }
-
-  int idlePercent() {
-    return machine.idlePercent();
-  }
-
   int slowdownPercent() {
     return (int) (100 * (meanSlowdown - 1));
   }

@@ -9,7 +9,6 @@ import org.muster.core.runtime.Loop;
 
 /** One peer's processor: one job at a time, in the order that the engine's seam lays down. */
 final class WorkQueue implements Jobs {
-  private static final double USUAL_JOB_MILLIS = 10;
 
   private record Job(
       long precedence, long key, long number, double millis, Runnable started, Runnable done) {}
@@ -33,7 +32,8 @@ final class WorkQueue implements Jobs {
   }
 
   @Override
-  public Cancellable submit(Query query, double millis, Runnable started, Runnable done) {
+  public Cancellable submit(
+      Query query, boolean isUrgent, double millis, Runnable started, Runnable done) {
     Job job = new Job(Precedence.of(query), query.getKey(), jobCount++, millis, started, done);
     waiting.add(job);
     waitingMillis += millis;
@@ -49,16 +49,6 @@ final class WorkQueue implements Jobs {
   @Override
   public int size() {
     return waiting.size() + (runningNumber < 0 ? 0 : 1);
-  }
-
-  @Override
-  public long processorWaitMillis() {
-    return site.processorWaitMillis(USUAL_JOB_MILLIS);
-  }
-
-  @Override
-  public int idlePercent() {
-    return site.idlePercent();
   }
 
   @Override

@@ -104,7 +104,6 @@ final class CriticalPaths {
       case FLIGHT -> "distance";
       case LINK ->
           trial.pact.hasThinLink(site) ? "a thin link" + at(site, wait) : "a dial or a wide link";
-      case POLL -> "a loop's next poll";
       case LOOP -> "a busy or frozen loop" + at(site, wait);
       case TIMER -> "a timer of " + owner;
       case QUEUE -> "the engine's queue" + at(site, wait);

@@ -27,8 +27,6 @@ final class ContributionRun implements Cancellable {
   private final Context context;
   private final Witnesses witnesses;
   private final SiteQueue.Turn turn;
-  private final Ticks ticks;
-  private Cancellable expected = Cancellable.NOTHING;
   private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Map<String, String> checkers;
@@ -48,14 +46,12 @@ final class ContributionRun implements Cancellable {
       Context context,
       Witnesses witnesses,
       SiteQueue queue,
-      Ticks ticks,
       Query query,
       Supplier<List<String>> aggregators,
       Map<String, String> checkers,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
-    this.ticks = ticks;
     this.turn = queue.turnAt(Place.of(query));
     this.query = query;
     this.aggregators = aggregators;
@@ -92,8 +88,6 @@ final class ContributionRun implements Cancellable {
   }
 
   private void scan() {
-    expected = ticks.expectResult();
-    scope.add(expected);
     Engine.Attempts attempts =
         new Engine.Attempts() {
           @Override
@@ -118,7 +112,6 @@ final class ContributionRun implements Cancellable {
   private void hold(Contribution computed) {
     check.workEnded();
     turn.cancel();
-    expected.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -131,8 +124,7 @@ final class ContributionRun implements Cancellable {
                 query,
                 List.of(rows.getBundle()),
                 orAbsent(
-                    Reason.OVERLOADED,
-                    held -> scope.add(ticks.release(query, () -> hash(rows.toBuilder().setBundle(held).build()))))));
+                    Reason.OVERLOADED, held -> hash(rows.toBuilder().setBundle(held).build()))));
   }
 
   private void hash(Contribution.Rows rows) {

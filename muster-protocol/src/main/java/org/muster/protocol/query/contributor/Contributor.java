@@ -84,8 +84,6 @@ public final class Contributor {
   private final SoftTable<Pushed, ContributeReply> pushed;
 
   private final SiteQueue queue;
-  private final Trains trains;
-  private final Ticks ticks;
   private final DeltaQueue forLink;
 
   private final MemoryAccount kept;
@@ -104,9 +102,6 @@ public final class Contributor {
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.forLink = new DeltaQueue(context, codec);
     this.queue = new SiteQueue(context.loop());
-    this.trains =
-        new Trains(context.loop(), context.admission()::usualWaitMillis, engineLoad::processorWaitMillis);
-    this.ticks = new Ticks(context.loop(), queue, trains);
     context.admission().watch(queue::backlogMillis);
     context.admission().watch(forLink::backlogMillis);
   }
@@ -132,26 +127,6 @@ public final class Contributor {
       responder.onAbandoned(emptyJob::cancel);
       return;
     }
-    if (Ticks.variant(context.loop()) == Ticks.TRAINS) {
-      trains.coalesceEventsFor(1_000, !context.admission().hasSteppedDown(context.overlay().self()));
-    }
-    if (context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
-      context.overlay().calls().relaxFor(1_000);
-    }
-    if (Ticks.variant(context.loop()) == Ticks.TRAINS && trains.areRunning()) {
-      Scope seat = new Scope();
-      responder.onAbandoned(seat::cancel);
-      seat.add(trains.takeUp(() -> enqueue(request, responder)));
-      if (request.getMayWaitMillis() == 0) {
-        trains.departEarly();
-      }
-    } else {
-      enqueue(request, responder);
-    }
-  }
-
-  private void enqueue(
-      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
     int bytes = request.getSerializedSize();
     boolean isKnown = entries.get(request.getQuery().getSignature()) != null;
     if (isKnown || bytes > MOST_UNREAD_BYTES - unreadBytes) {
@@ -271,7 +246,6 @@ public final class Contributor {
             context,
             witnesses,
             queue,
-            ticks,
             query,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             entry.checkersByAggregator,

@@ -1,7 +1,5 @@
 package org.muster.protocol.query.wire;
 
-import org.muster.core.roster.Roster;
-
 /**
  * How many sites a root may go on without, of those that have just fallen silent. In a large pact
  * there are always some. When there are many, a busy machine is the likelier cause, and in a small
@@ -11,11 +9,6 @@ public final class FewSites {
   private static final double SHARE = 0.003;
 
   private FewSites() {}
-
-  /** Whether the pact has so many members that one of them is only a few. */
-  public static boolean isLarge(Roster roster) {
-    return among(roster.members().size()) > 0;
-  }
 
   public static int among(int sites) {
     return (int) (SHARE * sites);

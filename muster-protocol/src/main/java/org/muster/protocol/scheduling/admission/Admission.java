@@ -34,9 +34,6 @@ public final class Admission {
 
   private static final long REVIEW_GAP_MILLIS = 500;
 
-  /** Fewer ends than this say little, so their mean is scaled down in proportion. */
-  private static final double ENOUGH_ENDS = 20;
-
   /** The pact is busy if more than this share of the neighbours are behind. */
   private static final double BUSY_SHARE = 0.1;
 
@@ -78,14 +75,12 @@ public final class Admission {
   private final OwnLoad own;
   private final PactLoad pact;
   private final Window window;
-  private final Horizon horizon;
   private final Throttle lookUps;
   private final Throttle others;
   private LongSupplier storingMillis = () -> 0;
   private LoadReport report = LoadReport.getDefaultInstance();
   private Cancellable reminder = Cancellable.NOTHING;
   private int outside;
-  private long usualWaitMillis;
   private long busyUntil = NEVER;
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -99,7 +94,6 @@ public final class Admission {
     this.own = new OwnLoad(loop);
     this.pact = new PactLoad(loop, this::report);
     this.window = new Window(loop, pact);
-    this.horizon = new Horizon(loop, pact);
     this.lookUps = new Throttle(loop);
     this.others = new Throttle(loop);
     queues.add(engineLoad::backlogMillis);
@@ -190,16 +184,6 @@ public final class Admission {
     return window.keeps(pact.ahead(placeOf(query)), waitedMillis, leftMillis, areManyLate);
   }
 
-  /** For a site: whether it must now work on a query with this precedence. */
-  public boolean isTurnNear(long precedence) {
-    return horizon.includes(precedence << KEY_BITS);
-  }
-
-  /** For a site: whether look-ups need all its processors for a moment. */
-  public boolean isOnlyForLookUps() {
-    return horizon.isOnlyForLookUps();
-  }
-
   /** Whether a query that began at that moment has been in a long queue. */
   public boolean wasQueueLongSince(long moment) {
     review();
@@ -212,11 +196,6 @@ public final class Admission {
    */
   public boolean isBusy() {
     return wasBusySince(loop.now());
-  }
-
-  /** How long the pact's queries have lately taken. No one member can raise it by much. */
-  public long usualWaitMillis() {
-    return usualWaitMillis;
   }
 
   public boolean wasBusySince(long moment) {
@@ -305,10 +284,6 @@ public final class Admission {
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
-    usualWaitMillis =
-        (long)
-            (pact.count(LoadReport::getRecentWaitsMillis)
-                / Math.max(ENOUGH_ENDS, pact.count(LoadReport::getRecentEnds)));
     window.review();
     steppingDown.review(report(), pact, this::stepDown);
   }
