@@ -187,6 +187,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public Cancellable contribute(
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
+    attempts.started();
     lastIssuedAt = query.getIssuedAtMillis();
     Contribution.Builder contribution = Contribution.newBuilder();
     contribution

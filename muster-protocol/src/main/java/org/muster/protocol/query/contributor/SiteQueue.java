@@ -1,25 +1,25 @@
 package org.muster.protocol.query.contributor;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Deque;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.overlay.FairShare;
 
 /**
  * The one queue in which queries wait for this site's engine, earliest deadline first.
  *
- * <p>They are let through in <em>batches</em>. A query joins the present batch at once if that has
- * a seat for it, so nothing waits at a site that keeps up. A batch ends when the engine has begun
- * all of its scans. Those who waited then start the next one together, and share a waking of the
- * loop and a sync of the audit log. No timer is involved, and a long scan holds no seat.
+ * <p>A query has a <em>seat</em> from when it is let through until the engine begins its scan. It
+ * gets one at once if only a few are ahead of it, so nothing waits at a site that keeps up, and a
+ * look-up passes a long queue. The others wait until the engine has nearly run out. They then get
+ * their seats together, and share a waking of the loop and a sync of the audit log. No timer is
+ * involved, and a long scan holds no seat.
  *
- * <p>An asker gets half of a batch's seats at most, and no more until the batch has ended. So a
- * flood of one member's questions delays another's by a batch, whatever deadlines it claims.
+ * <p>An asker that has had most of the recent seats yields to all others. So a flood of one
+ * member's questions takes about half of the scans at most, whatever deadlines it claims.
  *
  * <p>journal/one-queue.md has the measurements.
  */
@@ -27,8 +27,8 @@ final class SiteQueue {
   /** Enough to keep the engine busy if a sync takes a quarter of a second. */
   static final int SEATS = 16;
 
-  /** For a query that is more urgent than one which has a seat, as a look-up is. */
-  static final int SEATS_FOR_OVERTAKING = 2 * SEATS;
+  /** The engine works on so many while the next ones are read and logged. */
+  static final int LOW_WATER = 2;
 
   /** The engine's order, which is the same at every site. */
   private static final Comparator<Turn> ORDER =
@@ -38,7 +38,11 @@ final class SiteQueue {
 
   private final Loop loop;
   private final NavigableSet<Turn> waiting = new TreeSet<>(ORDER);
-  private final List<Turn> batch = new ArrayList<>();
+  private final NavigableSet<Turn> seated = new TreeSet<>(ORDER);
+
+  /** Those that got the last seats, since the site last had nothing to do. */
+  private final Deque<Turn> recent = new ArrayDeque<>();
+
   private long turns;
   private boolean isReviewing;
 
@@ -78,9 +82,13 @@ final class SiteQueue {
     /** Runs the step once there is a seat, which may be before this returns. */
     void await(Runnable step) {
       this.step = step;
+      seated.removeIf(turn -> turn.hasBegun);
+      if (seated.isEmpty() && waiting.isEmpty() && !isReviewing) {
+        recent.clear();
+      }
       waiting.add(this);
       isAnyWaiting = true;
-      review();
+      review(this);
     }
 
     /** Says that the engine has begun the scan. May be called from any thread. */
@@ -93,27 +101,36 @@ final class SiteQueue {
     @Override
     public void cancel() {
       step = () -> {};
-      if (!waiting.remove(this) && !hasBegun && batch.remove(this) && !isReviewing) {
-        reviewSoon();
+      if (!hasBegun && (waiting.remove(this) || seated.remove(this))) {
+        recent.remove(this);
+        if (!isReviewing) {
+          reviewSoon();
+        }
       }
     }
   }
 
   private void reviewSoon() {
     if (isAnyWaiting) {
-      loop.execute(this::review);
+      loop.execute(() -> review(null));
     }
   }
 
-  private void review() {
+  /** Fills the seats if the engine is running out, or if a newcomer has come to the front. */
+  private void review(@Nullable Turn newcomer) {
     if (isReviewing) {
       return;
     }
     isReviewing = true;
     try {
-      for (Turn next = next(); next != null; next = next()) {
+      Turn next = next();
+      if (next == null || (next != newcomer && seatedAheadOf(next) > LOW_WATER)) {
+        return;
+      }
+      for (; next != null && seatedAheadOf(next) < SEATS; next = next()) {
         waiting.remove(next);
-        batch.add(next);
+        seated.add(next);
+        recent.add(next);
         next.step.run();
       }
     } finally {
@@ -122,36 +139,43 @@ final class SiteQueue {
     }
   }
 
-  /** The first in the queue for which there is a seat. */
+  private int seatedAheadOf(Turn turn) {
+    return seated.headSet(turn, false).size();
+  }
+
+  /** The first in the queue, but for those that must yield. */
   private @Nullable Turn next() {
-    Turn last = lastNotBegun();
-    if (last == null) {
-      batch.clear();
+    if (waiting.isEmpty()) {
+      return null;
     }
-    for (Turn turn : waiting) {
-      boolean overtakes = last != null && turn.place.precedence() < last.place.precedence();
-      int seats = overtakes ? SEATS_FOR_OVERTAKING : SEATS;
-      if (batch.size() >= seats) {
-        return null;
-      }
-      if (FairShare.hasRoom(seats, batch.size(), () -> seatsOf(turn.place.asker()))) {
+    seated.removeIf(turn -> turn.hasBegun);
+    Turn first = waiting.getFirst();
+    String asker = first.place.asker();
+    if (!hadMostRecentSeats(asker)) {
+      return first;
+    }
+    Turn other = firstNotOf(asker, waiting);
+    // The engine goes by deadline alone, so the flood must also wait for those that have seats.
+    return other == null && firstNotOf(asker, seated) == null ? first : other;
+  }
+
+  private boolean hadMostRecentSeats(String asker) {
+    while (recent.size() > SEATS) {
+      recent.removeFirst();
+    }
+    int own = 0;
+    for (Turn turn : recent) {
+      own += turn.place.asker().equals(asker) ? 1 : 0;
+    }
+    return own > SEATS / 2;
+  }
+
+  private static @Nullable Turn firstNotOf(String asker, NavigableSet<Turn> turns) {
+    for (Turn turn : turns) {
+      if (!turn.place.asker().equals(asker)) {
         return turn;
       }
     }
     return null;
-  }
-
-  private @Nullable Turn lastNotBegun() {
-    Turn last = null;
-    for (Turn turn : batch) {
-      if (!turn.hasBegun && (last == null || ORDER.compare(turn, last) > 0)) {
-        last = turn;
-      }
-    }
-    return last;
-  }
-
-  private long seatsOf(String asker) {
-    return batch.stream().filter(turn -> turn.place.asker().equals(asker)).count();
   }
 }

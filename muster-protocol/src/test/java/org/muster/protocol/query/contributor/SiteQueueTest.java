@@ -5,12 +5,15 @@ import static org.muster.protocol.query.contributor.SiteQueue.SEATS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Query;
 import org.muster.protocol.query.wire.ContributeRequest;
 import org.muster.protocol.query.wire.SignedQuery;
@@ -36,11 +39,11 @@ class SiteQueueTest {
   }
 
   @Test
-  void thoseThatWaitedStartTogetherInOrderOnceTheEngineHasBegunTheBatch() {
-    fillABatch();
+  void thoseThatWaitedStartTogetherInOrderOnceTheEngineHasNearlyRunOut() {
+    fillTheSeats();
     List.of(303, 301, 302).forEach(this::ask);
     ask(300).cancel();
-    for (int scan = 1; scan < SEATS; scan++) {
+    for (int scan = 1; scan < SEATS - SiteQueue.LOW_WATER; scan++) {
       beginNext();
     }
     world.runFor(60_000);
@@ -55,8 +58,8 @@ class SiteQueueTest {
   }
 
   @Test
-  void aLookUpDoesNotWaitForAFullBatch() {
-    fillABatch();
+  void aLookUpDoesNotWaitForALongQueue() {
+    fillTheSeats();
     ask(300);
 
     ask(3);
@@ -65,40 +68,41 @@ class SiteQueueTest {
   }
 
   @Test
-  void aSeatThatIsNotUsedGoesToTheNext() {
-    fillABatch();
+  void seatsThatAreNotUsedGoToTheNext() {
+    fillTheSeats();
     List.of(300, 301).forEach(this::ask);
 
-    engine.pollFirstEntry().getValue().cancel();
+    List.copyOf(engine.values()).forEach(SiteQueue.Turn::cancel);
     world.runFor(1);
 
-    assertThat(seated).containsExactly(300);
+    assertThat(seated).containsExactly(300, 301);
   }
 
   @Test
-  void aFloodWithEarlierDeadlinesDelaysAnotherMemberByOneBatch() {
-    int flood = 10_000;
-    while (flood > 9_000) {
-      ask(flood--, "mallory");
-    }
+  void aFloodWithEarlierDeadlinesDelaysAnotherMemberByAFewScans() {
+    IntStream.range(10_000, 11_000).forEach(deadline -> ask(deadline, "mallory"));
+    int flood = 9_999;
     ask(1_000_000, "alice");
 
     int scans = 0;
     while (beginNext() != 1_000_000) {
       ask(flood--, "mallory");
-      assertThat(++scans).isLessThanOrEqualTo(SiteQueue.SEATS_FOR_OVERTAKING);
+      assertThat(++scans).isLessThanOrEqualTo(SEATS);
     }
   }
 
-  @Test
-  void aLoneMembersBurstIsAllServedInOrder() {
-    IntStream.range(0, 200).forEach(deadline -> ask(deadline, "alice"));
+  /** Sites that served a burst in different orders would each finish other queries in time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void aBurstIsScannedByDeadlineInWhateverOrderItArrives(int askers) {
+    List<Integer> deadlines = new ArrayList<>(IntStream.range(0, 200).boxed().toList());
+    Collections.shuffle(deadlines, new Random(1));
+    deadlines.forEach(deadline -> ask(deadline, "asker " + deadline % askers));
+    assertThat(seated).hasSizeLessThan(100);
 
-    while (!engine.isEmpty()) {
-      beginNext();
+    for (int deadline = 0; deadline < 200; deadline++) {
+      assertThat(beginNext()).isEqualTo(deadline);
     }
-
-    assertThat(seated).hasSize(200).isSortedAccordingTo(Comparator.naturalOrder());
   }
 
   @Test
@@ -118,7 +122,7 @@ class SiteQueueTest {
         .build();
   }
 
-  private void fillABatch() {
+  private void fillTheSeats() {
     IntStream.range(100, 100 + SEATS).forEach(this::ask);
     assertThat(seated).hasSize(SEATS);
     seated.clear();
