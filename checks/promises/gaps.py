@@ -116,14 +116,17 @@ class Gaps:
         ]
 
     def was_silent(self, site, now):
-        """A shipper is not missed before it has sent five times, nor within a minute.
+        """A shipper is not missed before it has sent five times, nor within a minute or three of its usual pauses.
         A lost disk forgets what it last sent.
         """
         for silent in (False, True):
             sendings = [each for each in self.shipped(site, silent) if each["replied"] < now]
             pauses = [later["replied"] - each["sent"] for each, later in pairwise([*sendings, {"replied": now}])]
-            if any(pause > LEAST_SILENCE for pause in pauses[4:]):
-                return True
+            # The peer saw each batch between its sending and its reply, so these are the least that it can have seen.
+            least = [later["sent"] - each["replied"] for each, later in pairwise(sendings)]
+            for place, pause in enumerate(pauses[4:], 4):
+                if pause > max(LEAST_SILENCE, 3 * sorted(least[:place])[-2]):
+                    return True
         return False
 
     def owed_for_stops(self, query, entry, era):
