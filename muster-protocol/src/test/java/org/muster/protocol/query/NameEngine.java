@@ -59,7 +59,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private boolean isLogSlow;
   private final Multiset<Work> started = EnumMultiset.create(Work.class);
   private final Set<Work> heldKinds = EnumSet.noneOf(Work.class);
-  private int stepPadding;
+  private int rowsOfAPartition = 1;
   private Work falsified = Work.MERGE;
   private UnaryOperator<String> lie = UnaryOperator.identity();
 
@@ -136,10 +136,10 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     return started.count(work);
   }
 
-  /** Makes the input of every step so many bytes larger. */
-  void padSteps(int bytes) {
-    padding = bytes;
-    stepPadding = bytes;
+  /** Has the input of every step claim to be large. */
+  void enlargeSteps() {
+    rowsOfASite = 100_000;
+    rowsOfAPartition = 100_000;
   }
 
   /** How many jobs are being held, and have not been cancelled. */
@@ -205,7 +205,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   public Cancellable merge(
       Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
     String letters = lettersOf(submissions.stream().map(Submission::rows).toList());
-    Bundle merged = bundle(0, rowsOfASite * submissions.size(), padded(told(Work.MERGE, letters)));
+    Bundle merged = bundle(0, rowsOfASite * submissions.size(), told(Work.MERGE, letters));
     return give(Work.MERGE, new Merged(merged, ImmutableMap.of()), done);
   }
 
@@ -222,7 +222,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    Bundle reduced = bundle(1, 1, padded(told(Work.REDUCE, lettersOf(blocks))));
+    Bundle reduced = bundle(1, rowsOfAPartition, told(Work.REDUCE, lettersOf(blocks)));
     return give(Work.REDUCE, Collections.nCopies(layout.getPartitions(), reduced), done);
   }
 
@@ -296,10 +296,6 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     return heldKinds.contains(work)
         ? keep(() -> done.accept(new Computed.Value<>(value)))
         : give(value, done);
-  }
-
-  private String padded(String letters) {
-    return letters + " ".repeat(stepPadding);
   }
 
   private Cancellable run(Runnable job) {

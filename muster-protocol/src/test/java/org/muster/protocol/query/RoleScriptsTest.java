@@ -236,7 +236,7 @@ class RoleScriptsTest {
   @ParameterizedTest
   @MethodSource("lies")
   void noAnswerHasSuchRowsWhenStepsAreLarge(String liar, Work work, Lie lie) {
-    peers.values().forEach(peer -> peer.engine().padSteps(300));
+    peers.values().forEach(peer -> peer.engine().enlargeSteps());
     noAnswerHasRowsThatAMemberAddedDroppedOrChanged(liar, work, lie);
   }
 
@@ -245,7 +245,7 @@ class RoleScriptsTest {
   @CsvSource({"MERGE, 2", "REDUCE, 2", "FINISH, 1"})
   void aCheckerStartsALargeStepWithItsHolderAndComputesItOnce(Work work, int steps) {
     List<NameEngine> engines = peers.values().stream().map(Peer::engine).toList();
-    engines.forEach(engine -> engine.padSteps(150));
+    engines.forEach(NameEngine::enlargeSteps);
     engines.forEach(engine -> engine.hold(work));
     IntSupplier started = () -> engines.stream().mapToInt(engine -> engine.started(work)).sum();
     ask(KEY, "c", "h", 1);

@@ -1,5 +1,6 @@
 package org.muster.protocol.query.role;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -39,8 +40,8 @@ public final class Exhibits {
   /** A step that the holder is computing, and the checkers that have been told so. */
   private record Begun(Exhibit exhibit, List<BlockStore.Name> inputs, Set<Destination> told) {}
 
-  /** A step with less than this share of a chunk to read takes no longer than its preview would. */
-  private static final int PREVIEWED_FROM_SHARE = 8;
+  /** A step that reads fewer rows takes only a few milliseconds, so a preview would gain little. */
+  private static final long LEAST_PREVIEWED_ROWS = 100_000;
 
   private final Job job;
   private final String root;
@@ -83,12 +84,9 @@ public final class Exhibits {
    */
   public Cancellable begin(int stage, Exhibit.Builder exhibit, List<BlockStore.Name> inputs) {
     exhibit.getStepBuilder().getAttestationBuilder().setStage(stage);
-    long bytes =
-        inputs.stream()
-            .mapToLong(name -> store.get(name.sender(), name.block()).getSerializedSize())
-            .sum();
+    List<Bundle> rows = Lists.transform(inputs, name -> store.get(name.sender(), name.block()));
     Begun step = new Begun(exhibit.build(), inputs, new HashSet<>());
-    if (bytes * PREVIEWED_FROM_SHARE >= job.context().transfers().limits().chunkBytes()) {
+    if (Efforts.rowsOf(rows) >= LEAST_PREVIEWED_ROWS) {
       begun.add(step);
     }
     return () -> begun.remove(step);
