@@ -1,14 +1,10 @@
 package org.muster.protocol.query;
 
-import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -57,9 +53,6 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private int results;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
-  private final Multiset<Work> started = EnumMultiset.create(Work.class);
-  private final Set<Work> heldKinds = EnumSet.noneOf(Work.class);
-  private int rowsOfAPartition = 1;
   private Work falsified = Work.MERGE;
   private UnaryOperator<String> lie = UnaryOperator.identity();
 
@@ -126,22 +119,6 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     isHolding = true;
   }
 
-  /** The same, for one kind of work alone. */
-  void hold(Work work) {
-    heldKinds.add(work);
-  }
-
-  /** How often it has been given that kind of work. */
-  int started(Work work) {
-    return started.count(work);
-  }
-
-  /** Has the input of every step claim to be large. */
-  void enlargeSteps() {
-    rowsOfASite = 100_000;
-    rowsOfAPartition = 100_000;
-  }
-
   /** How many jobs are being held, and have not been cancelled. */
   int unfinishedJobs() {
     return held.size();
@@ -149,7 +126,6 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
 
   void release() {
     isHolding = false;
-    heldKinds.clear();
     held.forEach(loop::execute);
     held.clear();
   }
@@ -205,8 +181,11 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   public Cancellable merge(
       Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
     String letters = lettersOf(submissions.stream().map(Submission::rows).toList());
-    Bundle merged = bundle(0, rowsOfASite * submissions.size(), told(Work.MERGE, letters));
-    return give(Work.MERGE, new Merged(merged, ImmutableMap.of()), done);
+    return give(
+        new Merged(
+            bundle(0, rowsOfASite * submissions.size(), told(Work.MERGE, letters)),
+            ImmutableMap.of()),
+        done);
   }
 
   @Override
@@ -222,21 +201,20 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    Bundle reduced = bundle(1, rowsOfAPartition, told(Work.REDUCE, lettersOf(blocks)));
-    return give(Work.REDUCE, Collections.nCopies(layout.getPartitions(), reduced), done);
+    return split(query, bundle(1, 1, told(Work.REDUCE, lettersOf(blocks))), layout, done);
   }
 
   @Override
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     results++;
-    ByteString rows =
-        ByteString.copyFromUtf8(told(Work.FINISH, lettersOf(blocks)) + " ".repeat(resultPadding));
+    Computed<ByteString> rows =
+        new Computed.Value<>(
+            ByteString.copyFromUtf8(
+                told(Work.FINISH, lettersOf(blocks)) + " ".repeat(resultPadding)));
     // Large results are ready together, at the next whole second.
     return resultPadding == 0
-        ? give(Work.FINISH, rows, done)
-        : loop.schedule(
-            1_000 - Math.floorMod(loop.now(), 1_000),
-            () -> done.accept(new Computed.Value<>(rows)));
+        ? run(() -> done.accept(rows))
+        : loop.schedule(1_000 - Math.floorMod(loop.now(), 1_000), () -> done.accept(rows));
   }
 
   @Override
@@ -291,18 +269,10 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     return run(() -> done.accept(new Computed.Value<>(value)));
   }
 
-  private <T> Cancellable give(Work work, T value, Consumer<Computed<T>> done) {
-    started.add(work);
-    return heldKinds.contains(work)
-        ? keep(() -> done.accept(new Computed.Value<>(value)))
-        : give(value, done);
-  }
-
   private Cancellable run(Runnable job) {
-    return isHolding ? keep(job) : loop.schedule(1, job);
-  }
-
-  private Cancellable keep(Runnable job) {
+    if (!isHolding) {
+      return loop.schedule(1, job);
+    }
     held.add(job);
     return () -> held.remove(job);
   }

@@ -74,8 +74,7 @@ final class RoleMessages {
       case "exhibit" -> {
         Exhibit exhibit = Exhibit.parseFrom(body);
         checkersStores.add(exhibit.getStore());
-        yield (exhibit.getPreview() ? "preview stage " : "exhibit stage ")
-            + exhibit.getStep().getAttestation().getStage();
+        yield "exhibit stage " + exhibit.getStep().getAttestation().getStage();
       }
       case "chunk" -> {
         Chunk chunk = Chunk.parseFrom(body);

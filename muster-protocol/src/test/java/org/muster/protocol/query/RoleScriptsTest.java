@@ -232,29 +232,12 @@ class RoleScriptsTest {
     assertThat(disputes).flatMap(Disputes::culprits).allMatch(liar::equals);
   }
 
-  /** Such steps are previewed, so the checker has its result before the holder has signed. */
+  /** A step's inputs are then pushed beside its exhibit, and not enclosed in it. */
   @ParameterizedTest
   @MethodSource("lies")
-  void noAnswerHasSuchRowsWhenStepsAreLarge(String liar, Work work, Lie lie) {
-    peers.values().forEach(peer -> peer.engine().enlargeSteps());
+  void noAnswerHasSuchRowsWhenContributionsAreLarge(String liar, Work work, Lie lie) {
+    peers.values().forEach(peer -> peer.engine().pad(600));
     noAnswerHasRowsThatAMemberAddedDroppedOrChanged(liar, work, lie);
-  }
-
-  /** There are two seals, two partitions and one last stage. */
-  @ParameterizedTest
-  @CsvSource({"MERGE, 2", "REDUCE, 2", "FINISH, 1"})
-  void aCheckerStartsALargeStepWithItsHolderAndComputesItOnce(Work work, int steps) {
-    List<NameEngine> engines = peers.values().stream().map(Peer::engine).toList();
-    engines.forEach(NameEngine::enlargeSteps);
-    engines.forEach(engine -> engine.hold(work));
-    IntSupplier started = () -> engines.stream().mapToInt(engine -> engine.started(work)).sum();
-    ask(KEY, "c", "h", 1);
-    world.runFor(500);
-    assertThat(started.getAsInt()).isEqualTo(2 * steps);
-    engines.forEach(NameEngine::release);
-    world.runFor(1_000);
-    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
-    assertThat(started.getAsInt()).isEqualTo(2 * steps);
   }
 
   /** Two other sites crash, or are paused, at moments that the seed draws. */

@@ -19,7 +19,6 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
-import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.health.Stragglers;
 import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.query.exchange.BlockStore;
@@ -34,7 +33,6 @@ import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Effort;
 import org.muster.protocol.query.wire.Ending;
-import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.Groups;
 import org.muster.protocol.query.wire.Standing;
 import org.muster.protocol.query.wire.Topology;
@@ -301,26 +299,18 @@ public final class Aggregator implements BlockStore.Listener {
     merging = true;
     lastMergeAt = job.now();
     List<Submission> submissions = new ArrayList<>();
-    Exhibit.Builder exhibit = Exhibit.newBuilder();
     for (ContributionTracker.Arrival arrival : arrivals) {
       sites.take(arrival);
-      exhibit.addInputsBuilder().setReceipt(arrival.receipt());
       Member site = arrival.site();
       Bundle rows = store.get(site.site(), arrival.block());
       submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));
     }
     context.counters().raise(Counter.WIDEST_FAN_IN, sites.contributed() - 1);
 
-    Cancellable preview =
-        exhibits.begin(
-            0, exhibit, arrivals.stream().map(ContributionTracker.Arrival::name).toList());
     var _ =
         job.<Merged>compute(
             done -> context.engine().merge(job.query(), submissions, done),
-            merged -> {
-              preview.cancel();
-              seal(arrivals, merged);
-            });
+            merged -> seal(arrivals, merged));
   }
 
   private void seal(List<ContributionTracker.Arrival> arrivals, Merged merged) {

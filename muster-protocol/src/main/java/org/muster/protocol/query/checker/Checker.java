@@ -1,5 +1,6 @@
 package org.muster.protocol.query.checker;
 
+import org.muster.protocol.query.wire.Chunk;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.wire.CheckReport;
 import org.muster.protocol.query.wire.CheckRequest;
-import org.muster.protocol.query.wire.Chunk;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.ExhibitReply;
@@ -27,7 +27,6 @@ final class Checker implements BlockStore.Listener {
   private final SessionResponder<CheckRequest, CheckReport> root;
   private final String holder;
   private final BlockStore store;
-  private final Previews previews;
 
   /** By their holder's signature. */
   private final Map<ByteString, StepCheck> checks = new LinkedHashMap<>();
@@ -43,7 +42,6 @@ final class Checker implements BlockStore.Listener {
     this.root = root;
     this.holder = request.getHolder();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
-    this.previews = new Previews(job, store);
   }
 
   Job job() {
@@ -51,7 +49,7 @@ final class Checker implements BlockStore.Listener {
   }
 
   void exhibit(Exhibit exhibit, Responder<ExhibitReply> responder) {
-    if (checks.size() + previews.size() >= MOST_STEPS) {
+    if (checks.size() == MOST_STEPS) {
       job.resign("It has been shown too many steps.");
       return;
     }
@@ -65,16 +63,11 @@ final class Checker implements BlockStore.Listener {
     }
     // The store counts the rows, and may spill them, so nothing else must keep them.
     Exhibit shown = exhibit.toBuilder().clearEnclosed().build();
-    if (shown.getPreview()) {
-      previews.add(new ShownStep(job.context(), job.query(), holder, shown));
-      responder.reply(ExhibitReply.getDefaultInstance());
-    } else {
-      checks
-          .computeIfAbsent(
-              shown.getStep().getAttestation().getSignature(),
-              _ -> new StepCheck(job, holder, store, previews, shown))
-          .replyTo(responder);
-    }
+    checks
+        .computeIfAbsent(
+            shown.getStep().getAttestation().getSignature(),
+            _ -> new StepCheck(job, holder, store, shown))
+        .replyTo(responder);
     job.reviewSoon();
   }
 
@@ -95,7 +88,6 @@ final class Checker implements BlockStore.Listener {
 
   private void review() {
     checks.values().forEach(StepCheck::advance);
-    previews.advance();
     List<Verdict> verdicts =
         checks.values().stream().flatMap(check -> check.verdict().stream()).toList();
     if (verdicts.size() > reported && !job.isCancelled()) {

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -20,7 +19,6 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
-import org.muster.core.roster.Roster;
 import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.wire.Exhibit;
@@ -42,11 +40,6 @@ record ShownStep(Context context, Query query, String holder, Exhibit exhibit) {
     return attestation().getStage();
   }
 
-  /** The same step of another plan. */
-  ShownStep under(Plan plan) {
-    return new ShownStep(context, query.toBuilder().setPlan(plan).build(), holder, exhibit);
-  }
-
   boolean isLast() {
     return stage() == query.getPlan().getStagesCount() - 1;
   }
@@ -59,25 +52,14 @@ record ShownStep(Context context, Query query, String holder, Exhibit exhibit) {
     return Claim.ofEither(Subject.of(query), covered(), attestation());
   }
 
-  boolean hasKnownSigners() {
-    Roster roster = context.overlay().roster();
-    return roster.find(holder).isPresent()
-        && covered().stream().allMatch(site -> roster.find(site.getSite()).isPresent());
-  }
-
-  /** Whether the plan has such a step. A seal's preview has no layout yet. */
-  boolean isPossible() {
-    int partitions = exhibit.getLayout().getPartitions();
-    return stage() >= 0
-        && stage() < query.getPlan().getStagesCount()
-        && partitions <= Topology.MOST_PARTITIONS
-        && (partitions > 0 || (stage() == 0 && exhibit.getPreview()));
-  }
-
   /** Whether the holder has signed it, and the plan has such a step. */
   boolean isSigned() {
     Step step = exhibit.getStep();
-    if (!isPossible()) {
+    int partitions = exhibit.getLayout().getPartitions();
+    if (partitions < 1
+        || partitions > Topology.MOST_PARTITIONS
+        || stage() < 0
+        || stage() >= query.getPlan().getStagesCount()) {
       return false;
     }
     if (stage() > 0) {

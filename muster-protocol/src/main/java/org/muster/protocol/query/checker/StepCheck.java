@@ -2,6 +2,8 @@ package org.muster.protocol.query.checker;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,10 +11,16 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Computed;
+import org.muster.core.execution.Merged;
+import org.muster.core.execution.Submission;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Finding;
+import org.muster.core.query.Query;
 import org.muster.core.query.Verdict;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.query.exchange.BlockStore;
@@ -46,15 +54,13 @@ final class StepCheck {
   private final BlockStore store;
   private final Exhibit exhibit;
   private final ShownStep step;
-  private final Previews previews;
   private State state = State.AWAITING_INPUTS;
   private @Nullable Responder<ExhibitReply> responder;
   private List<Bundle> inputs = List.of();
   private List<Bundle> own = List.of();
   private @Nullable Verdict verdict;
 
-  StepCheck(Job job, String holder, BlockStore store, Previews previews, Exhibit exhibit) {
-    this.previews = previews;
+  StepCheck(Job job, String holder, BlockStore store, Exhibit exhibit) {
     this.job = job;
     this.holder = holder;
     this.store = store;
@@ -74,7 +80,7 @@ final class StepCheck {
   void advance() {
     if (state == State.AWAITING_INPUTS && step.hasArrived(exhibit.getInputsList(), store)) {
       state = State.COMPUTING;
-      if (step.hasKnownSigners()) {
+      if (knowsAllSigners()) {
         verifyInputs();
       } else {
         job.learnFrom(holder, _ -> verifyInputs());
@@ -91,6 +97,12 @@ final class StepCheck {
     }
   }
 
+  private boolean knowsAllSigners() {
+    Roster roster = job.context().overlay().roster();
+    return roster.find(holder).isPresent()
+        && step.covered().stream().allMatch(site -> roster.find(site.getSite()).isPresent());
+  }
+
   private void verifyInputs() {
     if (!step.isSigned()) {
       decide(Finding.UNCONFIRMED);
@@ -104,26 +116,51 @@ final class StepCheck {
                 digests -> {
                   if (step.hasRead(digests)) {
                     inputs = parts;
-                    complete(
-                        previews.take(step).orElseGet(() -> new Rerun(job, step, inputs)),
-                        this::computed);
+                    redo(job.query(), this::computed);
                   } else {
                     decide(Finding.UNCONFIRMED);
                   }
                 }));
   }
 
-  /** Gives the step's blocks. An answer's rows are one block. */
-  private void complete(Rerun rerun, Consumer<List<Bundle>> done) {
-    Consumer<List<Bundle>> deal =
+  /** Gives the step's blocks under that query's plan. An answer's rows are one block. */
+  private void redo(Query query, Consumer<List<Bundle>> done) {
+    StepWork work = new StepWork(job.context(), query, exhibit.getLayout());
+    if (step.isLast()) {
+      this.<ByteString>compute(
+          rows -> work.finish(inputs, rows), rows -> done.accept(List.of(StepWork.blockOf(rows))));
+    } else if (step.stage() > 0) {
+      compute(blocks -> work.reduce(step.stage(), inputs, blocks), done);
+    } else {
+      merge(query, merged -> compute(blocks -> work.deal(merged, blocks), done));
+    }
+  }
+
+  private void merge(Query query, Consumer<Bundle> done) {
+    List<Submission> submissions = new ArrayList<>();
+    for (CoveredSite site : step.covered()) {
+      Optional<Member> member = job.context().overlay().roster().find(site.getSite());
+      if (member.isEmpty()) {
+        decide(Finding.UNCONFIRMED);
+        return;
+      }
+      submissions.add(
+          new Submission(
+              site.getSite(),
+              member.get().kind(),
+              member.get().region(),
+              inputs.get(submissions.size())));
+    }
+    this.<Merged>compute(
+        merged -> job.context().engine().merge(query, submissions, merged),
         merged -> {
-          StepWork work = new StepWork(job.context(), job.query(), exhibit.getLayout());
-          compute(blocks -> work.deal(merged.getFirst(), blocks), done);
-        };
-    rerun.whenDone(
-        result ->
-            result.ifPresentOrElse(
-                step.stage() == 0 ? deal : done, () -> decide(Finding.UNCONFIRMED)));
+          if (merged.rejected().isEmpty()) {
+            done.accept(merged.rows());
+          } else {
+            // Screening reads the roster, and the holder's may differ.
+            decide(Finding.UNCONFIRMED);
+          }
+        });
   }
 
   private void computed(List<Bundle> blocks) {
@@ -181,8 +218,9 @@ final class StepCheck {
             decide(Finding.UNCONFIRMED);
           }
         };
-    complete(
-        new Rerun(job, step.under(plan), inputs), blocks -> haveSameRows(own, blocks, compared));
+    redo(
+        job.query().toBuilder().setPlan(plan).build(),
+        blocks -> haveSameRows(own, blocks, compared));
   }
 
   private void isWhatWasSigned(List<Bundle> blocks, Consumer<Boolean> done) {
@@ -210,9 +248,20 @@ final class StepCheck {
     step.cut(parts, store).ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED));
   }
 
+  /**
+   * The holder has signed a result, so a fault here is a disagreement and must not fail the query.
+   */
   private <T> void compute(Function<Consumer<Computed<T>>, Cancellable> work, Consumer<T> done) {
-    Rerun.attempt(
-        job, work, value -> value.ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED)));
+    var _ =
+        job.<Optional<T>>compute(
+            result ->
+                work.apply(
+                    computed ->
+                        result.accept(
+                            computed instanceof Computed.QueryFault<T>
+                                ? new Computed.Value<>(Optional.empty())
+                                : computed.map(Optional::of))),
+            value -> value.ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED)));
   }
 
   private void decide(Finding finding) {

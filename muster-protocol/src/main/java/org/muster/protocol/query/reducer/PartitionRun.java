@@ -7,13 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.attestation.Digests;
-import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Precedence;
@@ -124,7 +122,7 @@ final class PartitionRun implements Cancellable {
     long startedAt = job.now();
     work =
         stage == topology.lastStage()
-            ? this.<ByteString>compute(
+            ? job.<ByteString>compute(
                 done -> stepWork().finish(blocks, done),
                 result -> finished(blocks, result, startedAt))
             : shared.compute(
@@ -136,36 +134,9 @@ final class PartitionRun implements Cancellable {
 
   private Cancellable reduce(
       int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
-    return this.<List<Bundle>>compute(
+    return job.<List<Bundle>>compute(
         done -> stepWork().reduce(number, blocks, done),
         made -> job.hold(made, held -> result.accept(new SharedStages.Result(blocks, held))));
-  }
-
-  /** Computes the present stage, and has its checkers start on it too. */
-  private <T> Cancellable compute(
-      Function<Consumer<Computed<T>>, Cancellable> step, Consumer<T> done) {
-    Cancellable preview = exhibits.begin(stage, exhibit(), inputNames());
-    Cancellable computing =
-        job.compute(
-            step,
-            result -> {
-              preview.cancel();
-              done.accept(result);
-            });
-    return () -> {
-      preview.cancel();
-      computing.cancel();
-    };
-  }
-
-  private Exhibit.Builder exhibit() {
-    Exhibit.Builder exhibit = Exhibit.newBuilder().setLayout(layout);
-    inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
-    return exhibit;
-  }
-
-  private List<BlockStore.Name> inputNames() {
-    return inputs.stream().map(input -> new BlockStore.Name(input.sender(), input.name())).toList();
   }
 
   private StepWork stepWork() {
@@ -249,10 +220,14 @@ final class PartitionRun implements Cancellable {
             step.setEffort(Efforts.of(stage, job.context().self(), millis, read, made));
           }
           steps.add(step.build());
+          var exhibit = Exhibit.newBuilder().setStep(step).setLayout(layout).setName(name);
+          inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
           shown =
               exhibits.add(
-                  exhibit().setStep(step).setName(name).build(),
-                  inputNames(),
+                  exhibit.build(),
+                  inputs.stream()
+                      .map(input -> new BlockStore.Name(input.sender(), input.name()))
+                      .toList(),
                   result == null ? made : List.of(StepWork.blockOf(result)));
           rows = result;
           outputs.add(output);

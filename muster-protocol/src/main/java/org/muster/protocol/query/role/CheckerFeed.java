@@ -64,11 +64,6 @@ final class CheckerFeed implements Cancellable {
     }
   }
 
-  /** Shows a step that is not signed yet. */
-  void preview(Exhibit step, List<BlockStore.Name> inputs) {
-    call(withInputs(step, inputs).setPreview(true), _ -> {});
-  }
-
   /**
    * Shows a step, and pushes its outputs too if the checker asks for them. Cancelling the result
    * lets go of the outputs. The exhibit still goes, since later steps may read what it encloses.
@@ -79,13 +74,16 @@ final class CheckerFeed implements Cancellable {
     List<Bundle> kept = new ArrayList<>(outputs);
     Scope showing = new Scope();
     showing.add(kept::clear);
-    call(
-        exhibit.addAllOutputs(partsOf(ofOutputs, outputs)),
+    exhibit.addAllOutputs(partsOf(ofOutputs, outputs));
+    ReplyListener<ExhibitReply> listener =
         reply -> {
           if (reply.getWantsOutputs() && !showing.isCancelled()) {
             showing.add(push(joined(ofOutputs, kept), 1));
           }
-        });
+        };
+    long order = Precedence.of(job.query());
+    scope.add(
+        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
     scope.add(showing);
     return showing;
   }
@@ -119,12 +117,6 @@ final class CheckerFeed implements Cancellable {
       exhibit.getInputsBuilder(place).mergeFrom(requireNonNull(sent.get(inputs.get(place))));
     }
     return exhibit;
-  }
-
-  private void call(Exhibit.Builder exhibit, ReplyListener<ExhibitReply> listener) {
-    long order = Precedence.of(job.query());
-    scope.add(
-        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
   }
 
   /** A new parcel of these inputs, which count as sent from now on. */

@@ -1,14 +1,11 @@
 package org.muster.protocol.query.role;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Bundle;
 import org.muster.core.runtime.Cancellable;
@@ -19,8 +16,7 @@ import org.muster.protocol.query.wire.Exhibit;
 /**
  * A holder's side of the checks. It shows each step that it has signed, with the step's inputs, to
  * each checker that the root names. Steps are kept until the role ends, for checkers that come
- * later. A large step is also <em>previewed</em> as it begins, so that its checker works beside the
- * holder and not after it.
+ * later.
  */
 public final class Exhibits {
   /** A signed step, and its showing to each checker so far. */
@@ -37,19 +33,12 @@ public final class Exhibits {
     }
   }
 
-  /** A step that the holder is computing, and the checkers that have been told so. */
-  private record Begun(Exhibit exhibit, List<BlockStore.Name> inputs, Set<Destination> told) {}
-
-  /** A step that reads fewer rows takes only a few milliseconds, so a preview would gain little. */
-  private static final long LEAST_PREVIEWED_ROWS = 100_000;
-
   private final Job job;
   private final String root;
   private final BlockStore store;
   private final CheckerPool pool;
   private final Map<Destination, CheckerFeed> feeds = new LinkedHashMap<>();
   private final List<Signed> steps = new ArrayList<>();
-  private final List<Begun> begun = new ArrayList<>();
 
   /**
    * @param store must keep the inputs of every step until the role ends
@@ -75,21 +64,6 @@ public final class Exhibits {
         job.reviewSoon();
       }
     }
-  }
-
-  /**
-   * Has a large step previewed, until the result is cancelled.
-   *
-   * @param exhibit has the layout, unless it is a seal's, and a part for each input
-   */
-  public Cancellable begin(int stage, Exhibit.Builder exhibit, List<BlockStore.Name> inputs) {
-    exhibit.getStepBuilder().getAttestationBuilder().setStage(stage);
-    List<Bundle> rows = Lists.transform(inputs, name -> store.get(name.sender(), name.block()));
-    Begun step = new Begun(exhibit.build(), inputs, new HashSet<>());
-    if (Efforts.rowsOf(rows) >= LEAST_PREVIEWED_ROWS) {
-      begun.add(step);
-    }
-    return () -> begun.remove(step);
   }
 
   /**
@@ -125,11 +99,6 @@ public final class Exhibits {
             }
           }
           if (isNear) {
-            for (Begun step : begun) {
-              if (step.told.add(checker)) {
-                feed.preview(step.exhibit, step.inputs);
-              }
-            }
             feed.sendAhead(expected);
           }
         });
