@@ -15,7 +15,9 @@ public final class LaneSort {
   private static final int ROWS_WORTH_A_CHECKPOINT = 1 << 12;
 
   private final Runnable checkpoint;
+  private final WordSort words = new WordSort();
   private long[][] lanes = {};
+  private int size;
   private int[] order = {};
 
   /** One where a row equals the one before it. Unlike a boolean, that is added with no branch. */
@@ -68,6 +70,7 @@ public final class LaneSort {
       ties = new byte[room];
     }
     lanes = byLanes;
+    this.size = size;
     number(order, size);
     if (size > 1) {
       sort(0, size, 0);
@@ -98,6 +101,24 @@ public final class LaneSort {
     return groups;
   }
 
+  /**
+   * Lists the first row of each set of equal rows, and all other rows with their set's number. Each
+   * array needs room for all rows. Returns the number of sets.
+   */
+  public int separate(int[] firstRows, int[] laterRows, int[] groupOfLater) {
+    int[] rows = order;
+    byte[] same = ties;
+    int later = 0;
+    for (int place = 0, end = size; place < end; place++) {
+      int row = rows[place];
+      firstRows[place - later] = row;
+      laterRows[later] = row;
+      groupOfLater[later] = place - later - 1;
+      later += same[place];
+    }
+    return size - later;
+  }
+
   /** Gives one to the first of each set of equal rows, and zero to the others. */
   public void markFirsts(int size, long[] marks) {
     int[] rows = order;
@@ -121,6 +142,9 @@ public final class LaneSort {
       if (tied == to - from - 1) {
         continue;
       }
+      if (tied < 0 && to - from == size && sortByWords(lane)) {
+        return;
+      }
       int next = tied >= 0 || sortByLeadingBits(values, from, to) ? lane + 1 : lane;
       if (tied != 0 && next < lanes.length) {
         sortTies(from, to, next);
@@ -128,6 +152,26 @@ public final class LaneSort {
       return;
     }
     Arrays.fill(ties, from + 1, to, (byte) 1);
+  }
+
+  /** For all the rows, which are still in their first order. Says whether they suit it. */
+  private boolean sortByWords(int lane) {
+    if (size < WordSort.LEAST_ROWS || size > WordSort.MOST_ROWS) {
+      return false;
+    }
+    makeRoomForEntries();
+    int next = words.makeWords(lanes, lane, size, entries);
+    if (next > lane && words.sort(entries, spare, size, order, ties) > 0 && next < lanes.length) {
+      sortTies(0, size, next);
+    }
+    return next > lane;
+  }
+
+  private void makeRoomForEntries() {
+    if (entries.length < order.length) {
+      entries = new long[order.length];
+      spare = new long[order.length];
+    }
   }
 
   private void sortTies(int from, int to, int lane) {
@@ -141,10 +185,7 @@ public final class LaneSort {
 
   /** Takes two passes at most, and says whether those covered all the bits that differ. */
   private boolean sortByLeadingBits(long[] values, int from, int to) {
-    if (entries.length < order.length) {
-      entries = new long[order.length];
-      spare = new long[order.length];
-    }
+    makeRoomForEntries();
     gather(values, from, to);
     int bits = length(greatest - least);
     int widest = Math.clamp(length(to - from) - 2, LEAST_DIGIT_BITS, MOST_DIGIT_BITS);

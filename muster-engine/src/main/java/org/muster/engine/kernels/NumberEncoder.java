@@ -128,7 +128,10 @@ public final class NumberEncoder {
       // All the lengths come first, so that a reader finds each number without waiting for the
       // last.
       position = writeLengths(numbers, count, usual, words, position);
-      position = writeCoded(numbers, count, usual, words, position);
+      position =
+          width <= Long.SIZE / 2
+              ? writeCodedPairs(numbers, count, usual, words, position)
+              : writeCoded(numbers, 0, count, usual, words, position);
     }
   }
 
@@ -198,35 +201,36 @@ public final class NumberEncoder {
     return at;
   }
 
-  private static int writeCoded(long[] numbers, int count, int usual, long[] words, int start) {
+  private static int writeCodedPairs(
+      long[] numbers, int count, int usual, long[] words, int start) {
     long shortest = 1L << usual;
     int at = start;
     long open = words[at >>> 6];
-    for (int i = 0; i < count; ) {
-      int first = length(numbers[i] | shortest) - 1;
-      int second = length(numbers[i + 1] | shortest) - 1;
-      int third = length(numbers[i + 2] | shortest) - 1;
-      int fourth = length(numbers[i + 3] | shortest) - 1;
-      int all = first + second + third + fourth;
-      if (all <= Long.SIZE && i + 3 < count) {
-        long later = low(numbers[i + 3], fourth) << third | low(numbers[i + 2], third);
-        long joined =
-            (later << second | low(numbers[i + 1], second)) << first | low(numbers[i], first);
-        open = put(joined, open, at, at + all, words);
-        at += all;
-        i += 4;
-      } else {
-        open = put(low(numbers[i], first), open, at, at + first, words);
-        at += first;
-        i++;
-      }
+    for (int i = 0; i < count - 1; i += 2) {
+      long one = numbers[i];
+      long other = numbers[i + 1];
+      int first = 63 - Long.numberOfLeadingZeros(one | shortest);
+      int second = 63 - Long.numberOfLeadingZeros(other | shortest);
+      long joined = (other & ~(1L << second)) << first | (one & ~(1L << first));
+      open = put(joined, open, at, at + first + second, words);
+      at += first + second;
+    }
+    words[at >>> 6] = open;
+    return writeCoded(numbers, count & -2, count, usual, words, at);
+  }
+
+  private static int writeCoded(
+      long[] numbers, int from, int to, int usual, long[] words, int start) {
+    long shortest = 1L << usual;
+    int at = start;
+    long open = words[at >>> 6];
+    for (int i = from; i < to; i++) {
+      int width = 63 - Long.numberOfLeadingZeros(numbers[i] | shortest);
+      open = put(numbers[i] & ~(1L << width), open, at, at + width, words);
+      at += width;
     }
     words[at >>> 6] = open;
     return at;
-  }
-
-  private static long low(long number, int bits) {
-    return number & ~(-1L << bits);
   }
 
   /** Returns the word that is then open. It has no branch to mispredict. */

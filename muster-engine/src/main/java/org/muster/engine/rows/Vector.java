@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import com.google.common.collect.ImmutableList;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,10 +43,36 @@ public final class Vector {
   private boolean repeats;
   private long repeated;
 
+  /** Whether the dictionary never changes, so that its translations stay true. */
+  private final boolean hasFixedTexts;
+
+  // The fixed dictionary that texts were last taken from, and their places in this one.
+  private @Nullable List<String> translated;
+  private long[] translations = NONE;
+
+  private Vector(Vector places, ImmutableList<String> texts) {
+    field = Field.VARCHAR;
+    dictionary = texts;
+    this.places = Map.of();
+    hasFixedTexts = true;
+    values = places.values();
+    nulls = places.nulls;
+    size = places.size;
+  }
+
   public Vector(Field field) {
+    hasFixedTexts = false;
     this.field = field;
     dictionary = field == Field.VARCHAR ? new ArrayList<>() : List.of();
     places = field == Field.VARCHAR ? new HashMap<>() : Map.of();
+  }
+
+  /**
+   * A view of these numbers as places among some texts, until this vector changes. It may only be
+   * read and appended to others, which then look each text up once, however often it comes.
+   */
+  public Vector asTexts(ImmutableList<String> texts) {
+    return new Vector(this, texts);
   }
 
   public Field field() {
@@ -83,6 +110,19 @@ public final class Vector {
       result[row] &= marks[row] ? 0 : -1;
     }
     return result;
+  }
+
+  /** Appends those numbers for some texts, and keeps their NULLs. */
+  public void appendPlaces(Vector texts, ToIntFunction<String> otherDictionary) {
+    if (texts.nulls == null && texts.dictionary.size() == 1) {
+      repeat(otherDictionary.applyAsInt(texts.dictionary.getFirst()), texts.size);
+      return;
+    }
+    int first = grow(texts.size);
+    System.arraycopy(texts.placesIn(otherDictionary), 0, values, first, texts.size);
+    if (texts.nulls != null) {
+      System.arraycopy(texts.nulls, 0, allNulls(), first, texts.size);
+    }
   }
 
   public long value(int row) {
@@ -226,6 +266,7 @@ public final class Vector {
     if (field == Field.VARCHAR) {
       dictionary.clear();
       places.clear();
+      translated = null;
       textBytes = 0;
     }
   }
@@ -273,7 +314,7 @@ public final class Vector {
     }
 
     if (field == Field.VARCHAR) {
-      translateTexts(source.dictionary, first);
+      takeTexts(source, first);
     }
   }
 
@@ -305,7 +346,7 @@ public final class Vector {
       ValueCopies.pick(source.nulls, picks, from, to, allNulls(), offset + from);
     }
     if (field == Field.VARCHAR) {
-      translateTexts(source.dictionary, offset + from);
+      takeTexts(source, offset + from);
     }
   }
 
@@ -360,7 +401,29 @@ public final class Vector {
    */
   public void translateTexts(List<String> theirDictionary, int firstRow) {
     int texts = Math.clamp(Math.min(theirDictionary.size(), size - firstRow), 1, MOST_REMEMBERED);
-    long[] memo = new long[Integer.highestOneBit(2 * texts - 1)];
+    translate(theirDictionary, firstRow, memoFor(texts));
+  }
+
+  private void takeTexts(Vector source, int firstRow) {
+    List<String> theirs = source.dictionary;
+    if (!source.hasFixedTexts) {
+      translateTexts(theirs, firstRow);
+      return;
+    }
+    @SuppressWarnings("ReferenceEquality") // Comparing the texts would take as long as this saves.
+    boolean isKnown = theirs == translated;
+    if (!isKnown) {
+      translated = theirs;
+      translations = memoFor(Math.clamp(theirs.size(), 1, MOST_REMEMBERED));
+    }
+    translate(theirs, firstRow, translations);
+  }
+
+  private static long[] memoFor(int texts) {
+    return new long[Integer.highestOneBit(2 * texts - 1)];
+  }
+
+  private void translate(List<String> theirDictionary, int firstRow, long[] memo) {
     int row = firstRow;
     while ((row = ValueCopies.translate(values, nulls, row, size, memo)) < size) {
       int place = (int) values[row];

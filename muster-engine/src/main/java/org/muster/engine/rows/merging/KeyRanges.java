@@ -16,7 +16,10 @@ import org.muster.engine.rows.ordering.RowKey;
  */
 public final class KeyRanges {
 
-  /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
+  /**
+   * An input is taken in steps of this share of a range, or finer ones if there are more inputs. A
+   * range can exceed its least size by a step of each.
+   */
   private static final int STEPS_IN_A_RANGE = 32;
 
   /** A range's vectors grow by doubling, and it is sorted and copied once. */
@@ -33,6 +36,7 @@ public final class KeyRanges {
   private final boolean keepsKeysWhole;
   private final Heap heap;
   private final HeapPeak room;
+  private int inputCount;
 
   public KeyRanges(int leastRows, Heap heap) {
     this(leastRows, true, heap);
@@ -58,6 +62,7 @@ public final class KeyRanges {
   public Rows add(List<Iterator<Rows>> inputs, List<Field> fields, int[] key, boolean byPrefix) {
     Rows target = Rows.empty(fields);
     targets.add(target);
+    inputCount += inputs.size();
     for (Iterator<Rows> pages : inputs) {
       if (pages.hasNext()) {
         Cursor cursor = new Cursor(pages, target, key, byPrefix);
@@ -153,16 +158,7 @@ public final class KeyRanges {
 
     /** The step must go on beyond this end. */
     void takeThrough(RowKey end) {
-      int beyond = stepEndRow;
-      while (taken < beyond) {
-        int middle = (taken + beyond) >>> 1;
-        if (stepEnd.at(middle).compareWith(end) <= 0) {
-          taken = middle + 1;
-        } else {
-          beyond = middle;
-        }
-      }
-      stepEnd.at(stepEndRow);
+      taken = stepEnd.firstBeyond(end, taken, stepEndRow);
     }
 
     void copyTaken() {
@@ -173,7 +169,8 @@ public final class KeyRanges {
     }
 
     private void planStep() {
-      stepEndRow = Math.min(page.size(), taken + Math.ceilDiv(leastRows, STEPS_IN_A_RANGE)) - 1;
+      int step = Math.ceilDiv(leastRows, Math.max(STEPS_IN_A_RANGE, inputCount));
+      stepEndRow = Math.min(page.size(), taken + step) - 1;
       stepEnd.at(stepEndRow);
     }
   }

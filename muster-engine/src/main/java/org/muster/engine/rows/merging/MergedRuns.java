@@ -1,5 +1,6 @@
 package org.muster.engine.rows.merging;
 
+import java.util.Iterator;
 import com.google.common.collect.AbstractIterator;
 import java.util.List;
 import java.util.Optional;
@@ -19,17 +20,18 @@ import org.muster.engine.rows.packing.Batches;
 
 /**
  * All the rows of an exchange's batches in their order, in runs that each overwrite the one before.
- * If the exchange's merge is a simple aggregate, it is applied on the way. Reading may throw {@link
+ * If the exchange's merge is a simple aggregate, it is applied on the way. A run may only be read, and copied from. Reading may throw {@link
  * OutOfOrderException}, or as {@link KeyRanges#advance} does.
  */
 public final class MergedRuns extends AbstractIterator<Rows> {
-  /** With the room for sorting them, about so many stay in a processor's second cache. */
-  private static final int ROWS_IN_A_RANGE = 8_192;
+  /** Fewer stay in a processor's cache better, but each range has a cost for every batch. */
+  private static final int ROWS_IN_A_RANGE = 16_384;
 
   private final Optional<SortedGrouping> grouping;
   private final int[] sortedBy;
   private final RowOrder order = new RowOrder();
   private final OrderCheck check;
+  private final RankedTexts texts;
   private final KeyRanges ranges;
   private final Rows range;
   private final Rows sorted;
@@ -45,8 +47,10 @@ public final class MergedRuns extends AbstractIterator<Rows> {
         Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
     check = new OrderCheck(sortedBy, true);
     ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
-    range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
-    sorted = Rows.empty(batches.fields());
+    texts = new RankedTexts(batches, sortedBy, heap);
+    List<Iterator<Rows>> inputs = batches.readEach().stream().map(texts::numbered).toList();
+    range = ranges.add(inputs, texts.fields(), sortedBy, false);
+    sorted = Rows.empty(texts.fields());
     totals = new HeapPeak(heap);
   }
 
@@ -69,7 +73,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     }
     // Each range is sorted here, so a batch's disorder matters only if it makes two overlap.
     OutOfOrderException.unless(check.holdsWithSorted(sorted));
-    return sorted;
+    return texts.withTexts(sorted);
   }
 
   /** The merge must keep the rows' columns, and their order. */

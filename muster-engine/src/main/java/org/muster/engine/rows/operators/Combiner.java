@@ -52,6 +52,13 @@ public final class Combiner {
     return new Totals(steps, further);
   }
 
+  /** Empty unless it can compute all the measures. */
+  Optional<Folding> folding() {
+    return further.isEmpty() && steps.stream().allMatch(Folding::suits)
+        ? Optional.of(new Folding(steps))
+        : Optional.empty();
+  }
+
   private boolean add(Measure measure, List<Type> inputTypes) {
     int first = measureFields.size();
     measureFields.addAll(Field.of(measure.getType()));

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.engine.rows.ordering.Duplicates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,12 +34,14 @@ public final class SortedGrouping {
   private final List<DistinctCount> distinctCounts;
   private final RowOrder order = new RowOrder();
   private final Totals totals;
+  private final Optional<Folding> folding;
   private int[] everyGroup = {};
 
   private SortedGrouping(
       Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
     this.combiner = combiner;
     totals = combiner.totals();
+    folding = combiner.folding();
     this.keys = keys;
     this.sortedBy = sortedBy;
     this.distinctCounts = distinctCounts;
@@ -97,17 +100,28 @@ public final class SortedGrouping {
   public void group(Rows rows, Rows result) {
     List<Vector> withMarks = new ArrayList<>(rows.vectors());
     distinctCounts.forEach(count -> withMarks.add(mark(count, rows)));
-    Groups groups = order.group(rows, sortedBy);
-    for (int key = 0; key < keys.length; key++) {
-      result.vector(key).append(rows.vector(keys[key]), groups.firstRows(), 0, groups.count());
+    Rows input = new Rows(withMarks);
+    List<Vector> measures = result.vectors().subList(keys.length, result.vectors().size());
+    if (folding.isPresent() && folding.get().takes(input)) {
+      Duplicates duplicates = order.duplicates(rows, sortedBy);
+      appendKeys(rows, duplicates.firstRows(), duplicates.groups(), result);
+      folding.get().fold(input, duplicates, measures);
+      return;
     }
+    Groups groups = order.group(rows, sortedBy);
+    appendKeys(rows, groups.firstRows(), groups.count(), result);
     if (groups.count() > everyGroup.length) {
       everyGroup = Rows.numbers(0, groups.count() + everyGroup.length / 4);
       totals.makeRoom(everyGroup.length);
     }
-    totals.add(groups.groupOfRow(), rows.size(), new Rows(withMarks));
-    totals.drain(
-        everyGroup, groups.count(), result.vectors().subList(keys.length, result.vectors().size()));
+    totals.add(groups.groupOfRow(), rows.size(), input);
+    totals.drain(everyGroup, groups.count(), measures);
+  }
+
+  private void appendKeys(Rows rows, int[] firstRows, int groups, Rows result) {
+    for (int key = 0; key < keys.length; key++) {
+      result.vector(key).append(rows.vector(keys[key]), firstRows, 0, groups);
+    }
   }
 
   private Vector mark(DistinctCount count, Rows rows) {

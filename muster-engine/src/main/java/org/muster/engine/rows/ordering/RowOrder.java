@@ -23,6 +23,7 @@ public final class RowOrder {
   private final LaneSort sort = new LaneSort(Interruption::check);
   private int[] groupOfRow = {};
   private int[] firstRows = {};
+  private int[] laterRows = {};
 
   /**
    * The columns by which a batch is sorted: the exchange's keys, and then all others. The outcome
@@ -110,12 +111,25 @@ public final class RowOrder {
 
   /** Numbers the rows by these fields. The next call overwrites the result. */
   public Groups group(Rows rows, int[] fields) {
-    int room = sort(rows, fields).length;
-    if (groupOfRow.length < room) {
-      groupOfRow = new int[room];
-      firstRows = new int[room];
-    }
+    makeRoom(sort(rows, fields).length);
     return new Groups(sort.group(rows.size(), groupOfRow, firstRows), groupOfRow, firstRows);
+  }
+
+  /** Finds the rows that repeat an earlier one in these fields. The next call overwrites them. */
+  public Duplicates duplicates(Rows rows, int[] fields) {
+    makeRoom(sort(rows, fields).length);
+    if (laterRows.length < firstRows.length) {
+      laterRows = new int[firstRows.length];
+    }
+    int groups = sort.separate(firstRows, laterRows, groupOfRow);
+    return new Duplicates(groups, firstRows, rows.size() - groups, laterRows, groupOfRow);
+  }
+
+  private void makeRoom(int rows) {
+    if (groupOfRow.length < rows) {
+      groupOfRow = new int[rows];
+      firstRows = new int[rows];
+    }
   }
 
   /** Gives one to the first of all the rows that agree in these fields, and zero to the others. */

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.packing;
 
+import java.util.function.Predicate;
+import java.util.List;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -58,6 +60,48 @@ final class BatchReader extends AbstractIterator<Rows> {
     } catch (IOException e) {
       throw QueryException.damagedBatch();
     }
+  }
+
+  /**
+   * Instead of reading rows, tells each field's listener of its texts, and passes over the numbers.
+   *
+   * @return false as soon as a listener refuses a text
+   */
+  boolean findTexts(List<? extends Predicate<String>> ofFields) {
+    try {
+      while (!in.isAtEnd()) {
+        Interruption.check();
+        check(in.readUInt32() > 0);
+        for (int field = 0; field < ofFields.size(); field++) {
+          if (!findTexts(page.vector(field).field(), ofFields.get(field))) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw QueryException.damagedBatch();
+    }
+  }
+
+  private boolean findTexts(Field field, Predicate<String> found) throws IOException {
+    int flags = in.readUInt32();
+    if ((flags & BatchWriter.HAS_NULLS) != 0) {
+      NumberPacking.skip(in);
+    }
+    for (int texts = field == Field.VARCHAR ? in.readUInt32() : 0; texts > 0; texts--) {
+      if (!found.test(in.readStringRequireUtf8())) {
+        return false;
+      }
+    }
+    if ((flags & BatchWriter.HAS_UNIT) != 0) {
+      var _ = in.readUInt64();
+    }
+    NumberPacking.skip(in);
+    if ((flags & BatchWriter.HAS_CARRIES) != 0) {
+      NumberPacking.skip(in);
+    }
+    return true;
   }
 
   private void read(Vector vector, int count) throws IOException {

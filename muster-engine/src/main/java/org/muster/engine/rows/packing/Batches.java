@@ -1,5 +1,6 @@
 package org.muster.engine.rows.packing;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -80,6 +81,18 @@ public final class Batches implements RowSource {
   public List<Iterator<Rows>> readEach() {
     NumberPacking packing = new NumberPacking();
     return batches.stream().map(batch -> pages(batch, Rows.empty(fields), packing)).toList();
+  }
+
+  /**
+   * Tells each field's listener of the texts in every page, without unpacking any rows.
+   *
+   * @return false as soon as a listener refuses a text
+   */
+  public boolean findTexts(List<? extends Predicate<String>> ofFields) {
+    Rows page = Rows.empty(fields);
+    NumberPacking packing = new NumberPacking();
+    return batches.stream()
+        .allMatch(batch -> new BatchReader(page, packing, batch).findTexts(ofFields));
   }
 
   /** Hands over the rows in runs of about this many bytes. */

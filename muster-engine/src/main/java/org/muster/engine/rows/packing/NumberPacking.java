@@ -79,6 +79,15 @@ public final class NumberPacking {
     }
   }
 
+  static void skip(CodedInputStream in) throws IOException {
+    int bits = in.readUInt32();
+    if (bits == 0) {
+      var _ = in.readSInt64();
+    } else {
+      in.skipRawBytes(Math.ceilDiv(bits, Byte.SIZE));
+    }
+  }
+
   private void makeRoom(int count) {
     int length = NumberEncoder.wordsFor(NumberEncoder.mostBits(count));
     if (words.length < length) {

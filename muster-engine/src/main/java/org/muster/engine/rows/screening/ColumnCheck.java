@@ -132,6 +132,12 @@ final class ColumnCheck {
   }
 
   private void checkAddresses(Rows page) {
+    if (type.getKind() == Type.Kind.INET && isAll(page, 0, 4) && isAll(page, 1, 0)) {
+      require(
+          ValueChecks.areWithin(valuesOf(page, 2), page.size(), 0, 0xffff_ffffL),
+          "an address is malformed");
+      return;
+    }
     long[] families = valuesOf(page, 0);
     long[] highs = valuesOf(page, 1);
     long[] lows = valuesOf(page, 2);
@@ -143,6 +149,11 @@ final class ColumnCheck {
         type.getKind() != Type.Kind.CIDR
             || ValueChecks.areNetworks(families, highs, lows, valuesOf(page, 3), page.size()),
         "a network is malformed");
+  }
+
+  private boolean isAll(Rows page, int part, long value) {
+    Vector vector = page.vector(firstField + part);
+    return vector.repeats() && vector.value(0) == value;
   }
 
   /** Leaves a vector of one number as it is, since the merge is then quicker. */

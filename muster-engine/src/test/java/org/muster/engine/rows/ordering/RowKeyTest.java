@@ -1,5 +1,6 @@
 package org.muster.engine.rows.ordering;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
@@ -27,6 +28,33 @@ class RowKeyTest {
         assertThat(Integer.signum(key.at(row).compareWith(before)))
             .isEqualTo(Integer.compare(groups[row], groups[row - 1]));
       }
+    }
+  }
+
+  @Test
+  void aSearchFindsTheFirstRowBeyondAKey() {
+    long[] few = {Long.MIN_VALUE, -1, 0, 7, Long.MAX_VALUE};
+    int[] fields = {0, 1, 2};
+    for (int round = 0; round < 2000; round++) {
+      Rows drawn = Rows.empty(Collections.nCopies(fields.length, Field.BIGINT));
+      Rows bound = Rows.empty(drawn.fields());
+      for (int field : fields) {
+        int choices = 1 + random.nextInt(few.length);
+        for (int row = 0; row < 40; row++) {
+          drawn.vector(field).repeat(few[random.nextInt(choices)], 1);
+        }
+        bound.vector(field).repeat(few[random.nextInt(few.length)], 1);
+      }
+      Rows rows = drawn.pick(new RowOrder().sort(drawn, fields), drawn.size());
+      RowKey end = new RowKey(fields, false).at(bound, 0);
+      RowKey key = new RowKey(fields, false).at(rows, 0);
+      int from = random.nextInt(rows.size());
+      int to = random.nextInt(from, rows.size() + 1);
+      int expected = from;
+      while (expected < to && key.at(expected).compareWith(end) <= 0) {
+        expected++;
+      }
+      assertThat(key.firstBeyond(end, from, to)).isEqualTo(expected);
     }
   }
 
