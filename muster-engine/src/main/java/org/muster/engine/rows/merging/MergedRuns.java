@@ -1,7 +1,7 @@
 package org.muster.engine.rows.merging;
 
-import java.util.Iterator;
 import com.google.common.collect.AbstractIterator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -20,8 +20,9 @@ import org.muster.engine.rows.packing.Batches;
 
 /**
  * All the rows of an exchange's batches in their order, in runs that each overwrite the one before.
- * If the exchange's merge is a simple aggregate, it is applied on the way. A run may only be read, and copied from. Reading may throw {@link
- * OutOfOrderException}, or as {@link KeyRanges#advance} does.
+ * If the exchange's merge is a simple aggregate, it is applied on the way. A run may only be read,
+ * and copied from. Reading may throw {@link OutOfOrderException}, or as {@link KeyRanges#advance}
+ * does.
  */
 public final class MergedRuns extends AbstractIterator<Rows> {
   /** Fewer stay in a processor's cache better, but each range has a cost for every batch. */

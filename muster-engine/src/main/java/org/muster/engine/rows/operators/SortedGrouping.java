@@ -1,6 +1,5 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.engine.rows.ordering.Duplicates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.Duplicates;
 import org.muster.engine.rows.ordering.Groups;
 import org.muster.engine.rows.ordering.RowOrder;
 

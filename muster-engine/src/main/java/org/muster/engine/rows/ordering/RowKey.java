@@ -1,8 +1,8 @@
 package org.muster.engine.rows.ordering;
 
-import org.muster.engine.kernels.SortedLanes;
 import java.util.Arrays;
 import org.muster.core.plan.Prefixes;
+import org.muster.engine.kernels.SortedLanes;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -79,8 +79,8 @@ public final class RowKey {
   }
 
   /**
-   * The first of some of this key's rows that is beyond the end, or else {@code to}. They must be in
-   * order, or the result is just one of them.
+   * The first of some of this key's rows that is beyond the end, or else {@code to}. They must be
+   * in order, or the result is just one of them.
    */
   public int firstBeyond(RowKey end, int from, int to) {
     return isPlain && end.isPlain ? searchEachField(end, from, to) : search(end, from, to);

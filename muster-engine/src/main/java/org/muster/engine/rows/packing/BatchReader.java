@@ -1,11 +1,11 @@
 package org.muster.engine.rows.packing;
 
-import java.util.function.Predicate;
-import java.util.List;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;

@@ -1,9 +1,9 @@
 package org.muster.engine.rows.packing;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.engine.rows.Field;

@@ -98,7 +98,8 @@ class MergedRunsTest {
         .read()
         .forEachRemaining(page -> found.addAll(entriesOf(page)));
     assertThat(found)
-        .isEqualTo(expected.entrySet().stream().sorted(Map.Entry.comparingByKey(Key.ORDER)).toList());
+        .isEqualTo(
+            expected.entrySet().stream().sorted(Map.Entry.comparingByKey(Key.ORDER)).toList());
   }
 
   private static List<Map.Entry<Key, Measures>> entriesOf(Rows rows) {
@@ -109,7 +110,8 @@ class MergedRunsTest {
       entries.add(
           Map.entry(
               new Key(rows.vector(0).value(row), text),
-              new Measures(numberAt(rows, 2, row), numberAt(rows, 3, row), numberAt(rows, 4, row))));
+              new Measures(
+                  numberAt(rows, 2, row), numberAt(rows, 3, row), numberAt(rows, 4, row))));
     }
     return entries;
   }
@@ -123,7 +125,8 @@ class MergedRunsTest {
     Exchange.Builder exchange = Exchange.newBuilder().addKeys(0);
     Stream.of(Kind.BIGINT, Kind.TEXT, Kind.HUGEINT, Kind.BIGINT, Kind.BIGINT)
         .forEach(kind -> exchange.addTypesBuilder().setKind(kind));
-    Aggregate.Builder merge = exchange.getMergeBuilder().getAggregateBuilder().addKeys(0).addKeys(1);
+    Aggregate.Builder merge =
+        exchange.getMergeBuilder().getAggregateBuilder().addKeys(0).addKeys(1);
     merge.getInputBuilder().setReceive(0);
     for (Function function : List.of(Function.SUM, Function.MIN, Function.MAX)) {
       int column = merge.getKeysCount() + merge.getMeasuresCount();

@@ -1,8 +1,8 @@
 package org.muster.engine.rows.ordering;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Exchange;

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.checker;
 
-import org.muster.protocol.query.wire.Chunk;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.wire.CheckReport;
 import org.muster.protocol.query.wire.CheckRequest;
+import org.muster.protocol.query.wire.Chunk;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.ExhibitReply;
