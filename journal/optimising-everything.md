@@ -22,16 +22,20 @@ f67e19611 has the trial. Its recording profiles every method with C1's counters,
 | without uncommon traps | 23.6 | 9.9 | 4.7 | 1.3 |
 | with them, and compiling again what they throw out | 21.6 | 9.0 | 4.4 | 8.7 |
 
+| the same, from a recording that leaves hot methods at C1, so that no directive need bar any | loop | engine | planning | compilers, still |
+| --- | --- | --- | --- | --- |
+| as shipped | 21.8 | 8.7 | 4.4 | 0.4 |
+| without uncommon traps | 24.4 | 11.0 | 4.4 | 1.3 |
+| with them | 23.3 | 10.2 | 4.0 | 2.3 |
+
 - **Recorded profiles are as good as live ones.** Both save 30% of the loop, and 18% of all but the compilers.
 - **The compiling takes over 40 s of CPU** in the first table. That is two minutes of a small peer's whole share. The pact that compiled from the recording missed 95 of its first 900 questions, and the shipped one none.
 - **Putting it off loses most of the gain.** A method that the directives have once refused to C2 is barred from it for good. The only way to lift that, `clearMethodState`, also wipes its profile. That hit 3,100 to 4,700 of the methods, which are the busiest.
+- **With no method barred, it gained nothing**, though 8,200 were optimised. Perhaps a recording keeps the profiles only of what C2 compiled in it, or the other methods stayed in C1's counting code. Neither was checked.
 
 ## The choice
 
-Nothing changed. A gain of 18% that needs two idle minutes does nothing for a peer that restarts in an attack, and neither way above can wait for idle time and keep the profiles.
-
-One way is untried. If the recording leaves hot methods at C1, HotSpot's replay should start them in C1's code with plain counters, and no directive need bar anything. Idle time could then move them to C2 with their profiles whole.
-Code that the recording never ran, such as most parsers of logs, would stay in C1's slow profiling code until C2 took it, so that must be measured too.
+Nothing changed. A gain of 18% that needs two idle minutes does nothing for a peer that restarts in an attack, and no way above could wait for idle time and keep the gain.
 
 ## Wrong guesses
 
