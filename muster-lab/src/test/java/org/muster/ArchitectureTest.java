@@ -9,8 +9,11 @@ import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.muster.ingest.progress.Admission;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Links;
+import org.muster.store.ErasedRows;
+import org.muster.store.RecentErasures;
 
 /** The rules on dependencies that the Maven modules cannot express. */
 class ArchitectureTest {
@@ -107,6 +110,19 @@ class ArchitectureTest {
         .resideOutsideOfPackages("org.muster.core.memory..", "org.muster.lab..")
         .should()
         .callMethod(Runtime.class, "maxMemory")
+        .check(CODE);
+  }
+
+  @Test
+  void onlyOneStepOfIngestConsultsErasures() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.muster.store..")
+        .and()
+        .doNotBelongToAnyOf(Admission.class)
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(ErasedRows.class, RecentErasures.class)
         .check(CODE);
   }
 

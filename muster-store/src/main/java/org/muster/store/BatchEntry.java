@@ -23,18 +23,20 @@ public record BatchEntry(
     long removedRows,
     @Nullable Long withdrawnBy,
     long firstSequence) {
-  /** What a batch did. The names are stored. */
-  public enum Kind {
-    FLOWS,
-    FIREWALL,
-    BLOCKLIST,
-    WITHDRAWAL,
-    ERASURE,
-    SIZE_LIMIT,
-    HELD_DROPPED;
+  /** What a batch did: it took rows back, or added them to the table of this name. It is stored. */
+  public record Kind(String name) {
+    static final Kind WITHDRAWAL = new Kind("WITHDRAWAL");
+    static final Kind ERASURE = new Kind("ERASURE");
+    static final Kind SIZE_LIMIT = new Kind("SIZE_LIMIT");
+    static final Kind HELD_DROPPED = new Kind("HELD_DROPPED");
+
+    @Override
+    public String toString() {
+      return name;
+    }
 
     static Kind of(Table table) {
-      return valueOf(table.name());
+      return new Kind(table.name());
     }
   }
 }

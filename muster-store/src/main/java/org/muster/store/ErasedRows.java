@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,11 +16,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.schema.BlockedNetwork;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.LogRow;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.store.WithdrawalMessages.Bar;
 
 /**
@@ -29,9 +30,6 @@ import org.muster.store.WithdrawalMessages.Bar;
  * See journal/standing-removals.md.
  */
 public final class ErasedRows {
-  static final String COLUMNS =
-      "epoch_ms(ts) AS millis, src_ip_high, src_ip_low, dst_ip_high, dst_ip_low, src_port, dst_port";
-
   /** Beyond its newest so many rows, an erasure bars all that the address did until then. */
   static final int MOST_ROWS = 25_000;
 
@@ -46,25 +44,14 @@ public final class ErasedRows {
 
   record Event(long millis, long source, long destination, long ports) {
     static Stream<Event> of(Row row) {
-      return switch (row) {
-        case Flow flow ->
-            of(
-                flow.timeMillis(),
-                flow.source(),
-                flow.destination(),
-                ports(flow.sourcePort(), flow.destinationPort()));
-        case FirewallEvent event ->
-            of(
-                event.timeMillis(),
-                event.source(),
-                event.destination(),
-                ports(event.sourcePort(), event.destinationPort()));
-        case BlockedNetwork _ -> Stream.empty();
-      };
-    }
-
-    private static Stream<Event> of(long millis, IpAddress from, IpAddress to, long ports) {
-      return Stream.of(new Event(millis, hash(from), hash(to), ports));
+      return row instanceof LogRow log
+          ? Stream.of(
+              new Event(
+                  log.timeMillis(),
+                  hash(log.source()),
+                  hash(log.destination()),
+                  ports(log.sourcePort(), log.destinationPort())))
+          : Stream.empty();
     }
 
     static Event read(ResultSet row) throws SQLException {
@@ -125,6 +112,15 @@ public final class ErasedRows {
 
   private ErasedRows(Map<Long, Long> barred) {
     this.barred = barred;
+  }
+
+  /** The select list from which an {@link Event} is read. */
+  static String columns(Table log) {
+    TableDefinition table = Schema.definition(log);
+    return "epoch_ms(ts) AS millis, src_ip_high, src_ip_low, dst_ip_high, dst_ip_low, %s, %s"
+        .formatted(
+            table.has(Role.SOURCE_PORT) ? "src_port" : "0",
+            table.has(Role.DESTINATION_PORT) ? "dst_port" : "0");
   }
 
   /** Looks up which of these rows have been erased. */
@@ -197,21 +193,9 @@ public final class ErasedRows {
   }
 
   /**
-   * Returns a batch without what has been erased, in which the rows that may have been are held.
-   */
-  public static LogBatch leftOutOf(LogBatch batch, Transaction transaction) throws SQLException {
-    ErasedRows erased =
-        among(
-            transaction,
-            Stream.concat(
-                Streams.stream(batch.rows()), batch.remarks().stream().flatMap(LogBatch::rowsOf)));
-    return erased.barred.isEmpty() ? batch : batch.lessErased(erased::includes, erased::mayInclude);
-  }
-
-  /**
    * Returns what keeps some rows of an address out.
    *
-   * @param stored a query that gives their {@link #COLUMNS}
+   * @param stored a query that gives their {@link #columns}
    * @param held the rows of the held records that name it
    */
   static List<Bar> barsOf(

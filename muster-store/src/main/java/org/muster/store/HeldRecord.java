@@ -3,10 +3,8 @@ package org.muster.store;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.muster.core.schema.BlockedNetwork;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 
 /**
@@ -38,14 +36,7 @@ public record HeldRecord(
 
   /** Those of its log rows. */
   LongStream times() {
-    return rows.stream()
-        .flatMapToLong(
-            row ->
-                switch (row) {
-                  case Flow flow -> LongStream.of(flow.timeMillis());
-                  case FirewallEvent event -> LongStream.of(event.timeMillis());
-                  case BlockedNetwork _ -> LongStream.empty();
-                });
+    return logRows(rows).mapToLong(LogRow::timeMillis);
   }
 
   /** Those of its log rows. */
@@ -54,13 +45,10 @@ public record HeldRecord(
   }
 
   static Stream<IpAddress> addressesOf(List<? extends Row> rows) {
-    return rows.stream()
-        .flatMap(
-            row ->
-                switch (row) {
-                  case Flow flow -> Stream.of(flow.source(), flow.destination());
-                  case FirewallEvent event -> Stream.of(event.source(), event.destination());
-                  case BlockedNetwork _ -> Stream.empty();
-                });
+    return logRows(rows).flatMap(row -> Stream.of(row.source(), row.destination()));
+  }
+
+  private static Stream<LogRow> logRows(List<? extends Row> rows) {
+    return rows.stream().filter(LogRow.class::isInstance).map(LogRow.class::cast);
   }
 }

@@ -57,7 +57,7 @@ record LedgerListing(Connection connection) {
     return new BatchEntry(
         line.getLong(1),
         line.getLong(2),
-        kind == null ? null : BatchEntry.Kind.valueOf(kind),
+        kind == null ? null : new BatchEntry.Kind(kind),
         source == null ? null : new Origin(source, line.getString(5)),
         line.getLong(6),
         line.getLong(7),

@@ -2,14 +2,10 @@ package org.muster.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -35,6 +31,11 @@ public record LogBatch(
 
   public static LogBatch of(Table table, Iterable<? extends Row> rows) {
     return new LogBatch(table, rows, null, null, List.of(), Origin.HTTP);
+  }
+
+  /** For bookmarks and remarks. It is stored as one of flows, which snapshot IDs have hashed. */
+  public static LogBatch withoutRows() {
+    return of(Table.FLOWS, List.of());
   }
 
   /**
@@ -65,31 +66,6 @@ public record LogBatch(
 
   public LogBatch withRemarks(List<? extends Remark> remarks) {
     return new LogBatch(table, rows, key, bookmark, List.copyOf(remarks), origin);
-  }
-
-  /** Leaves out the rows that were erased, and holds those that may have been. */
-  LogBatch lessErased(Predicate<Row> surely, Predicate<Row> possibly) {
-    LogBatch rest = without(surely);
-    List<Remark> all = new ArrayList<>(rest.remarks());
-    for (Row row : Iterables.filter(rest.rows(), possibly::test)) {
-      all.add(new HeldRecord(HoldCause.POSSIBLY_ERASED, "", row.toString(), List.of(row)));
-    }
-    return rest.without(possibly).withRemarks(all);
-  }
-
-  /** Leaves out some rows, and the held records that would give any of them. */
-  private LogBatch without(Predicate<Row> unwanted) {
-    return new LogBatch(
-        table,
-        Iterables.filter(rows, row -> !unwanted.test(row)),
-        key,
-        bookmark,
-        remarks.stream().filter(remark -> rowsOf(remark).noneMatch(unwanted)).toList(),
-        origin);
-  }
-
-  static Stream<? extends Row> rowsOf(Remark remark) {
-    return remark instanceof HeldRecord held ? held.rows().stream() : Stream.empty();
   }
 
   public LogBatch from(Origin origin) {

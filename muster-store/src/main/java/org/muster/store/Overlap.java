@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Set;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Role;
+import org.muster.core.schema.Schema;
 
 /**
  * Where there may be records whose source and destination are both sought: in these segments, with
@@ -16,15 +19,17 @@ record Overlap(Set<Integer> segments, Set<String> directions, boolean toSelf) {
   static final Overlap TO_SELF = new Overlap(Set.of(), Set.of(), true);
 
   /** Of a record, or of a summary's row. */
-  static final String DIRECTION = "coalesce(direction::TEXT, '')";
+  static String direction(Table table) {
+    return Schema.definition(table).has(Role.DIRECTION) ? "coalesce(direction::TEXT, '')" : "''";
+  }
 
   List<Segment> among(List<Segment> candidates) {
     return candidates.stream().filter(each -> segments.contains(each.number())).toList();
   }
 
-  String hasDirection() {
+  String hasDirection(Table table) {
     return directions.stream()
         .map(each -> each.replace("'", "''"))
-        .collect(joining("', '", DIRECTION + " IN ('", "')"));
+        .collect(joining("', '", direction(table) + " IN ('", "')"));
   }
 }

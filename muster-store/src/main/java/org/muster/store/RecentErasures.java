@@ -2,10 +2,8 @@ package org.muster.store;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.muster.core.schema.BlockedNetwork;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
@@ -38,25 +36,20 @@ public final class RecentErasures {
     }
   }
 
-  /**
-   * Leaves out the records that are dated before their address's erasure, and holds those that may
-   * be. For a transaction.
-   */
-  public LogBatch applyTo(LogBatch batch) {
-    return erasures.isEmpty() ? batch : batch.lessErased(row -> reach(row, true), this::reach);
+  /** Whether a row is dated before the erasure of one of its addresses. */
+  public boolean include(Row row) {
+    return reach(row, true);
   }
 
-  public boolean reach(Row row) {
+  /** The same, by a clock that may have been set back since. */
+  public boolean mayInclude(Row row) {
     return reach(row, false);
   }
 
   private boolean reach(Row row, boolean surely) {
-    return switch (row) {
-      case Flow flow -> reach(flow.timeMillis(), surely, flow.source(), flow.destination());
-      case FirewallEvent event ->
-          reach(event.timeMillis(), surely, event.source(), event.destination());
-      case BlockedNetwork _ -> false;
-    };
+    return !erasures.isEmpty()
+        && row instanceof LogRow log
+        && reach(log.timeMillis(), surely, log.source(), log.destination());
   }
 
   private boolean reach(long millis, boolean surely, IpAddress... ends) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type.Kind;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
@@ -72,11 +73,10 @@ final class RowWriter {
             .map(column -> column.getType().getKind())
             .toList();
     firstAdded = StoredTables.columnsBeforeBatch(held.table());
-    timeColumn = table.storedTime().orElse(-1);
-    sourceColumn = table.endpoints().map(ends -> table.position(ends.source()) - 1).orElse(-1);
-    destinationColumn =
-        table.endpoints().map(ends -> table.position(ends.destination()) - 1).orElse(-1);
-    directionColumn = table.position("direction") - 1;
+    timeColumn = table.placeInARow(Role.TIME);
+    sourceColumn = table.placeInARow(Role.SOURCE);
+    destinationColumn = table.placeInARow(Role.DESTINATION);
+    directionColumn = table.placeInARow(Role.DIRECTION);
   }
 
   void write(Row row) throws SQLException {

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
 
@@ -38,11 +39,14 @@ record Segments(Connection connection) {
 
   private static String withOutsideAddress(Table table) {
     TableDefinition.Endpoints ends = StoredTables.endpoints(table);
+    // Without a direction, the source is taken for a client at the site.
+    String isOutbound =
+        Schema.definition(table).has(Role.DIRECTION) ? "direction = 'outbound'" : "true";
     return Stream.of("family", "high", "low")
         .map(
             part ->
-                "if(direction = 'outbound', %2$s_%1$s, %3$s_%1$s) AS outside_%1$s"
-                    .formatted(part, ends.destination(), ends.source()))
+                "if(%4$s, %2$s_%1$s, %3$s_%1$s) AS outside_%1$s"
+                    .formatted(part, ends.destination(), ends.source(), isOutbound))
         .collect(joining(", ", "SELECT *, ", " FROM "));
   }
 
@@ -163,7 +167,7 @@ record Segments(Connection connection) {
     String key = newKey();
     for (Summary summary : Summary.values()) {
       execute(
-          "INSERT INTO %s %s ORDER BY %s, ts, first_page"
+          "INSERT INTO %s %s ORDER BY %s, first_page"
               .formatted(
                   summary.tableName(table),
                   summary.query(table, number, Segment.name(table, number)),

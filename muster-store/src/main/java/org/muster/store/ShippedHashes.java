@@ -117,7 +117,7 @@ public final class ShippedHashes {
           AND batch IN (SELECT batch FROM shipped_hashes WHERE batch <= %<d AND sender = %d)
           AND epoch_ms(ts) IN %s"""
             .formatted(
-                ErasedRows.COLUMNS,
+                ErasedRows.columns(table),
                 TableReader.ofWriter(connection, transaction.before())
                     .rows(table, new Restriction(period, null)),
                 upgrade.orElseThrow().lastSequence(),

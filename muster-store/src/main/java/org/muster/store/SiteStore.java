@@ -393,7 +393,7 @@ public final class SiteStore implements Closeable {
   public void acceptLoss() throws StoreException {
     if (hasLostLogs()) {
       // What is left is not what the present snapshot ID names, so an empty batch gives a new one.
-      append(LogBatch.of(Table.FLOWS, List.of()));
+      append(LogBatch.withoutRows());
       storage.acceptLoss();
     }
   }

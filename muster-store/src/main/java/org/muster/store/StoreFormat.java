@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +15,9 @@ final class StoreFormat {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFormat.class);
 
   static final int CURRENT = 5;
+
+  /** Every format has these, so a store that lacks one is damaged, and must not get it anew. */
+  private static final Set<Table> FIRST_LOGS = Set.of(Table.FLOWS, Table.FIREWALL);
 
   private StoreFormat() {}
 
@@ -39,7 +44,12 @@ final class StoreFormat {
             .filter(log -> tables.contains(Summary.BY_SOURCE.tableName(log)))
             .filter(log -> !tables.contains(AddressDirectory.tableName(log)))
             .toList();
+    List<Table> newTables =
+        StoredTables.LOGS.stream()
+            .filter(log -> !FIRST_LOGS.contains(log) && !tables.contains(Schema.name(log)))
+            .toList();
     if (format == CURRENT
+        && newTables.isEmpty()
         && withoutDirectory.isEmpty()
         && Database.number(
                 database.writer(),
@@ -57,6 +67,9 @@ final class StoreFormat {
           database.execute(statement);
         }
       }
+    }
+    for (Table table : newTables) {
+      database.execute(StoredTables.definition(table));
     }
     if (format < 3) {
       database.execute(Segments.DEFINITION);

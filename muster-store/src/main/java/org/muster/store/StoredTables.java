@@ -3,7 +3,7 @@ package org.muster.store;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -30,16 +30,24 @@ final class StoredTables {
   static final ImmutableList<Table> LOGS = Schema.tablesThat(TableDefinition::isLog);
   static final ImmutableList<Table> STORED = Schema.tablesThat(TableDefinition::isStored);
 
-  private static final ImmutableSet<String> ADDED_IN_FORMAT_2 =
-      ImmutableSet.of("direction", "reply", "sampling");
+  private static final ImmutableSetMultimap<Table, String> ADDED_IN_FORMAT_2 =
+      ImmutableSetMultimap.of(
+          Table.FLOWS,
+          "direction",
+          Table.FLOWS,
+          "reply",
+          Table.FLOWS,
+          "sampling",
+          Table.FIREWALL,
+          "direction");
 
   private record StoredField(String name, String type) {
     String definition() {
       return name + " " + type;
     }
 
-    boolean isAddedInFormat2() {
-      return ADDED_IN_FORMAT_2.contains(name);
+    boolean isAddedInFormat2(Table table) {
+      return ADDED_IN_FORMAT_2.containsEntry(table, name);
     }
   }
 
@@ -47,7 +55,7 @@ final class StoredTables {
 
   static String definition(Table table) {
     return fields(table).stream()
-        .sorted(Comparator.comparing(StoredField::isAddedInFormat2))
+        .sorted(Comparator.comparing(field -> field.isAddedInFormat2(table)))
         .map(StoredField::definition)
         .collect(joining(", ", "CREATE TABLE " + Schema.name(table) + " (", ")"));
   }
@@ -55,7 +63,7 @@ final class StoredTables {
   /** The statements that bring a table from format 1 to format 2. Its rows get NULLs. */
   static List<String> upgradeToFormat2(Table table) {
     return fields(table).stream()
-        .filter(StoredField::isAddedInFormat2)
+        .filter(field -> field.isAddedInFormat2(table))
         .map(field -> "ALTER TABLE " + Schema.name(table) + " ADD COLUMN " + field.definition())
         .toList();
   }
@@ -69,7 +77,7 @@ final class StoredTables {
   static int columnsBeforeBatch(Table table) {
     return (int)
         Schema.ingestedColumns(table).stream()
-            .filter(column -> !ADDED_IN_FORMAT_2.contains(column.getName()))
+            .filter(column -> !ADDED_IN_FORMAT_2.containsEntry(table, column.getName()))
             .count();
   }
 

@@ -21,8 +21,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.schema.Flow;
+import org.muster.core.schema.LogRow;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.core.schema.Schema;
 import org.muster.store.HeldArea.Filter;
 import org.muster.store.WithdrawalMessages.Bar;
 import org.muster.store.WithdrawalMessages.ReadingEnd;
@@ -163,7 +166,7 @@ final class StretchRows {
   }
 
   private static long secondsOf(Row row) {
-    Integer duration = row instanceof Flow flow ? flow.durationMillis() : null;
+    Integer duration = row instanceof LogRow log ? log.durationMillis() : null;
     return Math.floorDiv(eventOf(row).millis() + (duration == null ? 0 : duration), 1_000);
   }
 
@@ -171,8 +174,9 @@ final class StretchRows {
     StringBuilder text = new StringBuilder();
     for (Row row : line) {
       List<String> values = new ArrayList<>(RowText.format(row));
-      if (!statesDirection) {
-        values.set(RowText.header(row.table()).indexOf("direction"), "");
+      int direction = Schema.definition(row.table()).placeInARow(Role.DIRECTION);
+      if (!statesDirection && direction >= 0) {
+        values.set(direction, "");
       }
       text.append(values);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
 
@@ -28,7 +29,7 @@ public enum Summary {
   public static final Set<String> SUMMED = Set.of("packets", "bytes");
 
   /** Keys of every summary. They have few values, and many questions filter by them. */
-  private static final Set<String> COMMON_KEYS = Set.of("direction", "reply", "action");
+  private static final Set<Role> COMMON_KEYS = Set.of(Role.DIRECTION, Role.REPLY, Role.CHOICE);
 
   /**
    * An address that occurs in few stripes of a segment gets a row for each, so that the pages
@@ -43,7 +44,11 @@ public enum Summary {
 
   /** Whether this column of the table is among the keys. */
   public boolean hasKey(Table table, String column) {
-    return ownKeys(table).contains(column) || COMMON_KEYS.contains(column);
+    return ownKeys(table).contains(column) || isCommonKey(column);
+  }
+
+  private static boolean isCommonKey(String column) {
+    return Schema.findColumn(column).filter(its -> COMMON_KEYS.contains(its.role())).isPresent();
   }
 
   private Set<String> ownKeys(Table table) {
@@ -67,8 +72,10 @@ public enum Summary {
   /** The query that gives the summary's rows, for a relation with a segment's columns. */
   String query(Table table, int segment, String relation) {
     String keys =
-        String.join(", ", StoredTables.fieldNames(table, column -> hasKey(table, column)))
-            + ", to_self";
+        Stream.concat(
+                StoredTables.fieldNames(table, column -> hasKey(table, column)).stream(),
+                Stream.of("to_self"))
+            .collect(joining(", "));
     List<String> summed = StoredTables.fieldNames(table, SUMMED::contains);
     String sums = summed.stream().map(", sum(%1$s)::BIGINT AS %1$s"::formatted).collect(joining());
     String largest = summed.stream().map(name -> ", " + name).collect(joining());
@@ -91,8 +98,10 @@ public enum Summary {
   /** The sort keys of the summary's rows, which say nothing about the order of addresses. */
   String order(Table table, String secret) {
     String own = String.join(", ", StoredTables.fieldNames(table, ownKeys(table)::contains));
-    String common = String.join(", ", StoredTables.fieldNames(table, COMMON_KEYS::contains));
-    return (this == BY_PORT ? own : Segments.keyedHash(secret, own)) + ", " + common;
+    String common = String.join(", ", StoredTables.fieldNames(table, Summary::isCommonKey));
+    return Stream.of(this == BY_PORT ? own : Segments.keyedHash(secret, own), common, "ts")
+        .filter(keys -> !keys.isEmpty())
+        .collect(joining(", "));
   }
 
   /**

@@ -134,7 +134,8 @@ public final class TableReader {
     if (left.isEmpty()) {
       return Overlap.NONE;
     }
-    String test = sources.hasDirection() + " AND " + addresses.destinationTest();
+    String test =
+        sources.hasDirection(left.getFirst().table()) + " AND " + addresses.destinationTest();
     Overlap both = found(Summary.BY_DESTINATION, left, test);
     return new Overlap(
         Sets.intersection(sources.segments(), both.segments()), both.directions(), false);
@@ -145,7 +146,9 @@ public final class TableReader {
         Sql.list(
             connection,
             "SELECT DISTINCT segment, %s %s"
-                .formatted(Overlap.DIRECTION, lookUp(index, candidates, test)),
+                .formatted(
+                    Overlap.direction(candidates.getFirst().table()),
+                    lookUp(index, candidates, test)),
             row -> Map.entry(row.getInt(1), row.getString(2)));
     return new Overlap(
         hits.stream().map(Map.Entry::getKey).collect(toSet()),
@@ -181,7 +184,7 @@ public final class TableReader {
       String inHours = isAmong(summarised) + " AND " + hours.condition();
       List<Segment> doubtful = overlap.among(summarised);
       if (side != null && !doubtful.isEmpty()) {
-        String direction = overlap.hasDirection();
+        String direction = overlap.hasDirection(table);
         Side narrower = new Side(side.index(), direction + " AND " + side.test(), side.unless());
         parts.addAll(scans(doubtful, hours, narrower, columns, direction));
         inHours += " AND NOT (%s AND %s)".formatted(isAmong(doubtful), direction);

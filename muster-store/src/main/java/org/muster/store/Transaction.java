@@ -77,8 +77,7 @@ public final class Transaction {
         if (withdrawn.include(batch.rows())) {
           Bookmark keptOut =
               new Bookmark(version.source(), version.position() + WithdrawnLines.KEPT_OUT);
-          return append(
-              LogBatch.of(Table.FLOWS, List.of()).withBookmark(keptOut).from(batch.origin()));
+          return append(LogBatch.withoutRows().withBookmark(keptOut).from(batch.origin()));
         }
         journal(withdrawn.lifting());
       }
@@ -221,7 +220,7 @@ public final class Transaction {
 
   public void appendGaps(List<Gap> gaps, Origin origin) throws SQLException, StoreException {
     if (!gaps.isEmpty()) {
-      append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(origin));
+      append(LogBatch.withoutRows().withRemarks(gaps).from(origin));
     }
   }
 
@@ -263,7 +262,7 @@ public final class Transaction {
     int moved = FormerListDoubts.holdEqualCounts(connection());
     if (moved > 0) {
       countHeld(moved);
-      append(LogBatch.of(Table.FLOWS, List.of()).from(origin));
+      append(LogBatch.withoutRows().from(origin));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
@@ -152,7 +153,7 @@ final class Withdrawing {
         """
         SELECT sequence FROM ledger
         WHERE sequence >= %d AND coalesce(import_id, source) IS NOT NULL AND sequence IN (%s)"""
-            .formatted(firstLater, select("batch", naming(address), rowsOf(address)));
+            .formatted(firstLater, select(_ -> "batch", naming(address), rowsOf(address)));
     String remainders = "SELECT sequence FROM ledger WHERE source = ?";
     return "(batch < %d OR batch%s OR (batch%s AND ts <= %s))"
         .formatted(
@@ -341,7 +342,7 @@ final class Withdrawing {
             ErasedRows.barsOf(
                 connection,
                 address,
-                "FROM (" + select(ErasedRows.COLUMNS, naming(address), rowsOf(address)) + ")",
+                "FROM (" + select(ErasedRows::columns, naming(address), rowsOf(address)) + ")",
                 new HeldArea(connection).newestRows(Filter.naming(address), ErasedRows.MOST_ROWS),
                 now));
     // Of the rows that were dropped by size or age, nothing is left to hash.
@@ -393,11 +394,18 @@ final class Withdrawing {
     return Kind.SIZE_LIMIT;
   }
 
-  private String select(String columns, String condition, Restriction within) throws SQLException {
+  private String select(Function<Table, String> columns, String condition, Restriction within)
+      throws SQLException {
     TableReader reader = TableReader.ofWriter(connection, before);
     List<String> logs = new ArrayList<>();
     for (Table table : StoredTables.LOGS) {
-      logs.add("SELECT " + columns + " FROM " + reader.rows(table, within) + " WHERE " + condition);
+      logs.add(
+          "SELECT "
+              + columns.apply(table)
+              + " FROM "
+              + reader.rows(table, within)
+              + " WHERE "
+              + condition);
     }
     return TableReader.balancedUnion(logs);
   }
@@ -408,7 +416,7 @@ final class Withdrawing {
    * @param within holds all the rows that meet the condition, and spares reading others
    */
   private void hide(String condition, Restriction within, boolean overwrites) throws SQLException {
-    String found = select("batch, ts", condition, within);
+    String found = select(_ -> "batch, ts", condition, within);
     record Extent(long rows, Period period) {}
     Extent extent =
         Sql.list(

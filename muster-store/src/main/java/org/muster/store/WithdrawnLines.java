@@ -139,7 +139,10 @@ public final class WithdrawnLines {
       String twins =
           "SELECT %s FROM %s WHERE epoch_ms(ts) IN %s AND batch NOT IN %s"
               .formatted(
-                  ErasedRows.COLUMNS, reader.rows(table), Sql.numbers(times), Sql.numbers(batches));
+                  ErasedRows.columns(table),
+                  reader.rows(table),
+                  Sql.numbers(times),
+                  Sql.numbers(batches));
       staying.addAll(Sql.list(reader.connection(), twins, Event::read));
     }
     List<Long> hashes = new ArrayList<>();

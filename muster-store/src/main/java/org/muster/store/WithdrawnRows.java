@@ -14,8 +14,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.core.schema.Schema;
 import org.muster.store.RecordHash.Fate;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
@@ -149,7 +151,10 @@ final class WithdrawnRows {
   /** It is stored, so it must never change. The direction depends on the site's settings. */
   static long digest(Row row) {
     List<String> values = new ArrayList<>(RowText.format(row));
-    values.remove(RowText.header(row.table()).indexOf("direction"));
+    int direction = Schema.definition(row.table()).placeInARow(Role.DIRECTION);
+    if (direction >= 0) {
+      values.remove(direction);
+    }
     return Hashing.farmHashFingerprint64().hashString(values.toString(), UTF_8).asLong();
   }
 }

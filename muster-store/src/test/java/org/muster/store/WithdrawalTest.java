@@ -6,6 +6,7 @@ import static org.muster.store.SampleRows.blocklist;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.ByteSource;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -13,10 +14,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Row;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
@@ -350,7 +354,7 @@ class WithdrawalTest {
 
     try (SiteStore empty = SiteStore.open(outside.resolve("new"), "site")) {
       empty.withdrawals().open(journal);
-      empty.transact(null, again -> again.append(ErasedRows.leftOutOf(rows, again)));
+      empty.transact(null, again -> again.append(lessErased(rows, again)));
       assertThat(count(empty, Table.FLOWS)).isZero();
       assertThat(empty.withdrawals().digest()).isEqualTo(store.withdrawals().digest());
     }
@@ -399,8 +403,7 @@ class WithdrawalTest {
     store.withdraw(Withdrawal.ofAddress(busy));
 
     LogBatch again = LogBatch.of(Table.FLOWS, rows);
-    store.transact(
-        null, transaction -> transaction.append(ErasedRows.leftOutOf(again, transaction)));
+    store.transact(null, transaction -> transaction.append(lessErased(again, transaction)));
     assertThat(count(store, Table.FLOWS)).isEqualTo(2);
     assertThat(store.head().doubts().heldRecords())
         .as("its first and last, an hour on")
@@ -430,7 +433,7 @@ class WithdrawalTest {
     try (SiteStore restored = SiteStore.open(outside.resolve("copy"), "site")) {
       for (SiteStore each : List.of(store, restored)) {
         each.withdrawals().open(journal);
-        each.transact(null, reading -> reading.append(ErasedRows.leftOutOf(again, reading)));
+        each.transact(null, reading -> reading.append(lessErased(again, reading)));
         assertThat(count(each, Table.FLOWS)).isOne();
       }
     }
@@ -564,7 +567,7 @@ class WithdrawalTest {
     LogBatch again =
         LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, erased, other, 2, 1, 6, 1, 1, null)));
 
-    store.transact(null, reading -> reading.append(ErasedRows.leftOutOf(again, reading)));
+    store.transact(null, reading -> reading.append(lessErased(again, reading)));
 
     assertThat(count(store, Table.FLOWS)).isZero();
     assertThat(store.head().heldRecords()).isOne();
@@ -582,7 +585,7 @@ class WithdrawalTest {
     store.append(batch);
     store.withdraw(Withdrawal.ofAddress(erased));
 
-    store.transact(null, reading -> reading.append(ErasedRows.leftOutOf(batch, reading)));
+    store.transact(null, reading -> reading.append(lessErased(batch, reading)));
     assertThat(count(store, Table.FLOWS)).isZero();
     assertThat(store.head().heldRecords()).isOne();
   }
@@ -602,8 +605,7 @@ class WithdrawalTest {
     store.withdrawals().open(journal);
     Flow later =
         new Flow(System.currentTimeMillis() + 1_000, 5, erased, erased, null, null, 1, 1, 1, null);
-    assertThat(store.recentErasures().applyTo(LogBatch.of(Table.FLOWS, List.of(later))).rows())
-        .hasSize(1);
+    assertThat(store.recentErasures().mayInclude(later)).isFalse();
   }
 
   @Test
@@ -623,7 +625,11 @@ class WithdrawalTest {
             .mapToObj(time -> new Flow(time, 5, erased, erased, null, null, 1, 1, 1, null))
             .toList();
 
-    store.append(store.recentErasures().applyTo(LogBatch.of(Table.FLOWS, rows)));
+    store.append(
+        less(
+            LogBatch.of(Table.FLOWS, rows),
+            store.recentErasures()::include,
+            store.recentErasures()::mayInclude));
 
     assertThat(count(store, Table.FLOWS)).isOne();
     assertThat(store.head().heldRecords()).isOne();
@@ -636,5 +642,22 @@ class WithdrawalTest {
 
   private long withdraw(long batch) throws StoreException {
     return store.withdraw(Withdrawal.ofBatches(List.of(batch))).withdrawnRows();
+  }
+
+  private static LogBatch lessErased(LogBatch batch, Transaction transaction) throws SQLException {
+    ErasedRows erased = ErasedRows.among(transaction, Streams.stream(batch.rows()));
+    return less(batch, erased::includes, erased::mayInclude);
+  }
+
+  /** Does with the store's verdicts what ingest does: it skips the sure, and holds the doubtful. */
+  private static LogBatch less(LogBatch batch, Predicate<Row> surely, Predicate<Row> possibly) {
+    List<? extends Row> rest = Streams.stream(batch.rows()).filter(surely.negate()).toList();
+    return LogBatch.of(batch.table(), rest.stream().filter(possibly.negate()).toList())
+        .withRemarks(
+            rest.stream()
+                .filter(possibly)
+                .map(row -> new HeldRecord(HoldCause.POSSIBLY_ERASED, "", "", List.of(row)))
+                .toList())
+        .from(batch.origin());
   }
 }

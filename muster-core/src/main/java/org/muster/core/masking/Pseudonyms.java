@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
 
 /**
@@ -43,10 +43,6 @@ public final class Pseudonyms {
 
   private static final int MOST_PLACEMENT_ATTEMPTS = 1_000;
   private static final int CACHE_SIZE = 1 << 16;
-
-  /** Columns of text whose values come from a fixed list, or from the site's identity. */
-  private static final Set<String> NEVER_FREE_TEXT =
-      Set.of("site", "kind", "region", "action", "direction");
 
   private record Cached(int family, long high, long low, IpAddress pseudonym) {}
 
@@ -81,11 +77,7 @@ public final class Pseudonyms {
 
   /** Whether a column of the common schema can hold an address, and so is shown masked. */
   public static boolean appliesTo(Column column) {
-    return switch (column.getType().getKind()) {
-      case INET, CIDR -> true;
-      case TEXT -> !NEVER_FREE_TEXT.contains(column.getName());
-      default -> false;
-    };
+    return Schema.role(column.getName()).mayNameAHost();
   }
 
   /** Whether a value is a pseudonym, a network of them, or a text that names one. */

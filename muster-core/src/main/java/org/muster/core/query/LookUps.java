@@ -96,7 +96,7 @@ public final class LookUps {
   }
 
   private static Rows rowsOf(Table table) {
-    if (table == Table.UNRECOGNIZED) {
+    if (!Schema.has(table)) {
       return Rows.LOGS;
     }
     return switch (Schema.definition(table).kind()) {

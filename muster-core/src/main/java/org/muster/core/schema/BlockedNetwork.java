@@ -1,5 +1,7 @@
 package org.muster.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,11 @@ public record BlockedNetwork(
     if (addedAtMillis != null) {
       ValueChecks.checkTime("added_at", addedAtMillis);
     }
+  }
+
+  static BlockedNetwork of(@Nullable Object[] values) {
+    return new BlockedNetwork(
+        (IpNetwork) requireNonNull(values[0]), (String) values[1], (Long) values[2]);
   }
 
   @Override

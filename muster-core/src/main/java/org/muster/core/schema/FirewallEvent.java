@@ -1,5 +1,7 @@
 package org.muster.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import java.util.Arrays;
 import java.util.List;
@@ -21,21 +23,31 @@ public record FirewallEvent(
     String action,
     @Nullable String rule,
     @Nullable Direction direction)
-    implements Row {
+    implements LogRow {
 
   public static final ImmutableSet<String> ACTIONS =
       ImmutableSet.of("allow", "deny", "drop", "reject");
 
   public FirewallEvent {
     ValueChecks.checkTime("ts", timeMillis);
-    ValueChecks.checkRange("src_port", sourcePort, 65_535);
-    ValueChecks.checkRange("dst_port", destinationPort, 65_535);
-    ValueChecks.checkRange("proto", protocol, 255);
-    if (!ACTIONS.contains(action)) {
-      throw new IllegalArgumentException(
-          "action: " + ValueChecks.quote(action) + " is not in " + ACTIONS);
-    }
+    Role.SOURCE_PORT.checkUnlessNull(sourcePort);
+    Role.DESTINATION_PORT.checkUnlessNull(destinationPort);
+    Role.PROTOCOL.check(protocol);
+    ValueChecks.checkChoice("action", action, ACTIONS);
     ValueChecks.checkText("rule", rule);
+  }
+
+  static FirewallEvent of(@Nullable Object[] values) {
+    return new FirewallEvent(
+        (Long) requireNonNull(values[0]),
+        (IpAddress) requireNonNull(values[1]),
+        (IpAddress) requireNonNull(values[2]),
+        (Integer) values[3],
+        (Integer) values[4],
+        (Integer) requireNonNull(values[5]),
+        (String) requireNonNull(values[6]),
+        (String) values[7],
+        (Direction) values[8]);
   }
 
   /** An event whose log does not give the direction. */
@@ -50,6 +62,11 @@ public record FirewallEvent(
       @Nullable String rule) {
     this(
         timeMillis, source, destination, sourcePort, destinationPort, protocol, action, rule, null);
+  }
+
+  @Override
+  public @Nullable Integer durationMillis() {
+    return null;
   }
 
   @Override

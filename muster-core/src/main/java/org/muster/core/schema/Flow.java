@@ -1,5 +1,7 @@
 package org.muster.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +28,35 @@ public record Flow(
     @Nullable Direction direction,
     @Nullable Boolean reply,
     @Nullable Integer sampling)
-    implements Row {
+    implements LogRow {
 
   public Flow {
     ValueChecks.checkTime("ts", timeMillis);
-    ValueChecks.checkRange("duration_ms", durationMillis, Integer.MAX_VALUE);
-    ValueChecks.checkRange("src_port", sourcePort, 65_535);
-    ValueChecks.checkRange("dst_port", destinationPort, 65_535);
-    ValueChecks.checkRange("proto", protocol, 255);
-    ValueChecks.checkCount("packets", packets);
-    ValueChecks.checkCount("bytes", bytes);
-    ValueChecks.checkRange("tcp_flags", tcpFlags, 65_535);
-    if (sampling != null && sampling < 1) {
-      throw new IllegalArgumentException("sampling: " + sampling + " is less than 1");
-    }
+    Role.DURATION.checkUnlessNull(durationMillis);
+    Role.SOURCE_PORT.checkUnlessNull(sourcePort);
+    Role.DESTINATION_PORT.checkUnlessNull(destinationPort);
+    Role.PROTOCOL.check(protocol);
+    Role.PACKETS.check(packets);
+    Role.BYTES.check(bytes);
+    Role.TCP_FLAGS.checkUnlessNull(tcpFlags);
+    Role.SAMPLING.checkUnlessNull(sampling);
+  }
+
+  static Flow of(@Nullable Object[] values) {
+    return new Flow(
+        (Long) requireNonNull(values[0]),
+        (Integer) values[1],
+        (IpAddress) requireNonNull(values[2]),
+        (IpAddress) requireNonNull(values[3]),
+        (Integer) values[4],
+        (Integer) values[5],
+        (Integer) requireNonNull(values[6]),
+        (Long) requireNonNull(values[7]),
+        (Long) requireNonNull(values[8]),
+        (Integer) values[9],
+        (Direction) values[10],
+        (Boolean) values[11],
+        (Integer) values[12]);
   }
 
   /** A flow of which the direction, the side that began, and the sampling are unknown. */

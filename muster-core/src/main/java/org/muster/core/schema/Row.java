@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
 /** One row that a site can ingest. */
-public sealed interface Row permits Flow, FirewallEvent, BlockedNetwork {
+public sealed interface Row permits LogRow, BlockedNetwork {
   Table table();
 
-  /** One for each of the table's ingested columns. A time is in milliseconds. */
+  /** A new list, with a value for each of the table's ingested columns. Times are milliseconds. */
   List<@Nullable Object> values();
 }

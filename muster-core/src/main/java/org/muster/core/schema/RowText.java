@@ -6,13 +6,13 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
+import org.muster.core.plan.Type.Kind;
 
 /**
  * Rows as lists of text fields under a header, as in CSV. An empty field is NULL. The header may
@@ -22,16 +22,16 @@ import org.muster.core.plan.Table;
  * <p>Whatever does not fit is an {@link IllegalArgumentException} that names the column.
  */
 public final class RowText {
-  private final Table table;
-  private final ImmutableList<Column> columns;
+  private final TableDefinition table;
+  private final ImmutableList<ColumnDefinition> columns;
   private final int[] fieldOfColumn;
   private final int width;
 
   public RowText(Table table, List<String> writtenHeader) {
     List<String> header = writtenHeader.stream().map(Cells::columnName).toList();
-    checkArgument(table != Table.SITES, "the table sites cannot be ingested");
-    this.table = table;
-    columns = Schema.ingestedColumns(table);
+    this.table = Schema.definition(table);
+    checkArgument(this.table.isStored(), "the table %s cannot be ingested", Schema.name(table));
+    columns = this.table.ingested();
     width = header.size();
     List<String> known = header(table);
     for (String name : Iterables.filter(header, name -> !name.isEmpty())) {
@@ -41,11 +41,11 @@ public final class RowText {
           header.indexOf(name) == header.lastIndexOf(name), "the header repeats %s", name);
     }
     fieldOfColumn = known.stream().mapToInt(header::indexOf).toArray();
-    for (Column column : columns) {
+    for (ColumnDefinition column : columns) {
       checkArgument(
-          column.getType().getNullable() || header.contains(column.getName()),
+          column.isNullable() || header.contains(column.name()),
           "the header lacks %s",
-          column.getName());
+          column.name());
     }
   }
 
@@ -55,39 +55,17 @@ public final class RowText {
   }
 
   public static List<String> format(Row row) {
-    return switch (row) {
-      case Flow flow ->
-          texts(
-              Timestamps.format(flow.timeMillis()),
-              flow.durationMillis(),
-              flow.source(),
-              flow.destination(),
-              flow.sourcePort(),
-              flow.destinationPort(),
-              flow.protocol(),
-              flow.packets(),
-              flow.bytes(),
-              flow.tcpFlags(),
-              flow.direction(),
-              flow.reply(),
-              flow.sampling());
-      case FirewallEvent event ->
-          texts(
-              Timestamps.format(event.timeMillis()),
-              event.source(),
-              event.destination(),
-              event.sourcePort(),
-              event.destinationPort(),
-              event.protocol(),
-              event.action(),
-              event.rule(),
-              event.direction());
-      case BlockedNetwork blocked ->
-          texts(
-              blocked.network(),
-              blocked.reason(),
-              blocked.addedAtMillis() == null ? null : Timestamps.format(blocked.addedAtMillis()));
-    };
+    List<ColumnDefinition> columns = Schema.definition(row.table()).ingested();
+    List<@Nullable Object> values = row.values();
+    List<String> texts = new ArrayList<>(values.size());
+    for (int place = 0; place < values.size(); place++) {
+      Object value = values.get(place);
+      texts.add(
+          value instanceof Long millis && columns.get(place).role().kind() == Kind.TIMESTAMP
+              ? Timestamps.format(millis)
+              : Objects.toString(value, ""));
+    }
+    return texts;
   }
 
   /**
@@ -97,45 +75,33 @@ public final class RowText {
    */
   public Row parse(List<String> fields, Function<String, Long> times) {
     checkArgument(fields.size() == width, "%s fields, but the header has %s", fields.size(), width);
-    Cursor next = new Cursor(fields);
-    return switch (table) {
-      case FLOWS ->
-          new Flow(
-              next.required(times),
-              next.nullable(RowText::integer),
-              next.required(IpAddress::parse),
-              next.required(IpAddress::parse),
-              next.nullable(RowText::integer),
-              next.nullable(RowText::integer),
-              next.required(RowText::integer),
-              next.required(Cells::wholeNumber),
-              next.required(Cells::wholeNumber),
-              next.nullable(RowText::integer),
-              next.nullable(Direction::parse),
-              next.nullable(Cells::bool),
-              next.nullable(RowText::integer));
-      case FIREWALL ->
-          new FirewallEvent(
-              next.required(times),
-              next.required(IpAddress::parse),
-              next.required(IpAddress::parse),
-              next.nullable(RowText::integer),
-              next.nullable(RowText::integer),
-              next.required(RowText::integer),
-              next.required(Ascii::toLowerCase),
-              next.freeText(),
-              next.nullable(Direction::parse));
-      case BLOCKLIST ->
-          new BlockedNetwork(
-              next.required(IpNetwork::parse), next.freeText(), next.nullable(times));
-      case SITES, UNRECOGNIZED -> throw new AssertionError(table);
-    };
+    @Nullable Object[] values = new Object[fieldOfColumn.length];
+    for (int place = 0; place < values.length; place++) {
+      ColumnDefinition column = columns.get(place);
+      String field = fieldOfColumn[place] < 0 ? "" : fields.get(fieldOfColumn[place]);
+      String text = column.role().isFreeText() ? field : Cells.trim(field);
+      try {
+        checkArgument(column.isNullable() || !text.isEmpty(), "must not be empty");
+        values[place] = text.isEmpty() ? null : value(column.role(), text, times);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(column.name() + ": " + e.getMessage(), e);
+      }
+    }
+    return table.row(values);
   }
 
-  private static List<String> texts(@Nullable Object... values) {
-    List<String> texts = new ArrayList<>(values.length);
-    Arrays.stream(values).forEach(value -> texts.add(Objects.toString(value, "")));
-    return texts;
+  private static Object value(Role role, String text, Function<String, Long> times) {
+    return switch (role) {
+      case TIME, ENTRY_TIME -> times.apply(text);
+      case SOURCE, DESTINATION -> IpAddress.parse(text);
+      case NETWORK -> IpNetwork.parse(text);
+      case DURATION, SOURCE_PORT, DESTINATION_PORT, PROTOCOL, TCP_FLAGS, SAMPLING -> integer(text);
+      case PACKETS, BYTES -> Cells.wholeNumber(text);
+      case REPLY -> Cells.bool(text);
+      case DIRECTION -> Direction.parse(text);
+      case CHOICE -> Ascii.toLowerCase(text);
+      case FREE_TEXT, COMMENT, SITE, SITE_KIND, SITE_REGION -> text;
+    };
   }
 
   private static Integer integer(String text) {
@@ -144,38 +110,5 @@ public final class RowText {
       throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an integer of 32 bits");
     }
     return (int) value;
-  }
-
-  /** Walks one row's fields in the order of the schema. */
-  private final class Cursor {
-    private final List<String> fields;
-    private int column = -1;
-
-    Cursor(List<String> fields) {
-      this.fields = fields;
-    }
-
-    @Nullable String freeText() {
-      int field = fieldOfColumn[++column];
-      return field < 0 || fields.get(field).isEmpty() ? null : fields.get(field);
-    }
-
-    <T> @Nullable T nullable(Function<String, T> parser) {
-      String text = Cells.trim(Objects.requireNonNullElse(freeText(), ""));
-      try {
-        return text.isEmpty() ? null : parser.apply(text);
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            columns.get(column).getName() + ": " + e.getMessage(), e);
-      }
-    }
-
-    <T> T required(Function<String, T> parser) {
-      T value = nullable(parser);
-      if (value == null) {
-        throw new IllegalArgumentException(columns.get(column).getName() + ": must not be empty");
-      }
-      return value;
-    }
   }
 }

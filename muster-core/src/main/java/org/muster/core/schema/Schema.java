@@ -1,67 +1,97 @@
 package org.muster.core.schema;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.muster.core.schema.ColumnDefinition.choice;
+import static org.muster.core.schema.ColumnDefinition.nullable;
+import static org.muster.core.schema.ColumnDefinition.required;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
-import org.muster.core.plan.Type.Kind;
+import org.muster.core.schema.TableDefinition.Kind;
 
-/** The tables as a query sees them. Plans name a column by its position in these lists. */
+/**
+ * The catalogue: every table, with the role of each column. Plans name a column by its position
+ * here. A column's name has one meaning in all tables.
+ */
 public final class Schema {
-  public static final ImmutableList<Table> TABLES =
-      ImmutableList.of(Table.FLOWS, Table.FIREWALL, Table.BLOCKLIST, Table.SITES);
-
   private static final TableDefinition FLOWS =
-      trafficLog(
+      new TableDefinition(
           Table.FLOWS,
-          required("site", Kind.TEXT),
-          required("ts", Kind.TIMESTAMP),
-          nullable("duration_ms", Kind.INTEGER),
-          required("src_ip", Kind.INET),
-          required("dst_ip", Kind.INET),
-          nullable("src_port", Kind.INTEGER),
-          nullable("dst_port", Kind.INTEGER),
-          required("proto", Kind.INTEGER),
-          required("packets", Kind.BIGINT),
-          required("bytes", Kind.BIGINT),
-          nullable("tcp_flags", Kind.INTEGER),
-          nullable("direction", Kind.TEXT),
-          nullable("reply", Kind.BOOLEAN),
-          nullable("sampling", Kind.INTEGER));
+          Kind.LOG,
+          "One row for each flow that a site recorded",
+          List.of(
+              required(Role.TIME),
+              nullable(Role.DURATION),
+              required(Role.SOURCE),
+              required(Role.DESTINATION),
+              nullable(Role.SOURCE_PORT),
+              nullable(Role.DESTINATION_PORT),
+              required(Role.PROTOCOL),
+              required(Role.PACKETS),
+              required(Role.BYTES),
+              nullable(Role.TCP_FLAGS),
+              nullable(Role.DIRECTION),
+              nullable(Role.REPLY),
+              nullable(Role.SAMPLING)),
+          Flow::of);
 
   private static final TableDefinition FIREWALL =
-      trafficLog(
+      new TableDefinition(
           Table.FIREWALL,
-          required("site", Kind.TEXT),
-          required("ts", Kind.TIMESTAMP),
-          required("src_ip", Kind.INET),
-          required("dst_ip", Kind.INET),
-          nullable("src_port", Kind.INTEGER),
-          nullable("dst_port", Kind.INTEGER),
-          required("proto", Kind.INTEGER),
-          required("action", Kind.TEXT),
-          nullable("rule", Kind.TEXT),
-          nullable("direction", Kind.TEXT));
+          Kind.LOG,
+          "One row for each decision of a site's firewall",
+          List.of(
+              required(Role.TIME),
+              required(Role.SOURCE),
+              required(Role.DESTINATION),
+              nullable(Role.SOURCE_PORT),
+              nullable(Role.DESTINATION_PORT),
+              required(Role.PROTOCOL),
+              choice("action", FirewallEvent.ACTIONS),
+              nullable("rule", Role.FREE_TEXT),
+              nullable(Role.DIRECTION)),
+          FirewallEvent::of);
 
   private static final TableDefinition BLOCKLIST =
-      timeless(
+      new TableDefinition(
           Table.BLOCKLIST,
-          TableDefinition.Kind.LIST,
-          required("site", Kind.TEXT),
-          required("network", Kind.CIDR),
-          nullable("reason", Kind.TEXT),
-          nullable("added_at", Kind.TIMESTAMP));
+          Kind.LIST,
+          "The networks that each site blocks",
+          List.of(
+              required(Role.NETWORK),
+              nullable("reason", Role.COMMENT),
+              nullable("added_at", Role.ENTRY_TIME)),
+          BlockedNetwork::of);
 
   private static final TableDefinition SITES =
-      timeless(
+      new TableDefinition(
           Table.SITES,
-          TableDefinition.Kind.ROSTER,
-          required("site", Kind.TEXT),
-          required("kind", Kind.TEXT),
-          required("region", Kind.TEXT));
+          Kind.ROSTER,
+          "One row for each site that the answer covers",
+          List.of(required(Role.SITE_KIND), required(Role.SITE_REGION)),
+          _ -> {
+            throw new IllegalArgumentException("the table sites cannot be ingested");
+          });
+
+  private static final ImmutableMap<Table, TableDefinition> DEFINITIONS =
+      withTrial(FLOWS, FIREWALL, BLOCKLIST, SITES);
+
+  private static final ImmutableMap<String, ColumnDefinition> COLUMNS =
+      columnsByName(DEFINITIONS.values());
+
+  public static final ImmutableList<Table> TABLES = DEFINITIONS.keySet().asList();
 
   private Schema() {}
 
@@ -70,14 +100,25 @@ public final class Schema {
     return definition(table).columns();
   }
 
+  /** Returns whether this build defines a table that a plan names. */
+  public static boolean has(Table table) {
+    return DEFINITIONS.containsKey(table);
+  }
+
   public static TableDefinition definition(Table table) {
-    return switch (table) {
-      case FLOWS -> FLOWS;
-      case FIREWALL -> FIREWALL;
-      case BLOCKLIST -> BLOCKLIST;
-      case SITES -> SITES;
-      case UNRECOGNIZED -> throw new IllegalArgumentException("unknown table");
-    };
+    TableDefinition definition = DEFINITIONS.get(table);
+    checkArgument(definition != null, "unknown table");
+    return definition;
+  }
+
+  /** Returns the column of this name, which may be nullable in one table and not in another. */
+  public static Optional<ColumnDefinition> findColumn(String name) {
+    return Optional.ofNullable(COLUMNS.get(name));
+  }
+
+  /** Returns the role of a column of any table. */
+  public static Role role(String column) {
+    return findColumn(column).orElseThrow().role();
   }
 
   /**
@@ -103,34 +144,25 @@ public final class Schema {
     return TABLES.stream().filter(table -> name(table).equals(name)).findFirst();
   }
 
-  private static TableDefinition trafficLog(Table table, Column... columns) {
-    return new TableDefinition(
-        table,
-        TableDefinition.Kind.LOG,
-        ImmutableList.copyOf(columns),
-        Optional.of("ts"),
-        Optional.of(new TableDefinition.Endpoints("src_ip", "dst_ip")));
+  private static ImmutableMap<Table, TableDefinition> withTrial(TableDefinition... builtIn) {
+    Stream<TableDefinition> trial =
+        ServiceLoader.load(TrialTable.class).stream().map(found -> found.get().definition());
+    return Maps.immutableEnumMap(
+        Maps.uniqueIndex(
+            Stream.concat(Stream.of(builtIn), trial).toList(), TableDefinition::table));
   }
 
-  private static TableDefinition timeless(
-      Table table, TableDefinition.Kind kind, Column... columns) {
-    return new TableDefinition(
-        table, kind, ImmutableList.copyOf(columns), Optional.empty(), Optional.empty());
-  }
-
-  private static Column required(String name, Kind kind) {
-    return column(name, Type.newBuilder().setKind(kind));
-  }
-
-  private static Column nullable(String name, Kind kind) {
-    return column(name, Type.newBuilder().setKind(kind).setNullable(true));
-  }
-
-  private static Column column(String name, Type.Builder type) {
-    return Column.newBuilder()
-        .setName(name)
-        .setTypeName(Ascii.toLowerCase(type.getKind().name()))
-        .setType(type)
-        .build();
+  static ImmutableMap<String, ColumnDefinition> columnsByName(Collection<TableDefinition> tables) {
+    Map<String, ColumnDefinition> columns = new HashMap<>();
+    for (TableDefinition table : tables) {
+      for (ColumnDefinition column : table.columnDefinitions()) {
+        ColumnDefinition first = columns.computeIfAbsent(column.name(), _ -> column);
+        checkArgument(
+            first.role() == column.role() && first.choices().equals(column.choices()),
+            "%s means something else in another table",
+            column.name());
+      }
+    }
+    return ImmutableMap.copyOf(columns);
   }
 }

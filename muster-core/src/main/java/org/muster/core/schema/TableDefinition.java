@@ -1,28 +1,23 @@
 package org.muster.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
 
-/**
- * All that a scan needs to know of a table.
- *
- * @param columns as a query sees them. The first is always {@code site}
- * @param time the column by which a log is windowed and retained. Other tables have none
- * @param endpoints the addresses by which a log is indexed, if it has such
- */
-public record TableDefinition(
-    Table table,
-    Kind kind,
-    ImmutableList<Column> columns,
-    Optional<String> time,
-    Optional<Endpoints> endpoints) {
+/** All that Muster knows of a table. CONTRIBUTING.md says how to add one. */
+public final class TableDefinition {
   /** Where a table's rows come from. */
   public enum Kind {
     /** Each batch adds records, which expire. */
@@ -36,16 +31,110 @@ public record TableDefinition(
   /** The columns that say where traffic came from, and where it went. */
   public record Endpoints(String source, String destination) {}
 
-  public TableDefinition {
-    checkArgument(columns.getFirst().getName().equals("site"), "the first column must be site");
-    checkArgument(time.isPresent() == (kind == Kind.LOG), "a log, and no other table, has a time");
-    checkArgument(endpoints.isEmpty() || kind == Kind.LOG, "only a log has endpoints");
-    time.ifPresent(name -> requireColumn(columns, name, Type.Kind.TIMESTAMP));
-    endpoints.ifPresent(
-        both -> {
-          requireColumn(columns, both.source, Type.Kind.INET);
-          requireColumn(columns, both.destination, Type.Kind.INET);
-        });
+  private static final Set<Role> IN_EVERY_LOG =
+      EnumSet.of(Role.TIME, Role.SOURCE, Role.DESTINATION);
+
+  /** Erasure, for one, would not find a host in a log's column of networks. */
+  private static final Set<Role> IN_NO_LOG =
+      EnumSet.of(Role.NETWORK, Role.ENTRY_TIME, Role.SITE_KIND, Role.SITE_REGION);
+
+  private final Table table;
+  private final Kind kind;
+  private final String description;
+  private final ImmutableList<ColumnDefinition> definitions;
+  private final ImmutableList<Column> columns;
+  private final Function<@Nullable Object[], Row> rows;
+  private final Optional<String> time;
+  private final Optional<Endpoints> endpoints;
+
+  /** By the roles' ordinals. */
+  private final int[] placesInARow = new int[Role.values().length];
+
+  /**
+   * @param ingested the columns after {@code site}
+   * @param rows makes a row of their values, which it checks
+   */
+  TableDefinition(
+      Table table,
+      Kind kind,
+      String description,
+      List<ColumnDefinition> ingested,
+      Function<@Nullable Object[], Row> rows) {
+    this.table = table;
+    this.kind = kind;
+    this.description = description;
+    this.rows = rows;
+    definitions =
+        ImmutableList.copyOf(
+            Iterables.concat(List.of(ColumnDefinition.required(Role.SITE)), ingested));
+    columns = definitions.stream().map(ColumnDefinition::toColumn).collect(toImmutableList());
+    List<String> names = Lists.transform(definitions, ColumnDefinition::name);
+    checkArgument(Set.copyOf(names).size() == names.size(), "a name is repeated in %s", names);
+    for (Role role : Role.values()) {
+      placesInARow[role.ordinal()] = Iterables.indexOf(ingested, column -> column.role() == role);
+    }
+    time = Optional.of("ts").filter(_ -> isLog());
+    endpoints = time.map(_ -> new Endpoints("src_ip", "dst_ip"));
+    if (isLog()) {
+      for (Role role : IN_EVERY_LOG) {
+        checkArgument(
+            ingested.contains(ColumnDefinition.required(role)),
+            "a log needs a column in the role %s that is never NULL",
+            role);
+      }
+      IN_NO_LOG.forEach(role -> checkArgument(!has(role), "no log has the role %s", role));
+    }
+  }
+
+  /**
+   * Defines a log whose rows are {@link GenericRow}s.
+   *
+   * @param description for {@code SHOW TABLES}
+   * @param ingested the columns after {@code site}
+   */
+  static TableDefinition log(Table table, String description, ColumnDefinition... ingested) {
+    return new TableDefinition(
+        table,
+        Kind.LOG,
+        description,
+        List.of(ingested),
+        values -> new GenericRow(table, Arrays.asList(values)));
+  }
+
+  public Table table() {
+    return table;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public String description() {
+    return description;
+  }
+
+  /** As a query sees them. The first is always {@code site}. */
+  public ImmutableList<Column> columns() {
+    return columns;
+  }
+
+  ImmutableList<ColumnDefinition> columnDefinitions() {
+    return definitions;
+  }
+
+  /** Those that a batch supplies, in the order of {@link Row#values}. */
+  public ImmutableList<ColumnDefinition> ingested() {
+    return definitions.subList(1, definitions.size());
+  }
+
+  /** The column by which a log is windowed and retained. Other tables have none. */
+  public Optional<String> time() {
+    return time;
+  }
+
+  /** The addresses by which a log is indexed. Other tables have none. */
+  public Optional<Endpoints> endpoints() {
+    return endpoints;
   }
 
   public boolean isLog() {
@@ -60,9 +149,18 @@ public record TableDefinition(
     return kind != Kind.ROSTER;
   }
 
+  public boolean has(Role role) {
+    return placeInARow(role) >= 0;
+  }
+
+  /** The place among {@link Row#values} of the first column in a role, or -1 if there is none. */
+  public int placeInARow(Role role) {
+    return placesInARow[role.ordinal()];
+  }
+
   /** The number by which a plan names the time. */
   public Optional<Integer> timePosition() {
-    return time.map(this::position);
+    return storedTime().map(place -> place + 1);
   }
 
   /** The number by which a plan names a column, or -1 if the table has none of that name. */
@@ -72,16 +170,10 @@ public record TableDefinition(
 
   /** The place of the time among the columns that a batch supplies, which lack {@code site}. */
   public Optional<Integer> storedTime() {
-    return timePosition().map(position -> position - 1);
+    return time.map(_ -> placeInARow(Role.TIME));
   }
 
-  private static void requireColumn(List<Column> columns, String name, Type.Kind kind) {
-    Type required = Type.newBuilder().setKind(kind).build();
-    checkArgument(
-        columns.stream()
-            .anyMatch(column -> column.getName().equals(name) && column.getType().equals(required)),
-        "%s must be a column of type %s that is never NULL",
-        name,
-        kind);
+  Row row(@Nullable Object[] values) {
+    return rows.apply(values);
   }
 }

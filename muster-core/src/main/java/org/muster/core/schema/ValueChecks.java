@@ -1,6 +1,7 @@
 package org.muster.core.schema;
 
 import com.google.common.base.Ascii;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks single values, and words its messages for whoever sent them. NULL passes every check. */
@@ -9,15 +10,9 @@ final class ValueChecks {
 
   private ValueChecks() {}
 
-  static void checkRange(String column, @Nullable Integer value, int max) {
-    if (value != null && (value < 0 || value > max)) {
-      throw new IllegalArgumentException(column + ": " + value + " is not from 0 to " + max);
-    }
-  }
-
-  static void checkCount(String column, long value) {
-    if (value < 0) {
-      throw new IllegalArgumentException(column + ": " + value + " is negative");
+  static void checkChoice(String column, String word, Set<String> choices) {
+    if (!choices.contains(word)) {
+      throw new IllegalArgumentException(column + ": " + quote(word) + " is not in " + choices);
     }
   }
 

@@ -1,7 +1,10 @@
 package org.muster.ingest.lines;
 
+import static java.util.Comparator.comparingLong;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -11,6 +14,8 @@ import org.muster.core.files.TextInput;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Cells;
 import org.muster.core.schema.RowText;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.ingest.RecordSink;
 import org.muster.store.BadRowException;
 import org.muster.store.CsvRecords;
@@ -111,11 +116,11 @@ public final class DelimitedText {
     return TimeValues.isoMillis(time, local -> times.placeRow(local, parsed));
   }
 
+  /** A header is of the table that has most of its names; of equals, the first. */
   private static Table tableOf(List<String> names) {
-    if (names.contains("network")) {
-      return Table.BLOCKLIST;
-    }
-    return names.contains("action") ? Table.FIREWALL : Table.FLOWS;
+    return Collections.max(
+        Schema.tablesThat(TableDefinition::isStored),
+        comparingLong(table -> RowText.header(table).stream().filter(names::contains).count()));
   }
 
   /**

@@ -67,7 +67,7 @@ final class CaptureSeries {
     if (!kept.build().equals(known)) {
       byte[] saved = kept.build().toByteArray();
       transaction.append(
-          LogBatch.of(Table.FLOWS, List.of())
+          LogBatch.withoutRows()
               .withBookmark(new Bookmark(name, Base64.getEncoder().encodeToString(saved)))
               .from(offer.origin()));
     }

@@ -8,12 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
-import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.ColumnDefinition;
 import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
+import org.muster.core.schema.LogRow;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.core.schema.Schema;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
 import org.muster.store.HeldRecord;
@@ -41,11 +45,7 @@ public record FileRecord(
   }
 
   static long timeOf(Row row) {
-    return switch (row) {
-      case Flow flow -> flow.timeMillis();
-      case FirewallEvent event -> event.timeMillis();
-      case BlockedNetwork _ -> 0;
-    };
+    return row instanceof LogRow log ? log.timeMillis() : 0;
   }
 
   /** The time of its first row or gap; 0 if it has neither. */
@@ -70,7 +70,7 @@ public record FileRecord(
   /** A flow is logged at its end, which may be days after its start. */
   public long writtenSeconds() {
     Integer duration =
-        !rows.isEmpty() && rows.getFirst() instanceof Flow flow ? flow.durationMillis() : null;
+        !rows.isEmpty() && rows.getFirst() instanceof LogRow log ? log.durationMillis() : null;
     return Math.floorDiv(timeMillis() + (duration == null ? 0 : duration), 1_000);
   }
 
@@ -90,11 +90,15 @@ public record FileRecord(
 
   /** A word of the schema, such as an action, is no longer one if it is cut. */
   boolean endsInAnOpenValue() {
-    return !rows.isEmpty()
-        && (OPEN_VALUE.matcher(text).find()
-            || (rows.getFirst() instanceof FirewallEvent event
-                && event.rule() != null
-                && text.endsWith(event.rule())));
+    return !rows.isEmpty() && (OPEN_VALUE.matcher(text).find() || endsInFreeText(rows.getFirst()));
+  }
+
+  private boolean endsInFreeText(Row row) {
+    List<ColumnDefinition> columns = Schema.definition(row.table()).ingested();
+    List<@Nullable Object> values = row.values();
+    return IntStream.range(0, columns.size())
+        .filter(place -> columns.get(place).role() == Role.FREE_TEXT)
+        .anyMatch(place -> values.get(place) instanceof String value && text.endsWith(value));
   }
 
   /** A doubt about this record, for the second that it is dated in. */

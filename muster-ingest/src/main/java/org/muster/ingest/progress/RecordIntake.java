@@ -11,15 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.ingest.progress.Admission.Known;
 import org.muster.ingest.progress.BarredLines.Verdict;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
-import org.muster.store.ErasedRows;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
 import org.muster.store.HoldCause;
@@ -105,7 +103,7 @@ public final class RecordIntake {
     } else if (request.sampledExporter() != null) {
       CaptureSeries.doubtLackOfRate(request, transaction);
       transaction.append(
-          LogBatch.of(Table.FLOWS, List.of())
+          LogBatch.withoutRows()
               .withBookmark(new Bookmark(request.sampledExporter(), "sampled"))
               .from(request.offer().origin()));
     } else if (request.totals().isEmpty()) {
@@ -120,7 +118,10 @@ public final class RecordIntake {
           .commit(
               transaction,
               request.offer().origin(),
-              batch -> count(transaction.append(batch), outcome));
+              batch ->
+                  count(
+                      transaction.append(Admission.of(batch, transaction).applyTo(batch)),
+                      outcome));
     }
     if (request.replaces() && transaction.heldAs(HoldCause.BEFORE_UPGRADE) > unknown) {
       throw ReplacementIntake.unknownOldRows();
@@ -211,19 +212,12 @@ public final class RecordIntake {
       Admitted.Builder outcome)
       throws SQLException {
     RecordHashes site = new RecordHashes(transaction);
-    ErasedRows erased =
-        ErasedRows.among(
-            transaction,
-            offer.records().stream().flatMap(record -> record.possibleRows().stream()));
-    Stream<Row> undated =
-        offer.records().stream()
-            .filter(record -> record.timeMillis() == dating.fileMillis())
-            .flatMap(record -> record.possibleRows().stream());
-    Predicate<Row> erasedUndated =
-        dating.mayBeRedated()
-            ? ErasedRows.ofAnyAge(transaction, undated)
-            : ErasedRows.atAnyTime(transaction, undated);
-
+    Admission admission =
+        Admission.of(
+            offer.records(),
+            record -> record.timeMillis() == dating.fileMillis(),
+            dating.mayBeRedated(),
+            transaction);
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
@@ -233,21 +227,21 @@ public final class RecordIntake {
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
-      boolean isErased = rows.stream().anyMatch(erased::includes);
-      outcome.setErasedRows(outcome.getErasedRows() + (isErased ? rows.size() : 0));
-      if (isErased || barred.on(record) == Verdict.WITHDRAWN) {
+      Admission.Verdict verdict = admission.on(rows, known(hash, barred.on(record), unnamed));
+      if (verdict == Admission.Verdict.SKIP_ERASED) {
+        outcome.setErasedRows(outcome.getErasedRows() + rows.size());
+      }
+      if (verdict == Admission.Verdict.SKIP_ERASED || barred.on(record) == Verdict.WITHDRAWN) {
         hash = hash.with(Fate.SKIPPED, 0);
       }
-      boolean mayRepeat =
-          hash.fate() == Fate.HELD || !unnamed.isEmpty() || barred.on(record) == Verdict.IN_DOUBT;
       BatchPart part =
           parts.computeIfAbsent(
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
-      if (hash.fate() == Fate.SKIPPED) {
+      if (verdict.skips()) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
-      } else if (rows.stream().anyMatch(row -> erased.mayInclude(row) || erasedUndated.test(row))) {
+      } else if (verdict == Admission.Verdict.HOLD_POSSIBLY_ERASED) {
         part.add(record.heldAs(HoldCause.POSSIBLY_ERASED, ""));
-      } else if (mayRepeat && !rows.isEmpty()) {
+      } else if (verdict == Admission.Verdict.HOLD_POSSIBLY_KNOWN) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS, unnamed));
       } else if (!rows.isEmpty()
           && retainedFrom <= record.timeMillis()
@@ -269,6 +263,18 @@ public final class RecordIntake {
     outcome.setCopyGoesOn(judgement.copyGoesOn());
     outcome.setEndsInARepeat(judgement.records().getLast().fate() != Fate.NEW);
     return parts;
+  }
+
+  /**
+   * @param unnamed a batch of a source without a name that has an equal record, or else empty
+   */
+  private static Known known(RecordHash hash, Verdict barred, String unnamed) {
+    if (hash.fate() == Fate.SKIPPED || barred == Verdict.WITHDRAWN) {
+      return Known.SURELY;
+    }
+    return hash.fate() == Fate.HELD || barred == Verdict.IN_DOUBT || !unnamed.isEmpty()
+        ? Known.POSSIBLY
+        : Known.NO;
   }
 
   /** Lists the batches that the offer copies from, and counts the repeats whose rows differ. */
@@ -324,8 +330,7 @@ public final class RecordIntake {
       }
     }
     for (Bookmark bookmark : waiting) {
-      transaction.append(
-          LogBatch.of(Table.FLOWS, List.of()).withBookmark(bookmark).from(offer.origin()));
+      transaction.append(LogBatch.withoutRows().withBookmark(bookmark).from(offer.origin()));
     }
   }
 

@@ -21,8 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.store.ErasedRows;
-import org.muster.store.HeldRecord;
+import org.muster.ingest.progress.Admission.Known;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -184,33 +183,32 @@ public final class ShippedRecords {
           hashes.storedBeforeUpgrade(
               ofTable.getKey(),
               ofTable.getValue().stream().flatMap(Shipped::restampedRows).toList());
-      Predicate<Row> isErased =
-          ErasedRows.atAnyTime(
-              transaction,
-              ofTable.getValue().stream()
-                  .map(Shipped::record)
-                  .filter(record -> !hasATime(record.text()))
-                  .flatMap(record -> record.possibleRows().stream()));
+      Admission admission =
+          Admission.of(
+              Lists.transform(ofTable.getValue(), Shipped::record),
+              record -> !hasATime(record.text()),
+              false,
+              transaction);
       for (Shipped each : ofTable.getValue()) {
         FileRecord record = each.record();
         boolean isRepeat = each.restampedRows().anyMatch(isFormer);
         for (Mark mark : each.marks()) {
           isRepeat |= earlier.mergeInt(mark.hash(), -1, Integer::sum) >= 0;
         }
-        boolean mayBeErased =
-            record.possibleRows().stream().anyMatch(isErased) && !hasATime(record.text());
-        if (mayBeErased || (isRepeat && !record.possibleRows().isEmpty())) {
-          HoldCause cause = mayBeErased ? HoldCause.POSSIBLY_ERASED : HoldCause.REPEATED_RECORDS;
-          remarks.add(new HeldRecord(cause, "", record.text(), record.possibleRows()));
-        } else {
-          rows.addAll(record.rows());
-          remarks.addAll(record.remarks());
+        FileRecord admitted =
+            switch (admission.on(record.possibleRows(), isRepeat ? Known.POSSIBLY : Known.NO)) {
+              case SKIP_ERASED, SKIP_KNOWN -> null;
+              case HOLD_POSSIBLY_ERASED -> record.heldAs(HoldCause.POSSIBLY_ERASED, "");
+              case HOLD_POSSIBLY_KNOWN -> record.heldAs(HoldCause.REPEATED_RECORDS, "");
+              case STORE -> record;
+            };
+        if (admitted != null) {
+          rows.addAll(admitted.rows());
+          remarks.addAll(admitted.remarks());
         }
       }
       hashes.add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
-      transaction.append(
-          ErasedRows.leftOutOf(
-              LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin), transaction));
+      transaction.append(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin));
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.store.BatchEntry;
 import org.muster.store.Gap;
 import org.muster.store.LogBatch;
@@ -75,8 +74,7 @@ final class Downtime implements Closeable {
     if (left.isPresent()) {
       List<Gap> gaps = List.of(untilNow(left.get()));
       try {
-        store.append(
-            LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(Origin.source(NAME)));
+        store.append(LogBatch.withoutRows().withRemarks(gaps).from(Origin.source(NAME)));
         store.unstoredGaps().deleteNote();
       } catch (StoreException leftForTheNextStart) {
         var _ = store.unstoredGaps().show(() -> gaps);

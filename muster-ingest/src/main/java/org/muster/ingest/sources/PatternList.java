@@ -7,12 +7,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import org.muster.core.plan.Table;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -58,7 +56,7 @@ record PatternList(FollowedPath pattern, SiteStore store) {
       list.writeTo(out);
     }
     store.append(
-        LogBatch.of(Table.FLOWS, List.of())
+        LogBatch.withoutRows()
             .withBookmark(
                 new Bookmark(name(), Base64.getEncoder().encodeToString(packed.toByteArray())))
             .from(Origin.source(pattern.name())));

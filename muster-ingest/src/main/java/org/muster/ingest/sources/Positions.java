@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
@@ -119,11 +118,7 @@ final class Positions {
 
   /** Commits a bookmark or gaps that go with no rows. */
   void commit(@Nullable Bookmark bookmark, List<Remark> remarks) throws IOException {
-    store.append(
-        LogBatch.of(Table.FLOWS, List.of())
-            .withBookmark(bookmark)
-            .withRemarks(remarks)
-            .from(origin));
+    store.append(LogBatch.withoutRows().withBookmark(bookmark).withRemarks(remarks).from(origin));
   }
 
   private Position after(List<Rotated> rotated) throws IOException {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
@@ -34,7 +33,7 @@ final class RowList implements RecordSink {
         .collect(groupingBy(Row::table))
         .forEach((table, some) -> batches.add(LogBatch.of(table, some)));
     if (!remarks.isEmpty()) {
-      batches.add(LogBatch.of(Table.FLOWS, List.of()).withRemarks(remarks));
+      batches.add(LogBatch.withoutRows().withRemarks(remarks));
     }
     return batches;
   }

@@ -21,14 +21,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.muster.core.plan.Table;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
+import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
+import org.muster.ingest.progress.Admission;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.Gap;
@@ -238,7 +238,7 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private void offered(Row row, boolean taken) {
-    long time = row instanceof Flow flow ? flow.timeMillis() : ((FirewallEvent) row).timeMillis();
+    long time = ((LogRow) row).timeMillis();
     account(new Gap(row.table(), time, time, causeIf(taken), 1L));
   }
 
@@ -303,7 +303,7 @@ final class RowQueue implements RecordSink, Closeable {
     }
     made.removeIf(RowQueue::isOfEqualCounts);
     if (!made.isEmpty()) {
-      enqueueBatch(LogBatch.of(Table.FLOWS, List.of()).withRemarks(made));
+      enqueueBatch(LogBatch.withoutRows().withRemarks(made));
     }
     Map<Table, List<Row>> tables = new HashMap<>(taken.stream().collect(groupingBy(Row::table)));
     if (!equalReplies.isEmpty()) {
@@ -335,7 +335,7 @@ final class RowQueue implements RecordSink, Closeable {
       reports.add(totals.remove());
     }
     if (!reports.isEmpty()) {
-      reports.doubt(store.recentErasures()::reach);
+      reports.doubt(Admission.ofCollector(store)::keepsOut);
       reports.whenStartsMatter(sender -> lacks(sender, Setting.EXACT_STARTS));
       enqueue(reports::commit);
     }
@@ -355,7 +355,7 @@ final class RowQueue implements RecordSink, Closeable {
   private void enqueueBatch(LogBatch batch) {
     enqueue(
         (_, origin, appender) ->
-            appender.append(store.recentErasures().applyTo(batch).from(origin)));
+            appender.append(Admission.ofCollector(store).applyTo(batch).from(origin)));
   }
 
   private void commitWaiting() throws IOException {

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
@@ -192,7 +191,7 @@ public final class Shipment {
               records.admit(transaction, origin);
               if (transaction.nextSequence() == first) {
                 // Otherwise the reply would name the batch before, which is somebody else's.
-                transaction.append(LogBatch.of(Table.FLOWS, List.of()).from(origin));
+                transaction.append(LogBatch.withoutRows().from(origin));
               }
             });
     if (!isNew.get()) {

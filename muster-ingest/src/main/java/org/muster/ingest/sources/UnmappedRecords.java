@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.muster.core.plan.Table;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.store.HeldRecord;
@@ -56,9 +55,7 @@ record UnmappedRecords(String sender, ColumnMapping map) {
     Settlement matched = Settlement.store(HoldCause.UNMATCHED_MAPPING, subject());
     for (String source : transaction.sourcesAwaiting(matched)) {
       transaction.append(
-          LogBatch.of(Table.FLOWS, List.of())
-              .withRemarks(List.of(matched))
-              .from(Origin.source(source)));
+          LogBatch.withoutRows().withRemarks(List.of(matched)).from(Origin.source(source)));
     }
   }
 

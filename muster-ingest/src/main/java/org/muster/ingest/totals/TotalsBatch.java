@@ -20,7 +20,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
-import org.muster.store.ErasedRows;
 import org.muster.store.ImportedReports;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -141,7 +140,7 @@ public final class TotalsBatch {
         origin.importId() == null);
     LogBatch batch =
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);
-    appender.append(origin.importId() == null ? batch : ErasedRows.leftOutOf(batch, transaction));
+    appender.append(batch);
     table.settle(counter.settlements());
     totals.stream()
         .filter(total -> counter.inexact().contains(total.report().getExporter()))

@@ -26,6 +26,7 @@ import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
+import org.muster.ingest.progress.Admission;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
 import org.muster.store.Origin;
@@ -894,7 +895,7 @@ class RunningTotalsTest {
     TotalsBatch batch = new TotalsBatch();
     found.totals.forEach(batch::add);
     found.totals.clear();
-    batch.doubt(store.recentErasures()::reach);
+    batch.doubt(Admission.ofCollector(store)::keepsOut);
     batch.whenStartsMatter(lackingExactStarts::add);
     assertDoesNotThrow(
         () ->

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.ImportedRecords;
 import org.muster.peer.api.Caller.Right;
@@ -63,9 +64,9 @@ public final class TableCalls {
 
   public static void addTo(Routes routes, Intake intake, Executor threads) {
     routes.add("GET /v1/tables", call -> call.exchange().reply(describeTables()));
-    add(routes, "POST", Table.FLOWS, intake, threads);
-    add(routes, "POST", Table.FIREWALL, intake, threads);
-    add(routes, "PUT", Table.BLOCKLIST, intake, threads);
+    for (Table table : Schema.tablesThat(TableDefinition::isStored)) {
+      add(routes, Schema.definition(table).isList() ? "PUT" : "POST", table, intake, threads);
+    }
   }
 
   private static void add(

@@ -16,7 +16,6 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
@@ -192,7 +191,7 @@ final class PlanBounds {
   }
 
   private RowBound scan(Scan scan) throws Declined {
-    Declined.unlessWellFormed(scan.getTable() != Table.UNRECOGNIZED);
+    Declined.unlessWellFormed(Schema.has(scan.getTable()));
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Weight> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {

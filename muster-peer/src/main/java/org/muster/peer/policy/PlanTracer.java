@@ -15,11 +15,11 @@ import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.SortKey;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
 import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.schema.Schema;
 
 /**
  * Follows stored columns through the part of a plan that runs at a site, to the rows that leave.
@@ -91,7 +91,7 @@ final class PlanTracer {
   }
 
   private static List<Lineage> scan(Scan scan) throws Declined {
-    Declined.unlessWellFormed(scan.getTable() != Table.UNRECOGNIZED);
+    Declined.unlessWellFormed(Schema.has(scan.getTable()));
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Lineage> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {

@@ -2,6 +2,7 @@ package org.muster.peer.policy;
 
 import java.util.List;
 import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
 
 /**
  * How much one value of a column can tell whoever reads it. All figures are in bits, and may be
@@ -87,20 +88,25 @@ record Weight(
   /** One text can name thousands of addresses, so only a length in bytes bounds it. */
   static final Weight FREE_TEXT = packed(Double.POSITIVE_INFINITY, Detail.TEXT);
 
-  /** A column that is not listed here is taken to hold anything, as free text does. */
   static Weight of(StoredColumn column) {
-    String name = column.name().substring(column.name().indexOf('.') + 1);
-    return switch (name) {
-      case "site" -> SITE;
-      case "reply" -> new Weight(2, 0, 0, 0, false, Detail.SUMMARY);
-      case "dst_port", "proto", "tcp_flags", "sampling", "direction", "action", "kind", "region" ->
+    return switch (Schema.role(column.name().substring(column.name().indexOf('.') + 1))) {
+      case SITE -> SITE;
+      case REPLY -> new Weight(2, 0, 0, 0, false, Detail.SUMMARY);
+      case DESTINATION_PORT,
+          PROTOCOL,
+          TCP_FLAGS,
+          SAMPLING,
+          DIRECTION,
+          CHOICE,
+          SITE_KIND,
+          SITE_REGION ->
           new Weight(16, 0, 0, 0, false, Detail.SUMMARY);
-      case "bytes", "packets" -> new Weight(32, 0, SUM_BITS, 0, false, Detail.SIZE);
-      case "duration_ms" -> new Weight(32, 0, SHORT_SUM_BITS, 0, false, Detail.SIZE);
-      case "ts", "added_at" -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);
-      case "src_port" -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
-      case "src_ip", "dst_ip", "network" -> ADDRESS;
-      default -> FREE_TEXT;
+      case BYTES, PACKETS -> new Weight(32, 0, SUM_BITS, 0, false, Detail.SIZE);
+      case DURATION -> new Weight(32, 0, SHORT_SUM_BITS, 0, false, Detail.SIZE);
+      case TIME, ENTRY_TIME -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);
+      case SOURCE_PORT -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
+      case SOURCE, DESTINATION, NETWORK -> ADDRESS;
+      case FREE_TEXT, COMMENT -> FREE_TEXT;
     };
   }
 

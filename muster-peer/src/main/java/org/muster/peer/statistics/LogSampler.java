@@ -16,6 +16,7 @@ import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
 import org.muster.sql.cost.SiteStatistics;
@@ -139,7 +140,7 @@ public final class LogSampler {
   private List<long[]> draw(Table table, String relation, long count) throws SQLException {
     List<Column> columns = Schema.ingestedColumns(table);
     TableDefinition definition = Schema.definition(table);
-    boolean hasDirection = definition.position("direction") >= 0;
+    boolean hasDirection = definition.has(Role.DIRECTION);
     int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
     String sql =
         "SELECT %s FROM (SELECT * FROM %s) WHERE hash(*COLUMNS(*)) %% %d < %d ORDER BY ALL"

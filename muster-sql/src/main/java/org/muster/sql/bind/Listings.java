@@ -1,13 +1,10 @@
 package org.muster.sql.bind;
 
-import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
@@ -22,13 +19,6 @@ import org.muster.sql.tree.Variety;
 
 /** Results that the asking peer knows by itself, as queries. So they are answers like any other. */
 public final class Listings {
-  private static final Map<Table, String> PURPOSES =
-      ImmutableMap.of(
-          Table.FLOWS, "One row for each flow that a site recorded",
-          Table.FIREWALL, "One row for each decision of a site's firewall",
-          Table.BLOCKLIST, "The networks that each site blocks",
-          Table.SITES, "One row for each site that the answer covers");
-
   private Listings() {}
 
   /** Rows of text, in the order given. */
@@ -57,7 +47,7 @@ public final class Listings {
       return of(
           List.of("table", "description"),
           Schema.TABLES.stream()
-              .map(table -> List.of(Schema.name(table), PURPOSES.getOrDefault(table, "")))
+              .map(table -> List.of(Schema.name(table), Schema.definition(table).description()))
               .toList());
     }
     if (!show.is("show_type", "DESCRIBE") || !show.has("query")) {

@@ -2,7 +2,7 @@ package org.muster.sql.cost;
 
 import java.util.List;
 import org.muster.core.plan.Column;
-import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
 
 /**
  * One column of a sample, and how its values differ between sites.
@@ -36,20 +36,18 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
 
   /** One site's logs cannot show how sites differ, so that comes from what the column means. */
   static SampledColumn stored(Column column, long[] codes) {
-    Type.Kind kind = column.getType().getKind();
-    if (kind == Type.Kind.INET || kind == Type.Kind.CIDR) {
-      return new SampledColumn(
-          codes, Meaning.ADDRESS, kind == Type.Kind.INET ? 0.9 : 0.6, UNBOUNDED);
-    }
-    return switch (column.getName()) {
-      case "site" -> SITE;
-      case "src_port", "dst_port" -> new SampledColumn(codes, Meaning.NUMBER, 0.3, 65_536);
-      case "bytes", "packets", "duration_ms", "added_at" ->
+    return switch (Schema.role(column.getName())) {
+      case SITE -> SITE;
+      case SOURCE, DESTINATION -> new SampledColumn(codes, Meaning.ADDRESS, 0.9, UNBOUNDED);
+      case NETWORK -> new SampledColumn(codes, Meaning.ADDRESS, 0.6, UNBOUNDED);
+      case SOURCE_PORT, DESTINATION_PORT -> new SampledColumn(codes, Meaning.NUMBER, 0.3, 65_536);
+      case BYTES, PACKETS, DURATION, ENTRY_TIME ->
           new SampledColumn(codes, Meaning.NUMBER, 0.5, UNBOUNDED);
-      case "rule", "reason" -> new SampledColumn(codes, Meaning.TEXT, 0.3, UNBOUNDED);
-      case "action", "direction" -> new SampledColumn(codes, Meaning.TEXT, 0, 5);
-      case "kind", "region" -> new SampledColumn(codes, Meaning.OPAQUE, 0.3, 10);
-      default -> new SampledColumn(codes, Meaning.NUMBER, 0.05, 256);
+      case FREE_TEXT, COMMENT -> new SampledColumn(codes, Meaning.TEXT, 0.3, UNBOUNDED);
+      case CHOICE, DIRECTION -> new SampledColumn(codes, Meaning.TEXT, 0, 5);
+      case SITE_KIND, SITE_REGION -> new SampledColumn(codes, Meaning.OPAQUE, 0.3, 10);
+      case TIME, PROTOCOL, TCP_FLAGS, REPLY, SAMPLING ->
+          new SampledColumn(codes, Meaning.NUMBER, 0.05, 256);
     };
   }
 

@@ -1,8 +1,12 @@
 package org.muster.sql.cost;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.muster.core.runtime.SplitMix;
+import org.muster.core.schema.ColumnDefinition;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Schema;
 
 /** Makes up the values of a sample, for a site that has no logs of its own to draw from. */
 final class TypicalValues {
@@ -11,23 +15,29 @@ final class TypicalValues {
   private TypicalValues() {}
 
   static long draw(String column, SplittableRandom random) {
-    return switch (column) {
-      case "src_ip", "dst_ip" -> address(random);
-      case "network" -> outsider(random.nextInt());
-      case "src_port", "dst_port" ->
+    ColumnDefinition definition = Schema.findColumn(column).orElseThrow();
+    return switch (definition.role()) {
+      case SOURCE, DESTINATION -> address(random);
+      case NETWORK -> outsider(random.nextInt());
+      case SOURCE_PORT, DESTINATION_PORT ->
           random.nextInt(3) == 0 ? random.nextInt(32_768, 65_536) : PORTS[random.nextInt(10)];
-      case "proto" -> random.nextInt(8) == 0 ? 17 : 6;
-      case "bytes" -> 40 * longTail(random, 1_000);
-      case "packets" -> longTail(random, 30);
-      case "duration_ms" -> longTail(random, 2_000);
-      case "tcp_flags" -> random.nextBoolean() ? 2 : 27;
-      case "reply" -> random.nextInt(3) / 2;
-      case "direction" -> text(random, "inbound", "inbound", "outbound");
-      case "action" -> text(random, "allow", "allow", "deny", "drop", "reject");
-      case "rule" -> longTail(random, 1_000);
-      case "reason" -> random.nextInt(8);
-      default -> ValueCodes.NULL;
+      case PROTOCOL -> random.nextInt(8) == 0 ? 17 : 6;
+      case BYTES -> 40 * longTail(random, 1_000);
+      case PACKETS -> longTail(random, 30);
+      case DURATION -> longTail(random, 2_000);
+      case TCP_FLAGS -> random.nextBoolean() ? 2 : 27;
+      case REPLY -> random.nextInt(3) / 2;
+      case DIRECTION -> text(random, "inbound", "inbound", "outbound");
+      case CHOICE -> word(random, definition.choices().asList());
+      case FREE_TEXT -> longTail(random, 1_000);
+      case COMMENT -> random.nextInt(8);
+      case SITE, SITE_KIND, SITE_REGION, TIME, ENTRY_TIME, SAMPLING -> ValueCodes.NULL;
     };
+  }
+
+  /** The first is twice as common as each other. */
+  private static long word(SplittableRandom random, List<String> choices) {
+    return text(random, Lists.asList(choices.getFirst(), choices.toArray()).toArray(String[]::new));
   }
 
   /** A few busy outsiders, the site's own hosts, and many rare outsiders. */

@@ -15,10 +15,9 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.Warnings;
 import org.muster.core.roster.Member;
-import org.muster.core.schema.Direction;
-import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Schema;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
@@ -173,12 +172,10 @@ public final class DoubtfulTests {
   private Set<String> domainOf(String column) {
     Stream<String> values =
         switch (column) {
-          case "action" -> FirewallEvent.ACTIONS.stream();
-          case "direction" -> Stream.of(Direction.values()).map(Direction::toString);
           case "site" -> members.stream().map(Member::site);
           case "kind" -> members.stream().map(Member::kind);
           case "region" -> members.stream().map(Member::region);
-          default -> Stream.empty();
+          default -> Schema.findColumn(column).stream().flatMap(its -> its.choices().stream());
         };
     return values.collect(Collectors.toCollection(TreeSet::new));
   }

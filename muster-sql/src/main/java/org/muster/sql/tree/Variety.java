@@ -3,6 +3,7 @@ package org.muster.sql.tree;
 import java.util.Collection;
 import java.util.Comparator;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.Schema;
 
 /**
  * Roughly how many different values a column has. With no statistics of the pact to consult, this
@@ -19,20 +20,20 @@ public enum Variety {
   NEARLY_UNIQUE;
 
   public static Variety ofColumn(String name) {
-    return switch (name) {
-      case "proto",
-          "tcp_flags",
-          "direction",
-          "reply",
-          "sampling",
-          "action",
-          "kind",
-          "region",
-          "reason" ->
+    return switch (Schema.role(name)) {
+      case PROTOCOL,
+          TCP_FLAGS,
+          DIRECTION,
+          REPLY,
+          SAMPLING,
+          CHOICE,
+          SITE_KIND,
+          SITE_REGION,
+          COMMENT ->
           FEW;
-      case "site", "dst_port", "rule" -> SOME;
-      case "ts" -> NEARLY_UNIQUE;
-      default -> MANY;
+      case SITE, DESTINATION_PORT, FREE_TEXT -> SOME;
+      case SOURCE, DESTINATION, NETWORK, SOURCE_PORT, DURATION, PACKETS, BYTES, ENTRY_TIME -> MANY;
+      case TIME -> NEARLY_UNIQUE;
     };
   }
 

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Column;
@@ -25,8 +24,8 @@ import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.checks.ColumnBounds.Fixed;
 import org.muster.core.plan.checks.ColumnBounds.OfSite;
-import org.muster.core.schema.Direction;
-import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.ColumnDefinition;
+import org.muster.core.schema.Role;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.Timestamps;
 
@@ -94,22 +93,19 @@ public final class ContributionBounds {
 
   /** These are the limits that the rows of {@code core.schema} enforce when they are made. */
   private static ColumnBounds stored(Column column) {
-    return switch (column.getName()) {
-      case "site" -> ColumnBounds.oneOf(List.of(OfSite.NAME));
-      case "kind" -> ColumnBounds.oneOf(List.of(OfSite.KIND));
-      case "region" -> ColumnBounds.oneOf(List.of(OfSite.REGION));
-      case "action" -> ColumnBounds.oneOf(Iterables.transform(FirewallEvent.ACTIONS, Fixed::new));
-      case "direction" ->
-          ColumnBounds.oneOf(
-              Stream.of(Direction.values()).map(each -> new Fixed(each.toString())).toList());
-      case "ts", "added_at" ->
+    ColumnDefinition definition = Schema.findColumn(column.getName()).orElseThrow();
+    Role role = definition.role();
+    return switch (role) {
+      case SITE -> ColumnBounds.oneOf(List.of(OfSite.NAME));
+      case SITE_KIND -> ColumnBounds.oneOf(List.of(OfSite.KIND));
+      case SITE_REGION -> ColumnBounds.oneOf(List.of(OfSite.REGION));
+      case CHOICE, DIRECTION ->
+          ColumnBounds.oneOf(Iterables.transform(definition.choices(), Fixed::new));
+      case TIME, ENTRY_TIME ->
           ColumnBounds.between(1000 * Timestamps.MIN_MILLIS, 1000 * Timestamps.MAX_MILLIS);
-      case "src_port", "dst_port", "tcp_flags" -> ColumnBounds.between(0, 65_535);
-      case "proto" -> ColumnBounds.between(0, 255);
-      case "duration_ms" -> ColumnBounds.between(0, Integer.MAX_VALUE);
-      case "sampling" -> ColumnBounds.between(1, Integer.MAX_VALUE);
-      case "packets", "bytes" -> ColumnBounds.between(0, Long.MAX_VALUE);
-      default -> ColumnBounds.ANYTHING;
+      case SOURCE_PORT, DESTINATION_PORT, TCP_FLAGS, PROTOCOL, DURATION, SAMPLING, PACKETS, BYTES ->
+          ColumnBounds.between(role.range().lowerEndpoint(), role.range().upperEndpoint());
+      case SOURCE, DESTINATION, NETWORK, REPLY, FREE_TEXT, COMMENT -> ColumnBounds.ANYTHING;
     };
   }
 

@@ -19,7 +19,6 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.Stage;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Type.Kind;
 import org.muster.core.plan.Union;
@@ -239,7 +238,7 @@ public final class PlanChecker {
 
     private List<Kind> scan(Scan scan) {
       unless(atSite, "only the first stage runs at a site");
-      unless(scan.getTable() != Table.UNRECOGNIZED, "no such table");
+      unless(Schema.has(scan.getTable()), "no such table");
       List<Kind> stored =
           Lists.transform(Schema.columns(scan.getTable()), each -> each.getType().getKind());
       return new ExpressionChecker(stored, atSite).columns(scan.getColumnsList());

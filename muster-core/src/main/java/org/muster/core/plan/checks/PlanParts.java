@@ -23,7 +23,6 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Scan;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Schema;
@@ -250,7 +249,8 @@ public final class PlanParts {
   }
 
   private void addColumns(Scan scan) {
-    if (scan.getTable() == Table.UNRECOGNIZED) {
+    if (!Schema.has(scan.getTable())) {
+      allKnown = false;
       return;
     }
     List<Column> columns = Schema.columns(scan.getTable());
