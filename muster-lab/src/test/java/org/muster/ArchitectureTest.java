@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.muster.ingest.progress.Admission;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Links;
-import org.muster.store.ErasedRows;
-import org.muster.store.RecentErasures;
+import org.muster.store.erasures.ErasedRows;
+import org.muster.store.erasures.RecentErasures;
 
 /** The rules on dependencies that the Maven modules cannot express. */
 class ArchitectureTest {

@@ -29,9 +29,9 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.Overtaken;
 import org.muster.engine.run.SiteData;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 /** Runs stage 0 on a pinned snapshot of this site's store. For the workers' threads. */
 final class Contributions {

@@ -11,9 +11,9 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
 import org.muster.engine.duckdb.sql.ScanPeriods;
-import org.muster.store.Period;
 import org.muster.store.Snapshot;
-import org.muster.store.TableReader;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
 
 /**
  * Tells a standing question the times of what this site has stored since an earlier tick.

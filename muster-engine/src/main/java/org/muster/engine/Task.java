@@ -10,7 +10,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.lanes.JobMemory;
 import org.muster.engine.rows.QueryException;
-import org.muster.store.DuckDbErrors;
+import org.muster.store.database.DuckDbErrors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -19,7 +19,7 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 
 class CrowdedStoreTest {
   private static final Computed<String> SHED = new Computed.Value<>("shed");

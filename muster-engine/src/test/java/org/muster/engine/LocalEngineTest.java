@@ -57,8 +57,8 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.QueryException;
-import org.muster.store.LogBatch;
 import org.muster.store.SampleRows;
+import org.muster.store.batches.LogBatch;
 
 class LocalEngineTest {
   private static final int SITES = 3;

@@ -31,7 +31,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.sql.reference.SampleList;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {

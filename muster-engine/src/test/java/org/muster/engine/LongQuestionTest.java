@@ -41,7 +41,7 @@ import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.rows.packing.Spools;
 import org.muster.engine.run.Computation;
 import org.muster.sql.Planner;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 
 /** A question with a long window, or one that never ends, must not stop the others. */
 class LongQuestionTest {

@@ -30,7 +30,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 
 /**
  * A site that masks its hosts must be indistinguishable from one that had logged the pseudonyms in

@@ -46,7 +46,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 
 /** An aggregate directly over an exchange is merged by sorting. A projection makes it DuckDB's. */
 class MergeTest {

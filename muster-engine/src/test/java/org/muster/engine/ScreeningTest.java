@@ -33,7 +33,7 @@ import org.muster.core.query.Query;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.Rows;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /** One of three sites lies. The merge must name it, and equal the merge of the other two. */

@@ -51,10 +51,10 @@ import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
-import org.muster.store.LogBatch;
 import org.muster.store.Retention;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
 
 /** What a site keeps in memory must never show in an answer. */
 class SharedWorkTest {

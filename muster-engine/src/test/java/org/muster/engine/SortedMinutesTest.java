@@ -28,7 +28,7 @@ import org.muster.engine.rows.Fallback;
 import org.muster.sql.Planner;
 import org.muster.sql.fuzz.Template;
 import org.muster.store.Retention;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Withdrawal;
 
 /**
  * Logs that are dense enough to be sealed and rolled up grow for many minutes, and are asked what a

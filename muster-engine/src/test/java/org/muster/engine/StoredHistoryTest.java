@@ -43,12 +43,12 @@ import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.SampleList;
-import org.muster.store.LogBatch;
-import org.muster.store.Restriction;
 import org.muster.store.SampleRows;
 import org.muster.store.Snapshot;
-import org.muster.store.Summary;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Summary;
 
 /**
  * The index, the summaries, slices and late masking must change no answer. The reference site has

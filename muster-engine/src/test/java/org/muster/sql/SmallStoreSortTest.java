@@ -13,7 +13,7 @@ import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
 import org.muster.sql.reference.ResultRows;
 import org.muster.store.SampleRows;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 
 final class SmallStoreSortTest {
   private static final long START = 4_000_000_000_000L;

@@ -19,7 +19,7 @@ import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
 import org.muster.sql.reference.ResultRows;
 import org.muster.store.SampleRows;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 
 /** Questions of very many terms, whose memory in DuckDB must grow no faster than their number. */
 @SuppressWarnings("NullAway.Init")

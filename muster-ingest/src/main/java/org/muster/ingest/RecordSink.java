@@ -4,8 +4,8 @@ import java.util.function.Supplier;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Gap;
-import org.muster.store.Remark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Remark;
 
 /** Takes what a decoder finds. */
 public interface RecordSink {

@@ -1,6 +1,6 @@
 package org.muster.ingest;
 
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /**
  * Sequence numbers that a sender has used, and that never arrived.

@@ -22,11 +22,11 @@ import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.Remark;
-import org.muster.store.Settlement;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Settlement;
 
 /** A sink that keeps everything. */
 public final class Findings implements RecordSink {

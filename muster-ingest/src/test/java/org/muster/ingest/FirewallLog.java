@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.store.HeldSelection;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreException;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.errors.StoreException;
+import org.muster.store.segments.Period;
 
 /** Lines of a packet log that can be told apart: each has its own number as its source port. */
 public final class FirewallLog {

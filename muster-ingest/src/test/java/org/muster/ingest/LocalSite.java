@@ -20,10 +20,10 @@ import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.progress.ReplacementIntake;
-import org.muster.store.Bookmark;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
 
 /** Takes an import's batches as a peer does, without HTTP. */
 public record LocalSite(SiteStore store) implements Importer.Site {

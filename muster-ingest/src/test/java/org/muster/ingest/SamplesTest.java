@@ -17,7 +17,7 @@ import org.muster.core.schema.RowText;
 import org.muster.core.testing.OutsideSamples;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.GapCause;
+import org.muster.store.batches.GapCause;
 
 /**
  * Real devices' logs give the totals that their sources state, and none of them is held or doubted.

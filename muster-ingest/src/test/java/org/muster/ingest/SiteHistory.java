@@ -21,10 +21,10 @@ import org.apache.commons.io.file.PathUtils;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Row;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 /**
  * The one test for every way of getting logs in. A seeded history says what {@link #happened} on

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
+import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbErrors;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.AddressDirectory;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Segment;
+import org.muster.store.segments.Segments;
+import org.muster.store.segments.StoredTables;
 
 /**
  * Moves older rows out of the tables that batches are appended to, into sorted {@link Segments}.

@@ -15,10 +15,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.schema.IpAddress;
-import org.muster.store.BatchEntry.Kind;
-import org.muster.store.WithdrawalMessages.Bar;
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
-import org.muster.store.WithdrawalMessages.Stretch;
+import org.muster.store.batches.Origin;
+import org.muster.store.database.Database;
+import org.muster.store.database.Sql;
+import org.muster.store.erasures.ErasedRows;
+import org.muster.store.ledger.BatchEntry.Kind;
+import org.muster.store.reading.Head;
+import org.muster.store.removals.JournalFile;
+import org.muster.store.writing.Bars;
+import org.muster.store.writing.WithdrawalIds;
+import org.muster.store.writing.WithdrawalMessages.Bar;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawal;
+import org.muster.store.writing.WithdrawalMessages.Stretch;
 
 /**
  * Brings an earlier release's journal of withdrawals up to date. Release 0.2.0 saved no times and

@@ -8,6 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.schema.Schema;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.database.Sql;
+import org.muster.store.ledger.Gaps;
+import org.muster.store.quarantine.HeldArea;
+import org.muster.store.reading.Head;
 
 /**
  * Keeps a store's gaps in memory, with its held records as gaps too. Every question needs them, so

@@ -1,12 +1,13 @@
 package org.muster.store;
 
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.removals.Withdrawing;
+import org.muster.store.segments.StoredTables;
 
 /**
  * The erasure of a host, which some sensors log by its IPv4 address and others by the IPv6-mapped
@@ -23,27 +24,6 @@ public final class HostErasure {
             ? store.withdraw(Withdrawal.ofAddress(other))
             : Receipt.unchanged(store.head());
     return first.and(store.withdraw(Withdrawal.ofAddress(address)));
-  }
-
-  /** A pattern for an IPv6 address with any leading zeros, and any run of zeros left out. */
-  static String spellingsOf(IpAddress address) {
-    List<String> groups =
-        ByteBuffer.wrap(address.toBytes())
-            .asCharBuffer()
-            .chars()
-            .mapToObj(group -> "0*" + Integer.toHexString(group))
-            .toList();
-    StringJoiner any = new StringJoiner("|");
-    any.add(Pattern.quote(address.toString())).add(String.join(":", groups));
-    for (int first = 0; first < groups.size(); first++) {
-      for (int last = first; last < groups.size() && groups.get(last).equals("0*0"); last++) {
-        any.add(
-            String.join(":", groups.subList(0, first))
-                + "::"
-                + String.join(":", groups.subList(last + 1, groups.size())));
-      }
-    }
-    return any.toString();
   }
 
   static boolean isLogged(IpAddress address, SiteStore store) throws StoreException {

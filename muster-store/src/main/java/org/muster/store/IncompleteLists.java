@@ -6,13 +6,18 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Table;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.database.Sql;
+import org.muster.store.ledger.Ledger;
 
 /** Finds the gap of a blocklist whose bookmark says that it lacks entries. Thread-safe. */
 final class IncompleteLists {
   private record Line(String source, String position, long millis) {}
 
   private final Cache<Long, List<Gap>> known =
-      CacheBuilder.newBuilder().maximumSize(SiteStore.KEPT_BLOCKLISTS).build();
+      CacheBuilder.newBuilder().maximumSize(Ledger.KEPT_BLOCKLISTS).build();
 
   /** Takes a statement only the first time that it is asked about a list. */
   List<Gap> gapsOf(long batch, Snapshot snapshot) throws SQLException {
@@ -35,7 +40,7 @@ final class IncompleteLists {
                     row -> new Line(row.getString(1), row.getString(2), row.getLong(3)),
                     batch)));
     for (Line line : lines) {
-      if (line.source().equals(Withdrawing.COPIED_LIST)) {
+      if (line.source().equals(Bookmark.COPIED_LIST)) {
         return gapsOf(Long.parseLong(line.position()), snapshot);
       }
       if (line.position().endsWith(Bookmark.INCOMPLETE_LIST)) {

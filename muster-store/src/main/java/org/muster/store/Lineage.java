@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import org.muster.store.errors.StoreException;
 
 /** Names a store and its batches so far, so that a later copy can show that it has them all. */
 public record Lineage(long createdAtMillis, long sequence, ByteString chain) {

@@ -12,6 +12,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.store.database.Database;
+import org.muster.store.database.FreeBlocks;
+import org.muster.store.database.SideTable;
+import org.muster.store.database.Sql;
+import org.muster.store.quarantine.HeldArea;
+import org.muster.store.reading.TableReader;
+import org.muster.store.removals.SideTables;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Segment;
+import org.muster.store.segments.Segments;
+import org.muster.store.segments.StoredTables;
+import org.muster.store.segments.TableSize;
 
 /**
  * The room that a snapshot's log records take. A compacted record takes more than a new one, for

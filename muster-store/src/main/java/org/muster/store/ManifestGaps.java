@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Schema;
+import org.muster.store.batches.Gap;
+import org.muster.store.ledger.Gaps;
+import org.muster.store.segments.Period;
 
 /** Chooses and joins the gaps that a manifest lists for a question. */
 final class ManifestGaps {

@@ -9,6 +9,18 @@ import java.util.Map;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.database.Database;
+import org.muster.store.database.FreeBlocks;
+import org.muster.store.database.SideTable;
+import org.muster.store.errors.StoreException;
+import org.muster.store.quarantine.HeldArea;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.Pins;
+import org.muster.store.removals.SideTables;
+import org.muster.store.segments.Segment;
+import org.muster.store.segments.Segments;
+import org.muster.store.segments.StoredTables;
+import org.muster.store.segments.Tombstone;
 
 /**
  * Deletes the log records that retention or a withdrawal hides, once no open snapshot shows them,

@@ -9,6 +9,23 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbErrors;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.RefusedException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.ConfirmedBatches;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.Ledger;
+import org.muster.store.ledger.LedgerCheck;
+import org.muster.store.migration.StoreFormat;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.LatestBatches;
+import org.muster.store.reading.Pins;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Tombstone;
+import org.muster.store.segments.Tombstones;
+import org.muster.store.writing.Transaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +47,11 @@ final class ReopeningDatabase implements Closeable {
       Tombstones tombstones,
       SilentHours silentHours,
       IncompleteLists incompleteLists,
-      GapCache gaps) {}
+      GapCache gaps) {
+    Transaction.Parts forWriting() {
+      return new Transaction.Parts(database, ledger, tombstones, latest, gaps::changedAt);
+    }
+  }
 
   interface Work<T> {
     T run(Open open) throws SQLException, IOException;
@@ -188,7 +209,7 @@ final class ReopeningDatabase implements Closeable {
       }
       folder.lockAgain();
     }
-    Database database = Database.open(folder, site, limits, this::noteDamage);
+    Database database = Database.open(folder, new StoreFormat(), site, limits, this::noteDamage);
     closing = database;
     Ledger ledger = new Ledger(database);
     Head head = ledger.lastHead().orElse(Head.empty(site));

@@ -3,6 +3,13 @@ package org.muster.store;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.BulkBatch;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.Pins;
+import org.muster.store.segments.TableSize;
+import org.muster.store.segments.Tombstone;
 
 /**
  * Does a store's long work on whole tables, one piece at a time: loading, moving and deleting rows.

@@ -4,6 +4,10 @@ import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.TableReader;
 
 /**
  * Drops a store's oldest log records, by their age and by the room that they take.

@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.muster.core.files.DurableFiles;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,6 +7,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.muster.core.plan.Table;
+import org.muster.store.ledger.Ledger;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Segment;
+import org.muster.store.segments.StoredTables;
 
 /**
  * About how much work some scans are, counted in records that are read. It looks at no record and

@@ -1,6 +1,6 @@
 package org.muster.store;
 
-import static org.muster.store.Period.HOUR_MICROS;
+import static org.muster.store.segments.Period.HOUR_MICROS;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -12,6 +12,11 @@ import java.util.Set;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite.Silence;
 import org.muster.core.query.Snapshots;
+import org.muster.store.reading.Head;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Segment;
+import org.muster.store.segments.StoredTables;
 
 /**
  * Finds whether a log has hours without a record. It remembers what it has seen, so that most

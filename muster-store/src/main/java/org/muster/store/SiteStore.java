@@ -24,16 +24,42 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
-import org.muster.store.WithdrawalMessages.Bar;
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.database.Upgrade;
+import org.muster.store.erasures.RecentErasures;
+import org.muster.store.errors.NoSuchBatchException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.BatchEntry;
+import org.muster.store.ledger.BulkBatch;
+import org.muster.store.ledger.Gaps;
+import org.muster.store.ledger.ImportEntry;
+import org.muster.store.ledger.Ledger;
+import org.muster.store.ledger.LedgerListing;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.quarantine.HeldArea;
+import org.muster.store.quarantine.HeldGroup;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.Pins;
+import org.muster.store.reading.TableReader;
+import org.muster.store.removals.Removals;
+import org.muster.store.writing.Bars;
+import org.muster.store.writing.Transaction;
+import org.muster.store.writing.WithdrawalMessages.Bar;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawal;
 
 /**
  * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
  * other methods take turns, and wait for the disk.
  */
 public final class SiteStore implements Closeable {
-  /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
-  static final int KEPT_BLOCKLISTS = 24;
 
   private final StoreFolder folder;
   private final String site;
@@ -113,11 +139,11 @@ public final class SiteStore implements Closeable {
 
   /** Takes back rows, in a batch of its own. Snapshots that are open keep them. */
   public Receipt withdraw(Withdrawal withdrawal) throws StoreException {
-    return commit(null, false, transaction -> transaction.withdraw(withdrawal));
+    return commit(null, false, transaction -> new Removals(transaction).withdraw(withdrawal));
   }
 
   Receipt repeat(SavedWithdrawal saved) throws StoreException {
-    return commit(null, false, transaction -> transaction.repeat(saved));
+    return commit(null, false, transaction -> new Removals(transaction).repeat(saved));
   }
 
   void settleWithdrawals() throws StoreException {
@@ -148,7 +174,7 @@ public final class SiteStore implements Closeable {
         transaction -> {
           HeldArea.Filter filter = HeldArea.Filter.of(selection);
           if (!stores) {
-            transaction.journal(new HeldArea(transaction.connection()).dropping(filter));
+            new Removals(transaction).journalDropOf(filter);
           }
           if (!transaction.settleHeld(filter, stores)) {
             throw new NoSuchBatchException("such held records");
@@ -212,7 +238,8 @@ public final class SiteStore implements Closeable {
           }
           deleteReplacedBlocklists(open);
           withdrawals.settle(open.database().writer());
-          Transaction transaction = new Transaction(open, head(), networks, withdrawals::append);
+          Transaction transaction =
+              new Transaction(open.forWriting(), head(), networks, withdrawals::append);
           Receipt receipt;
           try {
             receipt = transaction.prepare(key, change);
@@ -241,7 +268,7 @@ public final class SiteStore implements Closeable {
   private Ledger.Rehearsal rehearsalOf(Transaction.Change change, Open open) {
     return (from, to) -> {
       for (SiteNetworks then : List.of(networks, new SiteNetworks(List.of()))) {
-        if (new Transaction(open, from, then, _ -> {})
+        if (new Transaction(open.forWriting(), from, then, _ -> {})
             .rehearse(change)
             .chain()
             .equals(to.chain())) {
@@ -273,7 +300,7 @@ public final class SiteStore implements Closeable {
 
   /** Empty unless the store has had batches in a format before 5. */
   public Optional<Upgrade> upgrade() throws StoreException {
-    return onWriter(StoreFormat::upgrade);
+    return onWriter(Upgrade::of);
   }
 
   /** The time of the last batch up to this one, or else of the store's making. */
@@ -527,7 +554,8 @@ public final class SiteStore implements Closeable {
   private void deleteReplacedBlocklists(Open current) throws SQLException {
     long oldestInUse = pins.least(Head::blocklistSequence);
     if (oldestInUse > blocklistsDeletedBefore) {
-      long oldestKept = Math.min(oldestInUse, current.ledger().oldestBlocklist(KEPT_BLOCKLISTS));
+      long oldestKept =
+          Math.min(oldestInUse, current.ledger().oldestBlocklist(Ledger.KEPT_BLOCKLISTS));
       current.database().change("DELETE FROM blocklist WHERE batch < " + oldestKept);
       blocklistsDeletedBefore = oldestInUse;
     }

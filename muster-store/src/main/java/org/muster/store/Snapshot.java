@@ -10,6 +10,16 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.store.batches.Gap;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.HeldBatch;
+import org.muster.store.reading.LatestBatches;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Tombstone;
+import org.muster.store.segments.Tombstones;
 
 /**
  * One fixed, durable state of a site's tables, and a connection to read it with. Any number of
@@ -129,7 +139,7 @@ public final class Snapshot implements AutoCloseable {
    * opened. So all callers must bring the same. After a failure the database is opened anew.
    */
   public void equip(Equipment equipment) throws SQLException {
-    database.equip(connection, equipment);
+    database.equip(connection, equipment::addTo);
   }
 
   /**

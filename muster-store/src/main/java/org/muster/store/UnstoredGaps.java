@@ -17,6 +17,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Outage;
+import org.muster.store.reading.Head;
 
 /**
  * What a site's listeners know to be missing, and no batch says yet. It cannot depend on a commit,
@@ -24,8 +27,6 @@ import org.muster.core.files.DurableFiles;
  * the database takes it through a crash. Thread-safe.
  */
 public final class UnstoredGaps {
-  static final String FILE = "unstored";
-
   private static final int TIMES_BYTES = 2 * Long.BYTES;
   private static final int NOTE_BYTES = TIMES_BYTES + Integer.BYTES;
   private static final int WHOLE_BYTES = NOTE_BYTES + 2 * Integer.BYTES;

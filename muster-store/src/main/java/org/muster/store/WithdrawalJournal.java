@@ -10,14 +10,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.schema.Row;
-import org.muster.store.WithdrawalMessages.Bar;
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
-import org.muster.store.WithdrawalMessages.Stretch;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
+import org.muster.store.removals.JournalFile;
+import org.muster.store.writing.Bars;
+import org.muster.store.writing.WithdrawalIds;
+import org.muster.store.writing.WithdrawalMessages.Bar;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawal;
+import org.muster.store.writing.WithdrawalMessages.Stretch;
+import org.muster.store.writing.WithdrawnLists;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,10 +57,6 @@ public final class WithdrawalJournal {
     this.store = store;
     // An entry with the ID 0 has only bars, so no store needs to repeat it.
     noteCarriedOut(0);
-  }
-
-  static SavedWithdrawal.Builder newEntry() {
-    return SavedWithdrawal.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
   }
 
   /** Repeats the file's withdrawals that the store lacks. Call it before any batch or question. */

@@ -8,7 +8,11 @@
  * deleted once no open snapshot can see them.
  *
  * <p>{@link org.muster.store.Compaction} moves rows that are over an hour old into sorted segments,
- * which have an index by address and hourly summaries. A {@link org.muster.store.TableReader} reads
- * only those parts of them that a question needs.
+ * which have an index by address and hourly summaries. A {@link
+ * org.muster.store.reading.TableReader} reads only those parts of them that a question needs.
+ *
+ * <p>This package opens the store, and keeps it up. Each of the others uses only those before it in
+ * this list: errors, files, database, batches, segments, reading, ledger, quarantine, writing,
+ * erasures, repeats, removals, migration.
  */
 package org.muster.store;

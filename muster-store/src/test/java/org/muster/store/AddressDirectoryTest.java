@@ -12,6 +12,11 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.segments.AddressDirectory;
+import org.muster.store.segments.Segment;
 
 class AddressDirectoryTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();

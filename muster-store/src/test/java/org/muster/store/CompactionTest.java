@@ -21,6 +21,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.HotCopy;
+import org.muster.store.ledger.BulkBatch;
+import org.muster.store.reading.Head;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Segments;
+import org.muster.store.segments.StoredTables;
+import org.muster.store.segments.Summary;
 
 /** Moving rows into segments must change no snapshot, whatever else happens meanwhile. */
 @Timeout(120)

@@ -37,6 +37,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.ConfirmedBatches;
+import org.muster.store.files.HotCopy;
+import org.muster.store.files.LogChecksums;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.BulkBatch;
+import org.muster.store.ledger.Receipt;
 
 /** Stores whose files are replaced, deleted, torn or damaged. */
 class DamagedStoreTest {

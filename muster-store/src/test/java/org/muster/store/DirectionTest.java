@@ -20,6 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpNetwork;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.BadRowException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
 
 /** How the store keeps direction, reply and sampling, and reads stores from before them. */
 class DirectionTest {

@@ -10,6 +10,8 @@ import org.duckdb.DuckDBConnection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.store.database.DuckDbSettings;
+import org.muster.store.database.Sql;
 
 final class DuckDbSettingsTest {
   @Test

@@ -22,6 +22,18 @@ import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.erasures.ErasedRows;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Summary;
 
 /** One set of cases for each log of the catalogue, compacted or not. It knows only their roles. */
 @ParameterizedClass(name = "{0}, compacted: {1}")

@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
 
 /** Each flow has a source of its own, and the store has the memory that a peer of 1g gives it. */
 class FloodCompactionTest {

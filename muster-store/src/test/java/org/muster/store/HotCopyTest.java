@@ -11,6 +11,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.files.HotCopy;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.Receipt;
 
 class HotCopyTest {
   @TempDir Path folder;

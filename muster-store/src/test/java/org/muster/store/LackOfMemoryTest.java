@@ -24,6 +24,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbErrors;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.BulkBatch;
+import org.muster.store.ledger.Receipt;
 
 /**
  * A lowered limit stands for questions that hold the memory. Like theirs, its effect ends when the

@@ -6,6 +6,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.store.database.Database;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.Ledger;
+import org.muster.store.removals.SideTables;
 
 /** Makes stores as earlier releases left them. */
 public final class OldFormats {

@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbSettings;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Pages;
+import org.muster.store.segments.Segment;
 
 class PagesTest {
   private static final int PAGES = 4_000;

@@ -8,6 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.Pins;
+import org.muster.store.reading.RecordTimes;
 
 class PinsTest {
   private static final HashCode CONTENT = HashCode.fromInt(1);

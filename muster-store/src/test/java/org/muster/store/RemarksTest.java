@@ -2,12 +2,12 @@ package org.muster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.muster.store.HoldCause.POSSIBLY_CUT;
-import static org.muster.store.HoldCause.TWO_HEADERS;
 import static org.muster.store.SampleRows.blocklist;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 import static org.muster.store.SampleRows.select;
+import static org.muster.store.batches.HoldCause.POSSIBLY_CUT;
+import static org.muster.store.batches.HoldCause.TWO_HEADERS;
 
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
@@ -25,6 +25,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Snapshots;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Remarks;
+import org.muster.store.batches.Settlement;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.errors.HeldAreaFullException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.segments.Period;
 
 class RemarksTest {
   private static final long DAY = Duration.ofDays(1).toMillis();

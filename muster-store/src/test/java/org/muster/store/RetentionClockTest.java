@@ -14,6 +14,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.HotCopy;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.ledger.Receipt;
 
 class RetentionClockTest {
   private static final long DAY = Duration.ofDays(1).toMillis();

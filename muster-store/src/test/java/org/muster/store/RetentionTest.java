@@ -28,6 +28,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Table;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.reading.Head;
+import org.muster.store.segments.TableSize;
 
 class RetentionTest {
   private static final long DAY = Duration.ofDays(1).toMillis();

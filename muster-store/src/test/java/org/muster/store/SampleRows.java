@@ -17,6 +17,12 @@ import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Row;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.OpenFiles;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.reading.StoredRows;
 
 /** Batches for tests of a store, and ways to read them back. */
 public final class SampleRows {

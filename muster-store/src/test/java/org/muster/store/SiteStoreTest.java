@@ -24,6 +24,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.CoveredSite.Silence;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.database.Database;
+import org.muster.store.errors.BadRowException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Ledger;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.reading.Head;
+import org.muster.store.segments.Period;
 
 class SiteStoreTest {
   private static final String HEADER = "ts,src_ip,dst_ip,proto,action,rule\n";
@@ -192,7 +201,7 @@ class SiteStoreTest {
       assertThat(count(store, Table.BLOCKLIST)).isZero();
     }
     store.reorganiser().deleteHiddenRecords();
-    for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
+    for (int newer = 1; newer < Ledger.KEPT_BLOCKLISTS; newer++) {
       store.append(blocklist());
     }
     store.append(flows(21, 1));
@@ -216,7 +225,7 @@ class SiteStoreTest {
       assertThat(count(again, Table.BLOCKLIST)).isEqualTo(1);
     }
     assertThat(store.pin(listed.toBuilder().setSequence(1).build(), true)).isEmpty();
-    for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
+    for (int newer = 1; newer < Ledger.KEPT_BLOCKLISTS; newer++) {
       store.append(blocklist());
     }
     assertThat(store.pin(listed, true)).isEmpty();

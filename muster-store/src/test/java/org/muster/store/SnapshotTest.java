@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.store.errors.StoreException;
 
 class SnapshotTest {
   private static final String ONE_FLOW =

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
 
 /** DuckDB reports a limit on spills that it does not apply, so this takes a real small disk. */
 class SpillTest {

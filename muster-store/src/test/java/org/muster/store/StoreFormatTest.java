@@ -20,6 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.database.Upgrade;
+import org.muster.store.errors.KeyReusedException;
+import org.muster.store.ledger.Receipt;
 
 /** Format 1 is tested in {@link DirectionTest}. */
 class StoreFormatTest {

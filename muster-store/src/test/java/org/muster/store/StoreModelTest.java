@@ -25,6 +25,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.files.HotCopy;
+import org.muster.store.reading.Head;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.StoredTables;
+import org.muster.store.segments.Summary;
 
 /**
  * Holds a store to a list of its true rows, through seeded histories of all that can happen to it.

@@ -18,6 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
 
 /** A store in a process of its own, which is killed, or whose writes the kernel refuses. */
 @Timeout(120)

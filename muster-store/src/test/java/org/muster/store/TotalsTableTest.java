@@ -15,9 +15,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
-import org.muster.store.TotalsTable.Entry;
-import org.muster.store.TotalsTable.Rank;
-import org.muster.store.TotalsTable.Sum;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.repeats.TotalsTable;
+import org.muster.store.repeats.TotalsTable.Entry;
+import org.muster.store.repeats.TotalsTable.Rank;
+import org.muster.store.repeats.TotalsTable.Sum;
+import org.muster.store.writing.Transaction;
 
 class TotalsTableTest {
   private static final long BUCKET = 7;

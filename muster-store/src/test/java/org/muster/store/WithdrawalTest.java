@@ -32,7 +32,29 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
-import org.muster.store.WithdrawalMessages.SavedWithdrawals;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.erasures.ErasedRows;
+import org.muster.store.errors.BadRowException;
+import org.muster.store.errors.NoSuchBatchException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.HotCopy;
+import org.muster.store.ledger.BatchEntry;
+import org.muster.store.ledger.ImportEntry;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.quarantine.HeldArea;
+import org.muster.store.removals.Removals;
+import org.muster.store.writing.Transaction;
+import org.muster.store.writing.WithdrawalIds;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
   @TempDir Path folder;
@@ -59,7 +81,7 @@ class WithdrawalTest {
                 store.transact(
                     null,
                     transaction -> {
-                      transaction.withdraw(Withdrawal.ofImport("first"));
+                      new Removals(transaction).withdraw(Withdrawal.ofImport("first"));
                       transaction.append(LogBatch.ofCsv(Table.FLOWS, ByteSource.empty()));
                     }))
         .isInstanceOf(BadRowException.class);
@@ -69,7 +91,7 @@ class WithdrawalTest {
     RequestKey key = new RequestKey("again", null);
     Transaction.Change replacement =
         transaction -> {
-          transaction.withdraw(Withdrawal.ofImport("first"));
+          new Removals(transaction).withdraw(Withdrawal.ofImport("first"));
           transaction.append(flows(0, 5).from(new Origin("a.log", "second")));
         };
     Receipt receipt = store.transact(key, replacement);

@@ -26,6 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.StoreLimits;
 
 /** Reads the store's files. The values are random, so that DuckDB cannot compress them. */
 class WithdrawnBytesTest {

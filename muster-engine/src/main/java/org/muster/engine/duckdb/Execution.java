@@ -29,7 +29,7 @@ import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.engine.text.CompiledPatterns;
-import org.muster.store.DuckDbErrors;
+import org.muster.store.database.DuckDbErrors;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -23,7 +23,7 @@ import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.engine.rows.Fallback;
-import org.muster.store.DuckDbSettings;
+import org.muster.store.database.DuckDbSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.muster.store.Head;
+import org.muster.store.reading.Head;
 
 /**
  * All the rows that one snapshot has from one time on.

@@ -14,7 +14,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Schema;
 import org.muster.engine.rows.RowSink;
-import org.muster.store.Head;
+import org.muster.store.reading.Head;
 
 /**
  * Keeps the {@link RecentRows} of one table in step with the store.

@@ -25,10 +25,10 @@ import org.muster.engine.physical.QueryLists;
 import org.muster.engine.physical.SiteRow;
 import org.muster.engine.physical.Target;
 import org.muster.engine.physical.Trees;
-import org.muster.store.Period;
 import org.muster.store.ScanEstimate;
 import org.muster.store.SiteStore;
-import org.muster.store.TableReader;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
 
 /**
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,

@@ -22,10 +22,10 @@ import org.muster.engine.physical.Trees;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
-import org.muster.store.Period;
 import org.muster.store.ScanEstimate;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.segments.Period;
 
 /**
  * Computes the aggregates, or the newest or oldest rows, of a statement that scans many stored

@@ -22,8 +22,8 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
-import org.muster.store.HeldBatch;
-import org.muster.store.Period;
+import org.muster.store.reading.HeldBatch;
+import org.muster.store.segments.Period;
 
 /**
  * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so

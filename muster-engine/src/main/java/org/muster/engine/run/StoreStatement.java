@@ -15,11 +15,11 @@ import org.muster.engine.duckdb.sql.StoredLogs;
 import org.muster.engine.physical.Inputs;
 import org.muster.engine.physical.Target;
 import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.store.Period;
-import org.muster.store.Restriction;
 import org.muster.store.ScanEstimate;
-import org.muster.store.Summary;
-import org.muster.store.TableReader;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Summary;
 
 /**
  * One statement over a site's store. It is written inside the transaction that runs it, because its

@@ -29,7 +29,7 @@ import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
 import org.muster.sql.reference.SampleLogs;
-import org.muster.store.DuckDbSettings;
+import org.muster.store.database.DuckDbSettings;
 
 /**
  * A seed names one query, and the logs that it is asked of. For a long run: {@code mvn test -Dquick

@@ -15,8 +15,8 @@ import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
 import org.muster.sql.reference.SampleLogs;
-import org.muster.store.DuckDbSettings;
 import org.muster.store.SampleRows;
+import org.muster.store.database.DuckDbSettings;
 
 /**
  * Holds {@link ConditionQuestions} of {@link LongRuns} to PostgreSQL's rows, before and after

@@ -19,7 +19,7 @@ import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
 import org.muster.store.Retention;
 import org.muster.store.SiteStore;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Withdrawal;
 import org.muster.testkit.synthetic.Batch;
 import org.muster.testkit.synthetic.BatchText;
 import org.muster.testkit.synthetic.Feeder;

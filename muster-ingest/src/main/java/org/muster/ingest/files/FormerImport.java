@@ -17,9 +17,9 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Bookmark;
-import org.muster.store.HeldRecord;
-import org.muster.store.Remark;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.Remark;
 
 /** Reads a file ahead of its import, as far as a {@link FormerLog} may have stored it. */
 final class FormerImport implements RecordSink {

@@ -9,8 +9,8 @@ import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.SentRecord;
-import org.muster.store.Gap;
-import org.muster.store.Remarks;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Remarks;
 
 /** The records of one file on their way to a site, which tells which of them it has already. */
 final class ImportedLog extends RecordDraft {

@@ -37,12 +37,12 @@ import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.BadRowException;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.Remark;
-import org.muster.store.Remarks;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Remarks;
+import org.muster.store.errors.BadRowException;
 
 /** Decodes files where they lie, and sends their records to a peer. */
 public final class Importer implements RecordSink {

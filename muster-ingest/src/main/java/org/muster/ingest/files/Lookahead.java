@@ -9,7 +9,7 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Remark;
+import org.muster.store.batches.Remark;
 
 /** Parses files ahead of their import, since a later record may show what earlier ones mean. */
 final class Lookahead {

@@ -8,7 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
-import org.muster.store.DuckDbSettings;
+import org.muster.store.database.DuckDbSettings;
 
 /** Turns Parquet into CSV, so that both are held to the same rules. */
 final class Parquet {

@@ -14,9 +14,9 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.NamedNumbers;
 import org.muster.ingest.Protocols;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HoldCause;
 
 /**
  * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM.

@@ -2,8 +2,8 @@ package org.muster.ingest.lines;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /** Compares a time that was read in the peer's own zone with its line's arrival. */
 public final class AssumedZone {

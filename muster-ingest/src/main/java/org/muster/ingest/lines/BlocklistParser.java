@@ -18,8 +18,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
 
 /** Plain lists of addresses and networks, netsets, and DROP lists as text or as JSON lines. */
 public final class BlocklistParser extends LineParser {

@@ -27,8 +27,8 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.TcpFlags;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Says which field of a foreign table holds each column of the common schema, and turns that

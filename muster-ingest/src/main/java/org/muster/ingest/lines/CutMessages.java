@@ -10,8 +10,8 @@ import com.google.common.hash.Hashing;
 import java.util.regex.Pattern;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
-import org.muster.store.HoldCause;
-import org.muster.store.Settlement;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Settlement;
 
 /**
  * Finds the messages of FortiGates that a relay has cut, and passed on as whole datagrams or lines.

@@ -17,9 +17,9 @@ import org.muster.core.schema.RowText;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
 import org.muster.ingest.RecordSink;
-import org.muster.store.BadRowException;
-import org.muster.store.CsvRecords;
-import org.muster.store.CsvRecords.Dialect;
+import org.muster.store.batches.CsvRecords;
+import org.muster.store.batches.CsvRecords.Dialect;
+import org.muster.store.errors.BadRowException;
 
 /**
  * CSV and its relatives, in the common schema or read through a {@link ColumnMapping}. The first

@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HoldCause;
 
 /**
  * Places the local times of one finished file, as {@link LocalTimes} does for a growing log. A file

@@ -6,9 +6,9 @@ import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.HoldCause;
-import org.muster.store.Settlement;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Settlement;
 
 /**
  * Places the local times of one log, whose lines are in the order of their times. When summer time

@@ -18,8 +18,8 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.TcpFlags;
-import org.muster.store.BadRowException;
-import org.muster.store.CsvRecords;
+import org.muster.store.batches.CsvRecords;
+import org.muster.store.errors.BadRowException;
 
 /**
  * The output of {@code nfdump -o csv}, {@code -o json} and {@code -o ndjson}. In {@code -o json}, a

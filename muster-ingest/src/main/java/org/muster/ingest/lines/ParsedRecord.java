@@ -14,10 +14,10 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.Setting;
 import org.muster.ingest.progress.RecordDraft;
-import org.muster.store.Gap;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.Remark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Remark;
 
 /** Gathers one record's rows, so that they are all held if any part of it is in doubt. */
 final class ParsedRecord {

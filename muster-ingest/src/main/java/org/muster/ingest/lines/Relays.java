@@ -7,8 +7,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
-import org.muster.store.HoldCause;
-import org.muster.store.Settlement;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Settlement;
 
 /**
  * Judges lines with two syslog headers. A relay writes such a line, and so does a writer that goes

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HoldCause;
 
 /** The time at the start of a syslog line, in the form of RFC 3164, of RFC 5424, or of a vendor. */
 final class SyslogTime {

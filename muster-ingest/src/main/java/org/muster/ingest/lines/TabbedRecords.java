@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.BadRowException;
-import org.muster.store.CsvRecords;
+import org.muster.store.batches.CsvRecords;
+import org.muster.store.errors.BadRowException;
 
 /**
  * Splits text whose writer may or may not quote values, as with tabs. ClickHouse writes a quote in

@@ -4,8 +4,8 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /** What is taken for true of a flow, though neither its exporter nor a setting says so. */
 enum Assumption {

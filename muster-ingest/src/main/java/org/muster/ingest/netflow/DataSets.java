@@ -16,8 +16,8 @@ import org.muster.ingest.netflow.ExporterOptions.Applied;
 import org.muster.ingest.netflow.FlowRecords.Meaning;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.Volume;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
 
 /** Passes each record of a data set on: as rows, as a running total, as options, or to be held. */
 final class DataSets {

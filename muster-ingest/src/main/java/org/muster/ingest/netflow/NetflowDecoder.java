@@ -26,8 +26,8 @@ import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.Report;
-import org.muster.store.Gap;
-import org.muster.store.HeldRecord;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.HeldRecord;
 
 /**
  * Decodes the messages of any number of exporters. It is not thread-safe. No input makes it throw.

@@ -15,11 +15,11 @@ import org.muster.core.schema.Flow;
 import org.muster.ingest.ExporterSettings.OutCounters;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.Settlement;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Settlement;
 
 /**
  * Learns which templates have the reply in elements 23 and 24. In version 9, nProbe and Meraki put

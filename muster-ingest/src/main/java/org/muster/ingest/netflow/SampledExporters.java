@@ -4,8 +4,8 @@ import com.google.common.cache.Cache;
 import com.google.common.collect.Maps;
 import org.muster.core.plan.Table;
 import org.muster.ingest.RecordSink;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Remembers which exporters have announced a sampling rate, since their flows without one are in

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Holds data sets that came before their template, which may be minutes behind. When there are too

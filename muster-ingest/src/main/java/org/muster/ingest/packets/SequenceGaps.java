@@ -7,8 +7,8 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.muster.ingest.SequenceLoss;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Finds the sequence numbers that one sender has used, and that have not arrived. A number that is

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.schema.Row;
-import org.muster.store.ErasedRows;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.RecentErasures;
-import org.muster.store.Remark;
 import org.muster.store.SiteStore;
-import org.muster.store.Transaction;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Remark;
+import org.muster.store.erasures.ErasedRows;
+import org.muster.store.erasures.RecentErasures;
+import org.muster.store.writing.Transaction;
 
 /**
  * The one step that decides whether a record from a file, a shipper or a collector is stored,

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.RecordHash;
+import org.muster.store.writing.RecordHash;
 
 /** A file laid beside another log, and compared with it up to the first record that differs. */
 final class Alignment {

@@ -17,10 +17,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.RecordHashes;
-import org.muster.store.RecordHashes.Span;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.RecordHashes.Span;
 
 /**
  * Finds the stored lines that only happen to equal lines of another year, as a poll may that comes

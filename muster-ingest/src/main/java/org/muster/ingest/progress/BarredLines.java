@@ -1,14 +1,14 @@
 package org.muster.ingest.progress;
 
-import static org.muster.store.WithdrawnLines.UNHASHED;
-import static org.muster.store.WithdrawnLines.byEvent;
-import static org.muster.store.WithdrawnLines.byPlace;
-import static org.muster.store.WithdrawnLines.byRow;
-import static org.muster.store.WithdrawnLines.bySource;
-import static org.muster.store.WithdrawnLines.byValues;
-import static org.muster.store.WithdrawnLines.cutAt;
-import static org.muster.store.WithdrawnLines.underAnyMap;
-import static org.muster.store.WithdrawnLines.underAnyName;
+import static org.muster.store.removals.WithdrawnLines.UNHASHED;
+import static org.muster.store.removals.WithdrawnLines.byEvent;
+import static org.muster.store.removals.WithdrawnLines.byPlace;
+import static org.muster.store.removals.WithdrawnLines.byRow;
+import static org.muster.store.removals.WithdrawnLines.bySource;
+import static org.muster.store.removals.WithdrawnLines.byValues;
+import static org.muster.store.removals.WithdrawnLines.cutAt;
+import static org.muster.store.removals.WithdrawnLines.underAnyMap;
+import static org.muster.store.removals.WithdrawnLines.underAnyName;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,9 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.core.schema.Row;
-import org.muster.store.RecordHash;
-import org.muster.store.Transaction;
-import org.muster.store.WithdrawnLines;
+import org.muster.store.removals.WithdrawnLines;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.Transaction;
 
 /** Tells which lines of a follower's offer have been withdrawn. */
 final class BarredLines {

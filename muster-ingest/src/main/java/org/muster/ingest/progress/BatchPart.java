@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.store.Gap;
-import org.muster.store.HeldRecord;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHashes;
-import org.muster.store.Remark;
-import org.muster.store.Transaction;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.Transaction;
 
 /** What some records add to one table. */
 final class BatchPart {

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.errors.StoreException;
+import org.muster.store.writing.Transaction;
 
 /**
  * Finds the holes between one exporter's imported captures by their sequence numbers. The files may

@@ -18,11 +18,11 @@ import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.core.schema.Schema;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.Remark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Remark;
 
 /**
  * One line of a file, or whatever its format has in place of lines, and what it gave.

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.muster.core.schema.Row;
-import org.muster.store.RecordHashes;
-import org.muster.store.RecordHashes.Unhashed;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.RecordHashes.Unhashed;
 
 /**
  * A file of which state format 3, which kept no hash of each record, stored the first rows. Its

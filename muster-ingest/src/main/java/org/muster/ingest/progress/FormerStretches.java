@@ -5,8 +5,8 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.muster.store.Bookmark;
-import org.muster.store.WithdrawalMessages.Stretch;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.writing.WithdrawalMessages.Stretch;
 
 /**
  * Knows the lines that release 0.2.0 withdrew by their place, their file's first line, and either

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.Origin;
-import org.muster.store.RemarkMessages.EncodedRows;
-import org.muster.store.Remarks;
-import org.muster.store.RequestKey;
-import org.muster.store.TimeSettings;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.RemarkMessages.EncodedRows;
+import org.muster.store.batches.Remarks;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.TimeSettings;
 
 /** A {@link RecordBatch} that a client has sent, once it has been checked. */
 public record ImportedRecords(

@@ -20,9 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.ingest.progress.Alignment.Pair;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.RecordHashes;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
+import org.muster.store.writing.RecordHashes;
 
 /**
  * Decides which records of an offer the site has already. The first rule that fits decides:

@@ -5,7 +5,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.Map;
 import java.util.UUID;
-import org.muster.store.Bookmark;
+import org.muster.store.batches.Bookmark;
 
 /**
  * A log's name at the site, and its progress as the site last had it.

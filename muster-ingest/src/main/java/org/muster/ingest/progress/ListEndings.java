@@ -14,12 +14,12 @@ import java.util.TreeSet;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
-import org.muster.store.Bookmark;
-import org.muster.store.HeldRecord;
-import org.muster.store.LogBatch;
-import org.muster.store.Remark;
-import org.muster.store.Remarks;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Remarks;
 
 /**
  * Decides about a blocklist's last address, if that lacks its newline and could take another digit.

@@ -4,8 +4,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import org.muster.core.schema.HostsFile;
 import org.muster.ingest.MalformedException;
-import org.muster.store.HeldRecord;
-import org.muster.store.Remark;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.Remark;
 
 /**
  * Weighs a blocklist's entries against its lines of words. A server's error may come in a list's

@@ -21,10 +21,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.RecordHashes;
-import org.muster.store.TimeSettings;
+import org.muster.store.batches.TimeSettings;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
+import org.muster.store.writing.RecordHashes;
 
 /** The records of other logs that equal those of an offer. Each accounts for one repeat at most. */
 final class Matches {

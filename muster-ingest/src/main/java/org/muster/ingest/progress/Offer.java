@@ -2,10 +2,10 @@ package org.muster.ingest.progress;
 
 import java.util.List;
 import java.util.Set;
-import org.muster.store.Origin;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.TimeSettings;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.TimeSettings;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
 
 /**
  * The next records of one file, which the site may have already.

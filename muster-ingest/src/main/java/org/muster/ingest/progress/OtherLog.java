@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHashes;
-import org.muster.store.RecordHashes.Span;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.RecordHashes.Span;
 
 /** A stored log that has some of an offer's records. The rest of it is read as it is needed. */
 final class OtherLog {

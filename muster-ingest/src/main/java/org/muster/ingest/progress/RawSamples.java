@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.muster.store.HoldCause;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHashes;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHashes;
 
 /**
  * A sample is known by its datagram, wherever that lies. But release 0.2.0 knew those of a raw

@@ -8,9 +8,9 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Remark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.Remark;
 
 /**
  * Gathers what a parser says about one record at a time, and numbers the records. A malformed one

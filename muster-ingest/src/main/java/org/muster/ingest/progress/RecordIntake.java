@@ -16,21 +16,21 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.progress.Admission.Known;
 import org.muster.ingest.progress.BarredLines.Verdict;
-import org.muster.store.Bookmark;
-import org.muster.store.CutLines;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Receipt;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.RecordHashes;
-import org.muster.store.RefusedException;
-import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.errors.RefusedException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.removals.CutLines;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.SharedBatches;
+import org.muster.store.writing.Transaction;
 
 /**
  * Stores the new records of files. Each {@link Offer} is judged in the transaction that stores it,

@@ -17,13 +17,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.totals.ReplacedTotals;
-import org.muster.store.HoldCause;
-import org.muster.store.NotReplacedException;
-import org.muster.store.RecordHashes;
-import org.muster.store.Replacing;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.errors.NotReplacedException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.removals.Replacing;
+import org.muster.store.writing.RecordHashes;
+import org.muster.store.writing.Transaction;
 
 /**
  * Withdraws the rows that some files gave, and stores what they give now. That is one transaction,

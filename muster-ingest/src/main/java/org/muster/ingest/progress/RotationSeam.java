@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import org.muster.store.RecordHash;
-import org.muster.store.RecordHash.Fate;
-import org.muster.store.RecordHashes.Span;
+import org.muster.store.writing.RecordHash;
+import org.muster.store.writing.RecordHash.Fate;
+import org.muster.store.writing.RecordHashes.Span;
 
 /**
  * Tells whether the lines that a file shares with another log are packets that were retried in the

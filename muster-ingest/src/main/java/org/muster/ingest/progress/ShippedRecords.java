@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.progress.Admission.Known;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Remark;
-import org.muster.store.ShippedHashes;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
+import org.muster.store.errors.StoreException;
+import org.muster.store.repeats.ShippedHashes;
+import org.muster.store.writing.Transaction;
 
 /**
  * The records of one batch of a log shipper. Batches have no order, so unlike in a {@link

@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.muster.store.TimeSettings;
+import org.muster.store.batches.TimeSettings;
 
 /** Works out the times that an offer's records would have got in other zones and years. */
 final class TimeShifts {

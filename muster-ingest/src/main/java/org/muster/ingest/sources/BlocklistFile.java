@@ -18,7 +18,7 @@ import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.ListWording;
-import org.muster.store.Remark;
+import org.muster.store.batches.Remark;
 
 /** What reading one blocklist has shown. Its entries are handed on, and not kept. */
 final class BlocklistFile implements RecordSink {

@@ -14,14 +14,13 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.ListWording;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.WithdrawnLines;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.errors.StoreException;
 
 /** Keeps the site's blocklist equal to the union of some files. */
 final class BlocklistLoader {
@@ -161,7 +160,7 @@ final class BlocklistLoader {
   }
 
   private boolean isKeptOut() {
-    return marks.endsWith(WithdrawnLines.KEPT_OUT);
+    return marks.endsWith(Bookmark.KEPT_OUT);
   }
 
   /** A list that was imported or posted does not go with the last file. */

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.runtime.Disk;
-import org.muster.store.Outage;
+import org.muster.store.batches.Outage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

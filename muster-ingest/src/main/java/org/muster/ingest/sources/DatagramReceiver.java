@@ -11,8 +11,8 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.time.Duration;
 import org.muster.ingest.sources.Unstored.Sockets;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /** A UDP socket, and a thread that hands its datagrams on. */
 final class DatagramReceiver implements Closeable {

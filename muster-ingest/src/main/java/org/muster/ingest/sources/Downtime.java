@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.BatchEntry;
-import org.muster.store.Gap;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Outage;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Outage;
+import org.muster.store.errors.StoreException;
+import org.muster.store.ledger.BatchEntry;
 
 /**
  * Notes each second what the site's listeners would lose if the peer ended, and at the next start

@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.progress.FileRecord;
-import org.muster.store.Gap;
-import org.muster.store.Origin;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Origin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Watches each address that sends records to one listener, each token that ships one format, or the

@@ -34,13 +34,13 @@ import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.sources.FileChooser.Loss;
 import org.muster.ingest.sources.Rotations.Rotated;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Origin;
 import org.muster.store.SiteStore;
-import org.muster.store.StaleBookmarkException;
-import org.muster.store.TimeSettings;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.TimeSettings;
+import org.muster.store.errors.StaleBookmarkException;
 
 /**
  * Reads a log as it grows, through rotations and restarts, and stores each line once.

@@ -14,9 +14,9 @@ import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.sources.LogReading.Line;
 import org.muster.ingest.sources.LogReading.Opener;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /** One file of a followed log. It gives the records that come after its bookmark. */
 final class FollowedFile implements Closeable {

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
 
 /** Judges a followed source's map by the records of all its files. One thread uses it. */
 final class FollowedMapping {

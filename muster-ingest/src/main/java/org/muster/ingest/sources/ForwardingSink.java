@@ -7,8 +7,8 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.HeldRecord;
-import org.muster.store.Remark;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.Remark;
 
 /**
  * Passes on what a listener's decoder finds.

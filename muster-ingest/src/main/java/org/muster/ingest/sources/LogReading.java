@@ -18,7 +18,7 @@ import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Place;
 import org.muster.ingest.progress.RecordDraft;
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /** One file that is being parsed, line by line, from some place in it. */
 final class LogReading implements Closeable {

@@ -20,7 +20,7 @@ import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.ingest.packets.SequenceGaps;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.HoldCause;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -16,7 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /**
  * Follows all the logs whose names fit a pattern. Each is in the pattern's committed list before it

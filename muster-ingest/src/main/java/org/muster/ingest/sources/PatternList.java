@@ -11,10 +11,10 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import org.muster.store.Bookmark;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
 
 /** Keeps the list of a pattern's logs in the store. */
 record PatternList(FollowedPath pattern, SiteStore store) {

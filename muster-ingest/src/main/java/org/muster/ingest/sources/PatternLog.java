@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /**
  * One of a pattern's logs. While it rests it needs no follower, and a stamp tells of any change.

@@ -2,7 +2,7 @@ package org.muster.ingest.sources;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /**
  * The gaps that the store has not taken yet. Those of one table and cause are joined, so they take

@@ -11,11 +11,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.sources.Rotations.Rotated;
-import org.muster.store.Bookmark;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Remark;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
 
 /** Keeps a {@link FileFollower}'s position in the store, and gives a new source its first. */
 final class Positions {

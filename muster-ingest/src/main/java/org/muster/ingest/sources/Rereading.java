@@ -13,14 +13,14 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.HeldRecord;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.StoreException;
-import org.muster.store.TakenRecord;
-import org.muster.store.Transaction;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.errors.StoreException;
+import org.muster.store.quarantine.TakenRecord;
+import org.muster.store.writing.Transaction;
 
 /** Reads a listener's held records again, once what they awaited has come. Thread-safe. */
 final class Rereading {

@@ -9,8 +9,8 @@ import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
-import org.muster.store.LogBatch;
-import org.muster.store.Remark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Remark;
 
 /** Gathers one batch's rows, and counts the other records. */
 final class RowList implements RecordSink {

@@ -31,20 +31,20 @@ import org.muster.ingest.Setting;
 import org.muster.ingest.progress.Admission;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldAreaFullException;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Outage;
-import org.muster.store.Remark;
-import org.muster.store.RequestKey;
-import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Outage;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.Settlement;
+import org.muster.store.errors.HeldAreaFullException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.writing.Transaction;
 
 /**
  * Takes rows from the network at once, and commits them in batches on a thread of its own, so that

@@ -33,12 +33,12 @@ import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
-import org.muster.store.Gap;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Receipt;
-import org.muster.store.RequestKey;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.ledger.Receipt;
 
 /** One batch of a log shipper, parsed. Its good records are stored even if others are bad. */
 public final class Shipment {

@@ -3,7 +3,7 @@ package org.muster.ingest.sources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.muster.store.Gap;
+import org.muster.store.batches.Gap;
 
 /** The log of a source that names one file. */
 final class SingleLog {

@@ -16,9 +16,9 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.Setting;
 import org.muster.ingest.progress.Admitted;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Receipt;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.ledger.Receipt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -17,8 +17,8 @@ import org.muster.core.runtime.Disk;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Outage;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Outage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -38,9 +38,9 @@ import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.SenderMemory;
 import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.sources.Unstored.Sockets;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HoldCause;
 
 /**
  * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With

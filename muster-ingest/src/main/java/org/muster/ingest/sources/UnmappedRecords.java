@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.progress.FileRecord;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.Remark;
-import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.Transaction;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Settlement;
+import org.muster.store.errors.StoreException;
+import org.muster.store.writing.Transaction;
 
 /**
  * Holds one sender's JSON records while its map names a field that no record has had. Only that

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Outage;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.Outage;
 
 /**
  * The times of all that one listener has heard or missed, and the store has not taken yet. Its

@@ -1,7 +1,7 @@
 package org.muster.ingest.totals;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.muster.store.TotalsTable;
+import org.muster.store.repeats.TotalsTable;
 
 /** A flow of which some reports have been counted. Its ID is the hash of the first one's record. */
 final class CountedFlow {

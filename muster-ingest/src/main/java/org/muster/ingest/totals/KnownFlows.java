@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import org.muster.store.TotalsTable;
+import org.muster.store.repeats.TotalsTable;
 
 /** The flows that one batch's reports may belong to: those in the store, and the batch's own. */
 final class KnownFlows {

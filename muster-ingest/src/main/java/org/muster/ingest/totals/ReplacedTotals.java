@@ -10,10 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import org.muster.store.ImportedReports;
-import org.muster.store.ImportedReports.Counted;
-import org.muster.store.NotReplacedException;
-import org.muster.store.Transaction;
+import org.muster.store.errors.NotReplacedException;
+import org.muster.store.repeats.ImportedReports;
+import org.muster.store.repeats.ImportedReports.Counted;
+import org.muster.store.writing.Transaction;
 
 /** Finds the batches in which earlier imports have counted a replacement's running totals. */
 public final class ReplacedTotals {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
-import org.muster.store.HeldRecord;
+import org.muster.store.batches.HeldRecord;
 
 /**
  * A record that gives its flow's volume so far.

@@ -20,15 +20,15 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
-import org.muster.store.ImportedReports;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
-import org.muster.store.RemarkMessages.EncodedRows;
-import org.muster.store.Remarks;
-import org.muster.store.SharedBatches;
-import org.muster.store.StoreException;
-import org.muster.store.TotalsTable;
-import org.muster.store.Transaction;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.RemarkMessages.EncodedRows;
+import org.muster.store.batches.Remarks;
+import org.muster.store.errors.StoreException;
+import org.muster.store.repeats.ImportedReports;
+import org.muster.store.repeats.TotalsTable;
+import org.muster.store.writing.SharedBatches;
+import org.muster.store.writing.Transaction;
 
 /** Reports that are counted, and committed with their rows, in one transaction. */
 public final class TotalsBatch {

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.RowText;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.Settlement;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Settlement;
 
 /**
  * Turns reports into rows. Each flow adds up to its highest totals. Where two flows may be one,

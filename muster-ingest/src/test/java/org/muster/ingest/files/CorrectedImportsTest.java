@@ -48,16 +48,16 @@ import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.ingest.progress.ReplacementPart;
 import org.muster.ingest.progress.ShippedRecords;
-import org.muster.store.Head;
-import org.muster.store.HeldGroup;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.Origin;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
-import org.muster.store.WithdrawalMessages.SavedWithdrawals;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.quarantine.HeldGroup;
+import org.muster.store.reading.Head;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawals;
 
 /** An import can be tried, undone and replaced. */
 class CorrectedImportsTest {

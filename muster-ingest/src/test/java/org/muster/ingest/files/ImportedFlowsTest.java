@@ -27,11 +27,11 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Head;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.reading.Head;
 
 /** Files of NetFlow version 9 count each byte once, however they are shared out among imports. */
 class ImportedFlowsTest {

@@ -47,11 +47,11 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.LogBatch;
 import org.muster.store.Retention;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.LogBatch;
 
 class ImporterTest {
   @TempDir Path folder;

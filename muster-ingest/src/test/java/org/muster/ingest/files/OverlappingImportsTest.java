@@ -47,10 +47,10 @@ import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordDraft;
-import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.Withdrawal;
 
 /** Files that share records store each once, and what may be another device's is held. */
 class OverlappingImportsTest {

@@ -31,10 +31,10 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 /** An exporter repeats its options less often than its captures are rotated and imported. */
 class SeparateImportsTest {

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 class AwsFlowLogsTest {
   private static final String HEADER =

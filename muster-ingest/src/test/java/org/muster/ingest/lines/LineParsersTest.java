@@ -24,9 +24,9 @@ import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
 
 /** Variants and damage that the sample files do not have. */
 class LineParsersTest {

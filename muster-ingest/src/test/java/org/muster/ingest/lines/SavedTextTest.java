@@ -24,7 +24,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 
 /** A file as people, Windows and spreadsheets save it gives the rows of a clean one. */
 class SavedTextTest {

@@ -27,10 +27,10 @@ import org.muster.core.schema.Flow;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
 
 /** What each information element means for a row. Elements are given by their numbers at IANA. */
 class ElementsTest {

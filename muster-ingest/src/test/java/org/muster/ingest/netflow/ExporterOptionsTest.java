@@ -23,9 +23,9 @@ import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.Setting;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
 
 /** Whose templates, sampling rate and boot time a flow gets, and when it must wait for them. */
 class ExporterOptionsTest {

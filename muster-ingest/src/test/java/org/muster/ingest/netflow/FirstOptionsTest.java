@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SenderSettings;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
 
 class FirstOptionsTest {
   private static final int NOON = 1_799_064_000;

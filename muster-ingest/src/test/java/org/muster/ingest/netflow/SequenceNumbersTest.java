@@ -20,8 +20,8 @@ import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.sflow.SflowDecoder;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /** Lost messages leave gaps, and nothing else that can happen to sequence numbers does. */
 class SequenceNumbersTest {

@@ -38,12 +38,12 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.BlocklistParser;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.BatchEntry;
-import org.muster.store.LogBatch;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.ledger.BatchEntry;
+import org.muster.store.segments.Period;
 
 @Timeout(120)
 class BlocklistsTest {

@@ -58,15 +58,15 @@ import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Bookmark;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.segments.Period;
 
 /** Each line is stored once, whatever is done to its file. A line's number is its source port. */
 @Timeout(120)

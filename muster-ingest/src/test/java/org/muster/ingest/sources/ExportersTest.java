@@ -18,9 +18,9 @@ import org.muster.core.runtime.Disk;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 class ExportersTest {
   private long seconds;

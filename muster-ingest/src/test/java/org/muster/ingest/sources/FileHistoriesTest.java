@@ -35,9 +35,9 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
-import org.muster.store.RefusedException;
 import org.muster.store.SiteStore;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.errors.RefusedException;
 
 /**
  * Two firewalls with different clocks write to one log, with retried packets, while its files are

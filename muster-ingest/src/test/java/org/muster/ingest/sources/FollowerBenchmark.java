@@ -22,7 +22,7 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.Withdrawal;
 
 /**
  * Follows and imports a busy firewall's log in a store that has many hashes already. Not part of

@@ -20,9 +20,9 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 /** However a blocklist has lost an entry, it has a gap. */
 class IncompleteListsTest {

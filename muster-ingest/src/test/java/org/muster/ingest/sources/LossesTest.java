@@ -37,11 +37,11 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.segments.Period;
 
 /** Each record that a site has seen is stored, or is counted in a gap that spans its time. */
 class LossesTest {

@@ -37,12 +37,12 @@ import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.netflow.SavedTemplates;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Withdrawal;
 import org.muster.testkit.world.SimulatedDisk;
 
 /** A collector with its queue and a store, across crashes, overload and an upgrade. */

@@ -20,12 +20,12 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.segments.Period;
 
 /** A line that is shipped or sent by syslog gets no time that its own header contradicts. */
 class OtherTimeFormsTest {

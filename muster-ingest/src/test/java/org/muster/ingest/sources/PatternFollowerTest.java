@@ -36,13 +36,13 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreLimits;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.segments.Period;
 
 /** Each line of a pattern's files is stored once, and only a deletion leaves a gap. */
 @Timeout(300)

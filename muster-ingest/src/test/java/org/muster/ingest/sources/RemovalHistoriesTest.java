@@ -49,20 +49,20 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.HeldGroup;
-import org.muster.store.HeldRecord;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.HotCopy;
-import org.muster.store.LogBatch;
-import org.muster.store.Remark;
 import org.muster.store.Retention;
 import org.muster.store.SampleRows;
-import org.muster.store.Settlement;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
-import org.muster.store.WithdrawalMessages.SavedWithdrawals;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Remark;
+import org.muster.store.batches.Settlement;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.files.HotCopy;
+import org.muster.store.quarantine.HeldGroup;
+import org.muster.store.writing.WithdrawalMessages.SavedWithdrawals;
 
 /** A site has the lines that were delivered, less those that were removed, in whichever order. */
 class RemovalHistoriesTest {

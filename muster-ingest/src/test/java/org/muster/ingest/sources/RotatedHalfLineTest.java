@@ -18,9 +18,9 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.Period;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.segments.Period;
 
 /** A writer has died amid a line, in one of a pattern's files. */
 class RotatedHalfLineTest {

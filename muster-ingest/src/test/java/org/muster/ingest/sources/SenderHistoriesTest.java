@@ -45,12 +45,12 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.SenderMemory;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.HeldRecord;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.RequestKey;
 import org.muster.store.SampleRows;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.RequestKey;
 
 /**
  * Exporters, syslog senders and shippers that leave things out. Without settings, a gap covers each

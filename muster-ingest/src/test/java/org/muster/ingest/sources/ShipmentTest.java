@@ -31,15 +31,15 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.SenderMemory;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.Period;
-import org.muster.store.Receipt;
-import org.muster.store.RequestKey;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.segments.Period;
 
 /** A shipper restarts, and sends some of its records again in another batch. */
 class ShipmentTest {

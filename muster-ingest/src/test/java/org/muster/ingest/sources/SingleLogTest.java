@@ -18,10 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreLimits;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.database.StoreLimits;
 
 /** Lines that wait in a followed file are a gap until they are stored. */
 class SingleLogTest {

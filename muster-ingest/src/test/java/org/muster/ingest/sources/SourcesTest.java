@@ -49,14 +49,14 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.BatchEntry;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.ledger.BatchEntry;
+import org.muster.store.segments.Period;
 
 @Timeout(60)
 class SourcesTest {

@@ -16,10 +16,10 @@ import org.muster.core.plan.Table;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.RequestKey;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.RequestKey;
 
 /** A log that is shipped a line at a time gives the rows of one reading. */
 class SplitSendersTest {

@@ -42,15 +42,15 @@ import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.Gap;
-import org.muster.store.HotCopy;
-import org.muster.store.Outage;
-import org.muster.store.Period;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreException;
-import org.muster.store.StoreLimits;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.Outage;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.HotCopy;
+import org.muster.store.segments.Period;
 import org.muster.testkit.world.SimulatedDisk;
 
 /** What manifests say of the records that a site's listeners have not stored, or could not hear. */

@@ -36,13 +36,13 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
-import org.muster.store.Head;
-import org.muster.store.HeldGroup;
-import org.muster.store.HoldCause;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.quarantine.HeldGroup;
+import org.muster.store.reading.Head;
 
 /** Goes on from the logs of a real peer of state format 3. See make-state-format-3. */
 class UpgradedFilesTest {

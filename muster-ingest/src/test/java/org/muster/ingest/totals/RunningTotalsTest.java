@@ -27,13 +27,13 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.ingest.progress.Admission;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
-import org.muster.store.Origin;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Withdrawal;
 
 /**
  * Histories of running totals. Each message is committed by itself, so that only the store

@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.muster.core.plan.Table;
 import org.muster.store.Compaction;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
 import org.muster.testkit.synthetic.Batch;
 import org.muster.testkit.synthetic.BatchText;
 import org.muster.testkit.synthetic.LogDesign;

@@ -19,7 +19,7 @@ import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Schema;
-import org.muster.store.DuckDbSettings;
+import org.muster.store.database.DuckDbSettings;
 import org.muster.testkit.synthetic.GeneratedRows;
 import org.muster.testkit.synthetic.LogDesign;
 

@@ -10,7 +10,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.ExportForms;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Remark;
+import org.muster.store.batches.Remark;
 
 /** NetFlow v5, v9 and IPFIX. */
 public final class NetflowFuzzer {

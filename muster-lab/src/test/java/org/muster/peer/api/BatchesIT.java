@@ -21,13 +21,13 @@ import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
 import org.muster.peer.api.DescribedApi.Reply;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.HeldRecord;
-import org.muster.store.HoldCause;
-import org.muster.store.LogBatch;
-import org.muster.store.Origin;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
 
 /** An operator mends a site's logs. Each test has a site of its own. */
 class BatchesIT {

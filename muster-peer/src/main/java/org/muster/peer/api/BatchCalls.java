@@ -21,16 +21,16 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.store.BatchEntry;
-import org.muster.store.HeldGroup;
-import org.muster.store.HeldSelection;
-import org.muster.store.HoldCause;
 import org.muster.store.HostErasure;
-import org.muster.store.ImportEntry;
-import org.muster.store.Origin;
-import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
-import org.muster.store.Withdrawal;
+import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.ledger.BatchEntry;
+import org.muster.store.ledger.ImportEntry;
+import org.muster.store.ledger.Receipt;
+import org.muster.store.quarantine.HeldGroup;
 
 /** The operator's calls that list batches, imports and held records, and take them back. */
 public final class BatchCalls {

@@ -22,7 +22,7 @@ import org.muster.ingest.progress.RecordBatch;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
 
 /** The calls of {@code muster import}, whose messages may change with any release. */
 public final class ImportCalls {

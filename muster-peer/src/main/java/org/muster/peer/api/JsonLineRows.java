@@ -17,7 +17,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.core.schema.Timestamps;
-import org.muster.store.BadRowException;
+import org.muster.store.errors.BadRowException;
 
 /**
  * The rows of a batch of JSON lines, parsed as they are asked for. A bad one ends in a {@link

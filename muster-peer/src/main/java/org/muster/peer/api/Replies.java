@@ -16,12 +16,12 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.store.BadRowException;
-import org.muster.store.KeyReusedException;
-import org.muster.store.NoSuchBatchException;
-import org.muster.store.Receipt;
-import org.muster.store.RefusedException;
-import org.muster.store.StaleBookmarkException;
+import org.muster.store.errors.BadRowException;
+import org.muster.store.errors.KeyReusedException;
+import org.muster.store.errors.NoSuchBatchException;
+import org.muster.store.errors.RefusedException;
+import org.muster.store.errors.StaleBookmarkException;
+import org.muster.store.ledger.Receipt;
 
 /** Helpers that the HTTP calls share for making their replies. */
 public final class Replies {

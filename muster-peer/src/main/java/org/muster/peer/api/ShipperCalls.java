@@ -29,8 +29,8 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.store.KeyReusedException;
-import org.muster.store.RequestKey;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.errors.KeyReusedException;
 
 /** The HTTP call with which log shippers send records in the format that their devices wrote. */
 public final class ShipperCalls implements Routes.Endpoint {

@@ -26,10 +26,10 @@ import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.sql.bind.FunctionNames;
-import org.muster.store.BadRowException;
-import org.muster.store.LogBatch;
-import org.muster.store.Receipt;
-import org.muster.store.RequestKey;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.RequestKey;
+import org.muster.store.errors.BadRowException;
+import org.muster.store.ledger.Receipt;
 
 /** The HTTP calls that describe the tables and take in batches. */
 public final class TableCalls {

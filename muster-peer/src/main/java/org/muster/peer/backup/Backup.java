@@ -17,7 +17,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
-import org.muster.store.HotCopy;
+import org.muster.store.files.HotCopy;
 
 /** Writes a site's key, configuration and state into one archive, without stopping its peer. */
 public final class Backup {

@@ -25,11 +25,11 @@ import org.muster.core.roster.Roster;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.enrolment.PublicFiles;
-import org.muster.store.HotCopy;
 import org.muster.store.Lineage;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.HotCopy;
 
 /**
  * Makes sure that a site's logs are fit to replace an archive: that they are sound, and have every

@@ -7,8 +7,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.muster.store.HeldGroup;
-import org.muster.store.HoldCause;
+import org.muster.store.batches.HoldCause;
+import org.muster.store.quarantine.HeldGroup;
 
 /** What the store's logs wait for, and why the last attempt at each chore failed, if it did. */
 public record LogUpkeep(

@@ -17,8 +17,8 @@ import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.TableCalls;
-import org.muster.store.BadRowException;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.errors.BadRowException;
 
 /**
  * Times the batches that arrive over HTTP, and exports what became of the records of every source.

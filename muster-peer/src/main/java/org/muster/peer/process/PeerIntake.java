@@ -12,9 +12,9 @@ import org.muster.peer.api.BatchCalls;
 import org.muster.peer.api.TableCalls;
 import org.muster.peer.api.TableCalls.Outcome;
 import org.muster.protocol.recovery.Recovery;
-import org.muster.store.LogBatch;
-import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.ledger.Receipt;
 
 /** Stores a client's batches, and has witnesses note each before it is acknowledged. */
 final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {

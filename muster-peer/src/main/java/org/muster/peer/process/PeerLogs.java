@@ -27,11 +27,11 @@ import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.LogUpkeep;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Compaction;
-import org.muster.store.HeldGroup;
 import org.muster.store.Retention;
 import org.muster.store.RetentionClock;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.quarantine.HeldGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

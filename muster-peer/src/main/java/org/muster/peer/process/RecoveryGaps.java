@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.muster.protocol.recovery.Reboot;
 import org.muster.protocol.recovery.Recovery;
-import org.muster.store.Gap;
-import org.muster.store.GapCause;
-import org.muster.store.Head;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+import org.muster.store.reading.Head;
 
 /**
  * The gaps that follow from a site's lost disks and reboots. They are in no batch, since the

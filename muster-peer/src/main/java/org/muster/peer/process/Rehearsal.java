@@ -29,8 +29,8 @@ import org.muster.engine.SiteProfile;
 import org.muster.peer.warming.RehearsalLogs;
 import org.muster.peer.warming.RehearsalQuestions;
 import org.muster.runtime.loop.NettyLoop;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

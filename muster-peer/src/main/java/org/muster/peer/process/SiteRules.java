@@ -25,7 +25,7 @@ import org.muster.peer.policy.Resource;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.files.Volumes;
 import org.muster.runtime.files.Volumes.Volume;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 
 /** Turns a site's {@code [policy]} settings into the parts that enforce them. */
 final class SiteRules {

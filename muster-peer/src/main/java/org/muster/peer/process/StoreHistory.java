@@ -1,9 +1,9 @@
 package org.muster.peer.process;
 
 import org.muster.protocol.recovery.OwnBatches;
-import org.muster.store.Head;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
+import org.muster.store.reading.Head;
 
 /** Shows a store's batches to the recovery protocol. Retention does not change what it shows. */
 public record StoreHistory(SiteStore store) implements OwnBatches {

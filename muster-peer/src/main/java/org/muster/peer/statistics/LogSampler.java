@@ -22,10 +22,10 @@ import org.muster.core.schema.TableDefinition;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.cost.TableSample;
 import org.muster.sql.cost.ValueCodes;
-import org.muster.store.Period;
-import org.muster.store.Restriction;
 import org.muster.store.Snapshot;
-import org.muster.store.TableReader;
+import org.muster.store.reading.TableReader;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
 
 /** Draws a sample of each table from one snapshot. Of the logs, it reads only the newest rows. */
 public final class LogSampler {

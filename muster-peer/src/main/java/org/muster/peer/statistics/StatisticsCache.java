@@ -15,7 +15,7 @@ import org.muster.core.plan.Table;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreException;
+import org.muster.store.errors.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

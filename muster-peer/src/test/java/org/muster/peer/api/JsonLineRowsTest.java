@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.store.BadRowException;
-import org.muster.store.LogBatch;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.errors.BadRowException;
 
 class JsonLineRowsTest {
   private static final String LINE =

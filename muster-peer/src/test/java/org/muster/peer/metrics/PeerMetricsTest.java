@@ -19,8 +19,8 @@ import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.sources.Sources;
 import org.muster.peer.api.TableCalls;
 import org.muster.runtime.files.FileDisk;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
 
 class PeerMetricsTest {
   @Test

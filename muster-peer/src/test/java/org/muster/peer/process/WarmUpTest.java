@@ -12,8 +12,8 @@ import org.muster.core.memory.PeerMemory;
 import org.muster.core.plan.Table;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.warming.RehearsalLogs;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
 
 class WarmUpTest {
   private static final SiteProfile SITE = new SiteProfile("site", "isp", "eu");

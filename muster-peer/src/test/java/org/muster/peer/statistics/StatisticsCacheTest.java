@@ -15,8 +15,8 @@ import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Table;
 import org.muster.peer.warming.RehearsalLogs;
 import org.muster.sql.cost.SiteStatistics;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
 
 class StatisticsCacheTest {
   private final RehearsalLogs logs = new RehearsalLogs(1, 2_000);

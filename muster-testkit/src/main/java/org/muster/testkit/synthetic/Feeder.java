@@ -18,10 +18,10 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
-import org.muster.store.Bookmark;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
+import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.errors.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

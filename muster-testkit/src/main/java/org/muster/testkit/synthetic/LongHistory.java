@@ -11,11 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Table;
-import org.muster.store.BulkBatch;
 import org.muster.store.Compaction;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.ledger.BulkBatch;
 
 /**
  * The week of logs that a site can have before its ordinary history. It is the site's usual traffic

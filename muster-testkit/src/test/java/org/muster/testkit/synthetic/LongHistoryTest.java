@@ -10,11 +10,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.store.LogBatch;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
-import org.muster.store.StoreLimits;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.database.StoreLimits;
 
 class LongHistoryTest {
   private static final String CONTENT = "count(*), sum(hash(*COLUMNS(*)))";

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
+import org.muster.store.batches.LogBatch;
 
 /**
  * The part of a site's history that would end at one of several reducers: the sources in some of

@@ -17,7 +17,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
-import org.muster.store.Period;
+import org.muster.store.segments.Period;
 
 /** Finds the times of the logs that a plan reads. */
 public final class ScanPeriods {

@@ -18,8 +18,8 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
-import org.muster.store.Period;
-import org.muster.store.Summary;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Summary;
 
 /**
  * An aggregate over a {@link StoredScan}, perhaps with a projection between them. It is computed

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpNetwork;
-import org.muster.store.Restriction;
-import org.muster.store.Summary;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Summary;
 
 /** What a statement needs of a site's snapshot while it is being written. */
 public interface StoredLogs {
@@ -28,7 +28,9 @@ public interface StoredLogs {
         }
       };
 
-  /** As {@link org.muster.store.TableReader#rows}, or as its {@code totals} with a summary. */
+  /**
+   * As {@link org.muster.store.reading.TableReader#rows}, or as its {@code totals} with a summary.
+   */
   String rows(Table table, Optional<Summary> summary, Restriction wanted);
 
   /** The site's name, if the statement is for this site alone. A constant costs nothing per row. */

@@ -25,9 +25,9 @@ import org.muster.core.plan.Type;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.TableDefinition;
-import org.muster.store.Period;
-import org.muster.store.Restriction;
-import org.muster.store.Summary;
+import org.muster.store.segments.Period;
+import org.muster.store.segments.Restriction;
+import org.muster.store.segments.Summary;
 
 /**
  * Renders a {@link ScanChain}. Bounds on the time, and one test of addresses against constants or

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.runtime.SpilledBytes;
-import org.muster.store.StoreLimits;
+import org.muster.store.database.StoreLimits;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -23,7 +23,7 @@ import org.muster.engine.duckdb.TextFunctions;
 import org.muster.peer.postgres.wire.ArrayLiterals;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
-import org.muster.store.DuckDbSettings;
+import org.muster.store.database.DuckDbSettings;
 
 /**
  * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link

@@ -1,9 +1,0 @@
-package org.muster.store;
-
-/**
- * The records that one source holds for one cause.
- *
- * @param example the first of them, as it came
- */
-public record HeldGroup(
-    String source, HoldCause cause, long records, long sinceMillis, String example) {}

@@ -1,0 +1,30 @@
+package org.muster.store.segments;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.muster.store.database.Sql;
+
+/**
+ * What a table takes in the database's file, as of the last checkpoint.
+ *
+ * @param rows how many lie in those bytes, including deleted ones
+ */
+public record TableSize(long bytes, long rows) {
+  public static TableSize of(Connection connection, String table) throws SQLException {
+    String sql =
+        """
+        WITH stored AS (FROM pragma_storage_info('%s') WHERE persistent)
+        SELECT
+          (SELECT count(DISTINCT block) FILTER (block >= 0)
+            FROM (SELECT unnest(list_append(additional_block_ids, block_id)) AS block FROM stored))
+            * (SELECT block_size FROM pragma_database_size()),
+          (SELECT sum(count)::BIGINT FROM stored WHERE column_path = '[0]')"""
+            .formatted(table);
+    return Sql.list(connection, sql, row -> new TableSize(row.getLong(1), row.getLong(2)))
+        .getFirst();
+  }
+
+  public double bytesPerRow() {
+    return rows == 0 ? 0 : (double) bytes / rows;
+  }
+}
