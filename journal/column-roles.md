@@ -28,7 +28,7 @@ Erasures were consulted in four places, each with its own order of skipping and 
 
 ## What it cost
 
-COST
+Snapshot IDs are unchanged: 1.5 million rows gave the same ID before and after.
 
 One behaviour changed, where the four orders differed. A shipped record that may have been erased is now held whole, as `possibly_erased` and with its own text, as a file's is. Before, its rows were held one by one, or as `repeated_records` if it was also a repeat.
 

@@ -7,8 +7,10 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -46,9 +48,7 @@ public final class TableDefinition {
   private final Function<@Nullable Object[], Row> rows;
   private final Optional<String> time;
   private final Optional<Endpoints> endpoints;
-
-  /** By the roles' ordinals. */
-  private final int[] placesInARow = new int[Role.values().length];
+  private final Map<Role, Integer> placesInARow = new EnumMap<>(Role.class);
 
   /**
    * @param ingested the columns after {@code site}
@@ -70,8 +70,8 @@ public final class TableDefinition {
     columns = definitions.stream().map(ColumnDefinition::toColumn).collect(toImmutableList());
     List<String> names = Lists.transform(definitions, ColumnDefinition::name);
     checkArgument(Set.copyOf(names).size() == names.size(), "a name is repeated in %s", names);
-    for (Role role : Role.values()) {
-      placesInARow[role.ordinal()] = Iterables.indexOf(ingested, column -> column.role() == role);
+    for (int place = 0; place < ingested.size(); place++) {
+      placesInARow.putIfAbsent(ingested.get(place).role(), place);
     }
     time = Optional.of("ts").filter(_ -> isLog());
     endpoints = time.map(_ -> new Endpoints("src_ip", "dst_ip"));
@@ -155,7 +155,7 @@ public final class TableDefinition {
 
   /** The place among {@link Row#values} of the first column in a role, or -1 if there is none. */
   public int placeInARow(Role role) {
-    return placesInARow[role.ordinal()];
+    return placesInARow.getOrDefault(role, -1);
   }
 
   /** The number by which a plan names the time. */

@@ -53,6 +53,8 @@ public final class Pins {
   }
 
   /**
+   * Pins a head that has this batch, and may be one that was pinned a moment ago.
+   *
    * @param hasUnstoredGaps those are forgotten once a later batch has them, so this head must not
    *     be used after that batch
    */
