@@ -34,7 +34,7 @@ public interface Transport {
 
   /**
    * Links up with whichever member listens at this host and port, which is then {@link
-   * Receiver#heard}. The two ends exchange their own roster records, so this is how a site joins. A
+   * Receiver#connected}. The two ends exchange their own roster records, so this is how a site joins. A
    * failure is not reported.
    *
    * @param answered is given the name that the other end has proved
@@ -88,10 +88,13 @@ public interface Transport {
   interface Receiver {
     void received(String site, Frame frame);
 
-    /**
-     * Reports a sign of life other than a whole frame, such as a new link or part of a large frame.
-     */
+    /** Reports a sign of life other than a whole frame, such as part of a large one. */
     void heard(String site);
+
+    /** Reports a new connection. If it replaces another, frames on that one may have been lost. */
+    default void connected(String site) {
+      heard(site);
+    }
 
     /**
      * The last link to the site broke, or none could be made, or the site is not in the roster. Not

@@ -1,7 +1,7 @@
 package org.muster.protocol.overlay;
 
 import com.google.protobuf.MessageLite;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -16,11 +16,12 @@ import org.muster.core.transport.Transport;
 /**
  * Requests that may take long, and that outlast lost frames and a restart of the callee.
  *
- * <p>A call is soft state. The caller <em>puts</em> a request with a lifetime, and <em>renews</em>
- * it with probes until the reply is pushed back. A renewal that finds the call gone has it put
- * again, and one that gets no answer tells of silence. So one mechanism repairs every kind of loss,
- * nothing large is sent twice merely for being slow, and a dead caller's work is dropped. The price
- * is that a handler may run more than once. A call has no timeout: its caller cancels it.
+ * <p>A call is soft state. The caller <em>puts</em> a request with a lease, and renews it only if
+ * the call lasts nearly that long. A <em>probe</em> names all the calls on its link and renews
+ * them. One that finds a call gone has it put again, and one that gets no answer tells of silence.
+ * So one mechanism repairs every kind of loss, nothing large is sent twice merely for being slow,
+ * and a dead caller's work is dropped. The price is that a handler may run more than once. The
+ * {@link Watch} decides when to probe. A call has no timeout: its caller cancels it.
  */
 public final class Calls {
   /** An order for calls that carry little. */
@@ -38,7 +39,8 @@ public final class Calls {
   private final Links links;
 
   private final IncomingCalls incoming;
-  private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
+  private final Map<String, OutgoingCalls> outgoing = new LinkedHashMap<>();
+  private final Watch watch;
 
   Calls(
       String self,
@@ -53,6 +55,7 @@ public final class Calls {
     this.links =
         new Links(self, loop, transport, proofs, notary, new Inbound(), neighbours, relays);
     this.incoming = new IncomingCalls(loop, links);
+    this.watch = new Watch(loop, outgoing.values());
   }
 
   /** Handles calls and notices of a procedure. Requests that come before this are put again. */
@@ -96,11 +99,6 @@ public final class Calls {
     return Frame.newBuilder().setRequest(notice).build();
   }
 
-  /** Renews calls less often for a while, since their replies are known to be slow in coming. */
-  public void relaxFor(long millis) {
-    links.detector().tempo().noteBusyFor(millis);
-  }
-
   /** How many calls of other peers are held here. */
   public int held() {
     return incoming.size();
@@ -122,13 +120,13 @@ public final class Calls {
     return Frame.Request.newBuilder()
         .setCall(drawNumber())
         .setProcedure(procedure.name())
-        .setLifetimeMillis(procedure.renewal().lifetimeMillis())
+        .setLifetimeMillis(procedure.renewal().leaseMillis())
         .setOrder(order);
   }
 
   private OutgoingCalls outgoingTo(String site) {
     return outgoing.computeIfAbsent(
-        site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)));
+        site, _ -> new OutgoingCalls(site, loop, links, watch, () -> outgoing.remove(site)));
   }
 
   private final class Inbound implements Links.Listener {
@@ -141,7 +139,8 @@ public final class Calls {
         case PROBE -> incoming.probed(route, frame.getProbe());
         case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
         case PROBE_REPLY -> withCallsTo(site, calls -> calls.repair(frame.getProbeReply()));
-        case DOUBT, HEALED, STARVED, TO_RELAY, FROM_RELAY, ENCRYPTED, KIND_NOT_SET -> {}
+        case PUT_OFF -> withCallsTo(site, calls -> calls.putOff(frame.getPutOff()));
+        case DOUBT, HEALED, TO_RELAY, FROM_RELAY, ENCRYPTED, KIND_NOT_SET -> {}
       }
     }
 
@@ -153,6 +152,11 @@ public final class Calls {
     @Override
     public void reconnected(String site) {
       withCallsTo(site, OutgoingCalls::reconnected);
+    }
+
+    @Override
+    public boolean waitsFor(String site) {
+      return outgoing.containsKey(site);
     }
 
     private void withCallsTo(String site, Consumer<OutgoingCalls> action) {

@@ -74,6 +74,7 @@ final class Contact {
   long heardAt = NEVER;
   long hurriedAt = NEVER;
   long lookedAt = NEVER;
+  long retriedAt = NEVER;
   long wantedAt;
   long suspectedAt;
 

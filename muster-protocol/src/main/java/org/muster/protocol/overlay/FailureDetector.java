@@ -85,6 +85,9 @@ public final class FailureDetector {
 
     /** The site is back, or is reached by a new link or route, so frames may have been lost. */
     void reconnected(String site);
+
+    /** Whether any call to the site is open. */
+    boolean waitsFor(String site);
   }
 
   private final String self;
@@ -96,8 +99,8 @@ public final class FailureDetector {
   private final Neighbourhood neighbours;
   private final Relays relays;
   private final TimeoutEstimator timeouts;
-  private final Tempo tempo;
-  private final BooleanSupplier isStarvedWithMost;
+  private final Retries retries;
+  private final BooleanSupplier isStarvedHere;
   private long healedAt = Contact.NEVER;
 
   /**
@@ -110,7 +113,7 @@ public final class FailureDetector {
       BiConsumer<Route, Frame> sender,
       Supplier<List<String>> neighbours,
       Relays relays,
-      BooleanSupplier isStarvedWithMost,
+      BooleanSupplier isStarvedHere,
       Listener listener) {
     this.self = self;
     this.loop = loop;
@@ -119,9 +122,9 @@ public final class FailureDetector {
     this.listener = listener;
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.relays = relays;
-    this.timeouts = new TimeoutEstimator(isStarvedWithMost);
-    this.tempo = new Tempo(loop, isStarvedWithMost);
-    this.isStarvedWithMost = isStarvedWithMost;
+    this.timeouts = new TimeoutEstimator(isStarvedHere);
+    this.retries = new Retries(loop);
+    this.isStarvedHere = isStarvedHere;
   }
 
   // What the rest of the peer can ask.
@@ -227,8 +230,14 @@ public final class FailureDetector {
     return contact == null ? State.TRUSTED : contact.state;
   }
 
-  Tempo tempo() {
-    return tempo;
+  long heardAt(String site) {
+    Contact contact = contacts.get(site);
+    return contact == null ? Contact.NEVER : contact.heardAt;
+  }
+
+  /** Whether the site is suspected for its silence, and not because it refused a dial. */
+  boolean hasTimedOut(String site) {
+    return test(site, contact -> contact.state.isSuspected() && !hasRefused(contact));
   }
 
   // Events from the rest of the peer.
@@ -264,6 +273,17 @@ public final class FailureDetector {
     }
     sendProbe(contact.route, contact.hasLink() ? loop.now() : UNTIMED, calls);
     if (contact.state == State.TRUSTED) {
+      await(contact, State.PROBED);
+    }
+  }
+
+  /** A frame has been sent. If it needs a dial, the handshake serves as a probe. */
+  void awaitDial(String site) {
+    Contact contact = contacts.get(site);
+    if (contact != null
+        && contact.state == State.TRUSTED
+        && !contact.hasLink()
+        && !contact.isRelayed()) {
       await(contact, State.PROBED);
     }
   }
@@ -370,6 +390,15 @@ public final class FailureDetector {
 
   // Events from the network.
 
+  /** A handshake is over. If the site has restarted, nothing else may show that calls are lost. */
+  void connected(String site) {
+    boolean replacesLink = isLinkedDirectly(site);
+    heard(site);
+    if (replacesLink) {
+      listener.reconnected(site);
+    }
+  }
+
   /** Something has come in on the direct link: a handshake, a frame, or part of a frame. */
   void heard(String site) {
     Contact contact = contacts.computeIfAbsent(site, Contact::new);
@@ -462,8 +491,8 @@ public final class FailureDetector {
    * reached. So every site that seems cut off is dialled afresh, and is told to do the same.
    */
   void healed() {
-    // Among starved peers, one or another always seems to be back from a cut.
-    if (loop.now() - healedAt < HEALING_GAP_MILLIS || isStarvedWithMost.getAsBoolean()) {
+    // To a starved peer, one site or another always seems to be back from a cut.
+    if (loop.now() - healedAt < HEALING_GAP_MILLIS || isStarvedHere.getAsBoolean()) {
       return;
     }
     healedAt = loop.now();
@@ -604,7 +633,10 @@ public final class FailureDetector {
     enter(contact, state);
     if (state == State.STALLED) {
       // A new link or a relay would do no better, and would leave the site a handshake to do.
-      tryRoute(Route.direct(contact.site));
+      if (isWorthProbing(contact)) {
+        contact.retriedAt = loop.now();
+        tryRoute(Route.direct(contact.site));
+      }
     } else {
       if (isRedialDue(contact)) {
         redial(contact);
@@ -619,7 +651,21 @@ public final class FailureDetector {
         }
       }
     }
-    contact.timer = loop.schedule(retryGap(contact, number), () -> retry(contact, number + 1));
+    Runnable queueUp =
+        () ->
+            contact.timer =
+                retries.inTurn(listener.waitsFor(contact.site), () -> retry(contact, number + 1));
+    contact.timer = loop.schedule(retryGap(contact, number), queueUp);
+  }
+
+  /**
+   * A stalled site will find a probe in its socket, and reply. Further ones only show whether its
+   * link has been cut meanwhile.
+   */
+  private boolean isWorthProbing(Contact contact) {
+    long triedAt = Math.max(contact.retriedAt, contact.suspectedAt);
+    long gap = listener.waitsFor(contact.site) ? triedAt - contact.suspectedAt : Long.MAX_VALUE;
+    return loop.now() - triedAt >= Math.min(gap, RETRY_GAP_WHEN_GONE_MILLIS);
   }
 
   private State diagnose(Contact contact) {
@@ -654,7 +700,7 @@ public final class FailureDetector {
     if (relays.roster().get().isSoleFounder(contact.site)) {
       gap = Math.min(gap, SOLE_FOUNDER_GAP_MILLIS);
     }
-    return loop.now() - contact.suspectedAt < ABSENCE_MILLIS ? tempo.quicken(gap) : gap;
+    return gap;
   }
 
   /** After a short cut, TCP may be backing off on the link to a site that is not suspected yet. */

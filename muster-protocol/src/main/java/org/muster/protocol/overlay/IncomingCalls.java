@@ -17,14 +17,11 @@ import org.muster.core.transport.Messages;
 import org.muster.core.transport.Transport;
 import org.slf4j.LoggerFactory;
 
-/** The calls that other peers have put here. Each lives for as long as its caller renews it. */
+/** The calls that other peers have put here. Each lives until its lease runs out. */
 final class IncomingCalls {
   private static final long LONGEST_LIFETIME_MILLIS = 60_000;
 
-  /**
-   * Beyond a caller's share of this, a request is not taken. Its caller finds it unknown, and puts
-   * it again.
-   */
+  /** Beyond a caller's share of this, a request is put off. */
   private static final int MOST_CALLS = 100_000;
 
   private record Key(String caller, long number) {}
@@ -60,10 +57,20 @@ final class IncomingCalls {
     Call<?, ?> held = calls.get(key);
     if (held != null) {
       held.requestedAgain(route, request);
-    } else if (service != null
-        && (request.getVersion() == 0 || request.getOpens())
-        && FairShare.hasRoom(MOST_CALLS, calls.size(), () -> callers.count(key.caller()))) {
-      run(service, key, route, request);
+    } else if (request.getVersion() == 0 || request.getOpens()) {
+      if (service != null
+          && FairShare.hasRoom(MOST_CALLS, calls.size(), () -> callers.count(key.caller()))) {
+        run(service, key, route, request);
+      } else {
+        tellPutOff(route, key);
+      }
+    }
+  }
+
+  private void tellPutOff(Route route, Key key) {
+    if (key.number() != Calls.NOTICE) {
+      Frame frame = Frame.newBuilder().setPutOff(key.number()).build();
+      links.sendBy(route, frame, Transport.URGENT, Router.IGNORE);
     }
   }
 
@@ -74,7 +81,7 @@ final class IncomingCalls {
   void probed(Route route, Frame.Probe probe) {
     var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
     for (long number : probe.getCallsList()) {
-      Call<?, ?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseMillis);
+      Call<?, ?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseWhenOldMillis);
       if (call == null) {
         reply.addUnknownCalls(number);
       } else {
@@ -210,6 +217,9 @@ final class IncomingCalls {
 
     @Override
     public void putOff() {
+      if (!ended) {
+        tellPutOff(route, key);
+      }
       ended = true;
       forget();
     }

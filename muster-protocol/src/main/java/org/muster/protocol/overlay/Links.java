@@ -50,6 +50,7 @@ public final class Links {
     this.listener = listener;
     this.secrecy = new RelaySecrecy(self, notary, site -> loop.execute(() -> introduced(site)));
     this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
+    this.starvation = new Starvation(loop, this::sitesInReach);
     this.detector =
         new FailureDetector(
             self,
@@ -58,22 +59,21 @@ public final class Links {
             (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE),
             neighbours,
             relays,
-            this::isStarvedWithMost,
-            new Opinions());
-    this.starvation = new Starvation(loop, () -> 1 + detector.reachable().size());
+            starvation::isStarvedHere,
+            listener);
+  }
+
+  private List<String> sitesInReach() {
+    return detector.reachable();
+  }
+
+  boolean isSelf(String site) {
+    return site.equals(self);
   }
 
   /** Whether the site gets a processor only now and then, unlike most of the others. */
   public boolean isStarved(String site) {
-    return starvation.singlesOut(site);
-  }
-
-  /**
-   * Whether this peer and most others are starved together, as on one overloaded machine. A late
-   * reply then says little of its sender, and asking another instead only adds to the load.
-   */
-  boolean isStarvedWithMost() {
-    return starvation.isWidespread();
+    return isSelf(site) ? starvation.singlesOutThisPeer() : starvation.singlesOut(site);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -107,16 +107,8 @@ public final class Links {
 
   void start() {
     transport.start(inbound);
-    starvation.watch(this::announceStarvation);
-  }
-
-  private void announceStarvation() {
-    starvation.told(self);
-    detector.reachable().forEach(this::tellOfStarvation);
-  }
-
-  private void tellOfStarvation(String site) {
-    send(site, Frame.newBuilder().setStarved(true).build(), Transport.URGENT);
+    Frame empty = Frame.getDefaultInstance();
+    starvation.watch(() -> sitesInReach().forEach(site -> send(site, empty, Transport.URGENT)));
   }
 
   private void introduced(String site) {
@@ -139,37 +131,23 @@ public final class Links {
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
   Cancellable sendBy(Route route, Frame frame, long order, Runnable left) {
-    return router.send(route, order == Transport.URGENT ? withLoad(frame) : frame, order, left);
+    return router.send(route, withNews(frame, order), order, left);
   }
 
-  private Frame withLoad(Frame frame) {
-    if (!frame.hasRequest() && !frame.hasProbe() && !frame.hasProbeReply()) {
-      return frame;
-    }
-    LoadReport load = ownLoad.get();
-    return load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
+  /** What others should know of this peer rides on frames that go anyway. */
+  private Frame withNews(Frame frame, long order) {
+    boolean bearsLoad =
+        order == Transport.URGENT
+            && (frame.hasRequest() || frame.hasReply() || frame.hasProbe() || frame.hasProbeReply());
+    LoadReport load = bearsLoad ? ownLoad.get() : LoadReport.getDefaultInstance();
+    Frame loaded = load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
+    return starvation.isStarvedHere() ? loaded.toBuilder().setStarved(true).build() : loaded;
   }
 
   /** Passes on a frame that its origin has signed, unless the destination is suspected. */
   void relay(String origin, Frame.Relayed relayed) {
     if (!detector.suspects(relayed.getSite())) {
       router.forward(origin, relayed);
-    }
-  }
-
-  private final class Opinions implements FailureDetector.Listener {
-    @Override
-    public void suspected(String site) {
-      listener.suspected(site);
-    }
-
-    @Override
-    public void reconnected(String site) {
-      // A peer that is starved as it starts says so before it has most of its links.
-      if (starvation.hasJustAnnounced()) {
-        tellOfStarvation(site);
-      }
-      listener.reconnected(site);
     }
   }
 
@@ -206,6 +184,11 @@ public final class Links {
     }
 
     @Override
+    public void connected(String site) {
+      detector.connected(site);
+    }
+
+    @Override
     public void broken(String site) {
       detector.broken(site);
     }
@@ -220,9 +203,7 @@ public final class Links {
       if (frame.hasLoad() && !route.site().equals(self)) {
         onLoad.accept(route.site(), frame.getLoad());
       }
-      if (frame.hasStarved()) {
-        starvation.told(route.site());
-      }
+      starvation.told(route.site(), frame.getStarved());
       detector.received(route, frame);
       listener.received(route, frame);
     }

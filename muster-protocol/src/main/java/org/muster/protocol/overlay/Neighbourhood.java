@@ -11,17 +11,20 @@ import org.muster.core.runtime.Loop;
 
 /** A peer's neighbours, and which of them it has links to just now. */
 final class Neighbourhood {
-  private static final int DOUBTS_PER_SECOND = 4;
+  /** Real stalls are rare, and have many finders. A peer that finds more is probably mistaken. */
+  private static final long DOUBT_GAP_MILLIS = 10_000;
+
+  private static final int DOUBTS_AT_ONCE = 4;
 
   private final Loop loop;
   private final Supplier<List<String>> all;
   private final Predicate<String> isLinked;
-  private long doubtSecond;
-  private int doubtsThisSecond;
+  private final Allowance doubts;
 
   Neighbourhood(Loop loop, Supplier<List<String>> all, Predicate<String> isLinked) {
     this.loop = loop;
     this.all = all;
+    this.doubts = new Allowance(loop, DOUBT_GAP_MILLIS, DOUBTS_AT_ONCE);
     this.isLinked = isLinked;
   }
 
@@ -49,12 +52,9 @@ final class Neighbourhood {
     return suitable.subList(0, Math.min(most, suitable.size()));
   }
 
-  /** Who is to hear of one more silent site: nobody, after a few in one second. */
+  /** Who is to hear of one more silent site: nobody, once the allowance is used up. */
   List<String> audienceForDoubt() {
-    long second = loop.now() / 1_000;
-    doubtsThisSecond = second == doubtSecond ? doubtsThisSecond + 1 : 1;
-    doubtSecond = second;
-    return doubtsThisSecond <= DOUBTS_PER_SECOND ? linked() : List.of();
+    return doubts.take() ? linked() : List.of();
   }
 
   /** What part of the neighbours these are. */

@@ -23,16 +23,33 @@ final class OutgoingCalls {
    */
   private static final long IN_TURN = Long.MAX_VALUE - Integer.MAX_VALUE;
 
+  /** A callee that is heard, but has not replied, is asked this many times more seldom. */
+  private static final int SILENCES_PER_CHECK = 5;
+
+  private static final long GAP_AMID_LOSSES_MILLIS = 200;
+
+  /** How soon an unanswered renewal is repeated. */
+  private static final long REPEAT_MILLIS = 2_000;
+
+  /** A call that is put off is put again after half its age, within these bounds. */
+  private static final long SHORTEST_DELAY_MILLIS = 200;
+
+  private static final long LONGEST_DELAY_MILLIS = 4_000;
+
   private final String site;
   private final Loop loop;
   private final Links links;
   private final FailureDetector detector;
+  private final Watch watch;
   private final Runnable onIdle;
   private final Map<Long, Call<?, ?>> calls = new LinkedHashMap<>();
-  private Cancellable renewal = Cancellable.NOTHING;
-  private long renewalDue = Long.MAX_VALUE;
+  private long probedAt = Contact.NEVER;
 
-  OutgoingCalls(String site, Loop loop, Links links, Runnable onIdle) {
+  /** Whether the link is new, or the site is back, and no probe has found what that lost. */
+  private boolean isReconnected;
+
+  OutgoingCalls(String site, Loop loop, Links links, Watch watch, Runnable onIdle) {
+    this.watch = watch;
     this.site = site;
     this.loop = loop;
     this.links = links;
@@ -65,8 +82,16 @@ final class OutgoingCalls {
     }
   }
 
+  void putOff(long number) {
+    Call<?, ?> call = calls.get(number);
+    if (call != null && call.stage != Stage.HELD_BACK && call.stage != Stage.PUT_OFF) {
+      call.putAgainSoon();
+    }
+  }
+
   /** Makes up for what the reply to a probe shows to be lost. */
   void repair(Frame.ProbeReply reply) {
+    calls.values().forEach(call -> call.renewedAt = call.probedAt);
     boolean lost = false;
     for (long number : reply.getUnknownCallsList()) {
       Call<?, ?> call = calls.get(number);
@@ -81,60 +106,74 @@ final class OutgoingCalls {
         lost = true;
       }
     }
-    if (lost && !calls.isEmpty()) {
-      detector.tempo().noteLoss();
-      renewWithin(renewalDue - loop.now());
+    if (lost && !isReconnected) {
+      watch.noteLoss();
     }
+    isReconnected = false;
   }
 
   void suspected() {
+    if (detector.hasTimedOut(site)) {
+      watch.noteTimeout();
+    }
     List.copyOf(calls.values()).forEach(call -> call.setSilent(true));
   }
 
   void reconnected() {
+    boolean mayHaveLost = false;
     for (Call<?, ?> call : List.copyOf(calls.values())) {
       if (call.awaitsKey()) {
         call.askForKey();
         continue;
       }
       call.setSilent(false);
+      mayHaveLost |= call.isOpen() && (call.stage == Stage.SENT || call.hasOpenedSession());
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
-      } else if (call.isOpen() && call.stage == Stage.SENT) {
-        renewWithin(0);
       }
     }
-  }
-
-  private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
-    calls.put(call.request.getCall(), call);
-    if (detector.suspects(site)) {
-      loop.execute(call::reviewSilence);
-    } else {
-      call.send();
-    }
-    renewWithin(
-        detector.tempo().relax(call.procedure.renewal().gapMillis(0, detector.usualMillis(site))));
-    return call;
-  }
-
-  private void renewWithin(long usualGapMillis) {
-    long millis = detector.tempo().quicken(usualGapMillis);
-    if (loop.now() + millis < renewalDue) {
-      renewal.cancel();
-      renewalDue = loop.now() + millis;
-      renewal = loop.schedule(millis, this::renew);
+    if (mayHaveLost) {
+      isReconnected = true;
+      probedAt = Contact.NEVER;
+      watch.lookAt(loop.now());
     }
   }
 
-  private void renew() {
-    renewalDue = Long.MAX_VALUE;
+  /** The probe that is due first. Of those that are due now, it is the most closely watched. */
+  Watch.Due nextProbe() {
+    long heardAt = detector.heardAt(site);
+    long owedAt = Long.MAX_VALUE;
+    for (Call<?, ?> call : calls.values()) {
+      owedAt = Math.min(owedAt, call.owedAt());
+    }
+    Watch.Due due = new Watch.Due(this, owedAt, null, heardAt);
+    if (owedAt <= loop.now() || links.isSelf(site)) {
+      return due;
+    }
+    long usualMillis = detector.usualMillis(site);
+    // A timeout that is running will end in a sign of life or in a suspicion.
+    boolean isSettled = detector.stateOf(site) == Contact.State.TRUSTED;
+    long earliest = isSettled ? loop.now() : loop.now() + usualMillis;
+    for (Call<?, ?> call : calls.values()) {
+      long at = Math.max(earliest, call.wantedAt(heardAt, usualMillis));
+      RenewalPolicy policy = call.procedure.renewal();
+      RenewalPolicy other = due.policy();
+      if (at < due.at() || (at == due.at() && other != null && policy.compareTo(other) < 0)) {
+        due = new Watch.Due(this, at, policy, heardAt);
+      }
+    }
+    return due;
+  }
+
+  /** Asks for a sign of life, renews every call, and finds out which have been lost. */
+  void probe() {
+    probedAt = loop.now();
     boolean probing = !detector.suspects(site);
     List<Long> sent = new ArrayList<>();
-    long gap = Long.MAX_VALUE;
-    long usualMillis = detector.usualMillis(site);
+    List<Call<?, ?>> watched = new ArrayList<>();
     for (Call<?, ?> call : calls.values()) {
-      gap = Math.min(gap, call.gapMillis(usualMillis));
+      call.probedAt = probedAt;
+      call.wasProbed = true;
       if (call.awaitsKey()) {
         // The callee would send its reply back by the way that a renewal came.
         loop.execute(call::askForKey);
@@ -145,23 +184,33 @@ final class OutgoingCalls {
       }
       // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
-      if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
+      if (call.stage == Stage.SENT || call.hasOpenedSession()) {
         sent.add(call.request.getCall());
+      }
+      if (call.session == null && call.procedure.renewal() == RenewalPolicy.CLOSE) {
+        watched.add(call);
       }
     }
     if (probing) {
       detector.probe(site, sent);
-      List<Call<?, ?>> watched =
-          calls.values().stream()
-              .filter(call -> call.procedure.renewal() == RenewalPolicy.CLOSE)
-              .toList();
       if (!watched.isEmpty()) {
         detector.unlessHeardSoon(
             site,
             () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
       }
     }
-    renewWithin(detector.tempo().relax(gap));
+  }
+
+  private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
+    calls.put(call.request.getCall(), call);
+    if (detector.suspects(site)) {
+      loop.execute(call::reviewSilence);
+    } else {
+      call.send();
+      detector.awaitDial(site);
+    }
+    watch.lookAt(Math.min(call.owedAt(), call.wantedAt(detector.heardAt(site), 0)));
+    return call;
   }
 
   /** Where the newest version of a call's request is. */
@@ -169,7 +218,9 @@ final class OutgoingCalls {
     /** Not sent, because the callee is suspected, or the route is forbidden. */
     HELD_BACK,
     QUEUED,
-    SENT
+    SENT,
+    /** The callee has not taken it, and it will soon be put again. */
+    PUT_OFF
   }
 
   private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
@@ -186,9 +237,18 @@ final class OutgoingCalls {
     Cancellable queued = Cancellable.NOTHING;
     int sendings;
     int newestReport;
-    long sentAt;
+    long sentAt = openedAt;
+    long probedAt = openedAt;
 
+    /** Its lease runs from this moment, or from a later one. */
+    long renewedAt = openedAt;
+
+
+    boolean wasProbed;
+
+    /** Whether a probe has followed its newest sending. */
     boolean probed;
+
     boolean silent;
 
     Call(
@@ -208,6 +268,9 @@ final class OutgoingCalls {
       ByteString bytes = Messages.serialize(body);
       if (isOpen() && !bytes.equals(request.getBody())) {
         request.setBody(bytes).setVersion(request.getVersion() + 1);
+        if (stage == Stage.PUT_OFF) {
+          return;
+        }
         if (detector.suspects(site)) {
           holdBack();
         } else {
@@ -225,11 +288,26 @@ final class OutgoingCalls {
       }
     }
 
-    long gapMillis(long usualMillis) {
-      long held = stage == Stage.SENT ? loop.now() - sentAt : 0;
-      return Math.max(
-          procedure.renewal().gapMillis(loop.now() - openedAt, usualMillis),
-          RenewalPolicy.gapWhenOldMillis(held));
+    /** When it needs a probe whatever the allowance. */
+    long owedAt() {
+      long lastProbe = OutgoingCalls.this.probedAt;
+      if (isReconnected && lastProbe == Contact.NEVER) {
+        return loop.now();
+      }
+      if (watch.isLosingFrames() && !links.isSelf(site)) {
+        return probedAt + GAP_AMID_LOSSES_MILLIS;
+      }
+      long renewAt = renewedAt + procedure.renewal().renewalGapMillis(renewedAt - sentAt);
+      return Math.max(renewAt, lastProbe + REPEAT_MILLIS);
+    }
+
+    /** When its callee has been silent for too long, or it may itself have been lost. */
+    long wantedAt(long heardAt, long usualMillis) {
+      long gap = Math.max(procedure.renewal().silenceMillis(probedAt - openedAt), usualMillis);
+      // A holder may have stalled before it got its role, so the silence before that counts too.
+      boolean isNewRole = procedure.renewal() == RenewalPolicy.CLOSE && !wasProbed;
+      long silentSince = isNewRole ? heardAt : Math.max(probedAt, heardAt);
+      return Math.min(silentSince + gap, probedAt + SILENCES_PER_CHECK * gap);
     }
 
     /** It could wait for a minute on a link that has been cut, and is not renewed meanwhile. */
@@ -249,17 +327,34 @@ final class OutgoingCalls {
       if (!confirmsLoss(reply)) {
         return false;
       }
-      if (session == null) {
-        send();
-      } else if (session.isRepeatable()) {
-        request.setOpens(true);
-        newestReport = 0;
-        send();
-      } else {
+      putAgain();
+      return true;
+    }
+
+    void putAgainSoon() {
+      holdBack();
+      stage = Stage.PUT_OFF;
+      long delay =
+          Math.clamp((loop.now() - openedAt) / 2, SHORTEST_DELAY_MILLIS, LONGEST_DELAY_MILLIS);
+      queued = loop.schedule(delay, this::putAgain);
+    }
+
+    private void putAgain() {
+      if (!isOpen()) {
+        return;
+      }
+      if (session != null && !session.isRepeatable()) {
         cancel();
         session.forgotten();
+        return;
       }
-      return true;
+      request.setOpens(session != null);
+      newestReport = 0;
+      if (detector.suspects(site)) {
+        holdBack();
+      } else {
+        send();
+      }
     }
 
     boolean isBehind(Frame.SessionState callee) {
@@ -393,7 +488,6 @@ final class OutgoingCalls {
         return false;
       }
       if (calls.isEmpty()) {
-        renewal.cancel();
         onIdle.run();
       }
       return true;

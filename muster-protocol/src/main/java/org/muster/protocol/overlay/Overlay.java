@@ -20,9 +20,11 @@ public final class Overlay {
   private static final long KEEP_ALIVE_MILLIS = 20_000;
 
   /** Whoever finds a site silent tells the others, so not all need to look in every turn. */
-  private static final int PROBED_EACH_TURN = 10;
+  private static final int PROBED_EACH_TURN = 3;
 
-  private static final int MOST_TURNS_UNPROBED = 6;
+  /** The transport closes a link that has been idle for ten minutes. */
+  private static final long LONGEST_IDLE_MILLIS = 480_000;
+
   private static final long DIAL_GAP_MILLIS = 50;
 
   /** Only an outbound-only site can mend its links, so it must be quick to notice a dead one. */
@@ -39,7 +41,7 @@ public final class Overlay {
   private List<String> neighbours = List.of();
   private boolean listening;
   private boolean settled;
-  private long turns;
+  private boolean started;
 
   public Overlay(
       String self, Loop loop, Transport transport, Supplier<Roster> roster, Notary notary) {
@@ -74,7 +76,7 @@ public final class Overlay {
     listen();
     firstDials.start(inDiallingOrder());
     // Only now, or the first neighbours would count as new ones, and be dialled out of turn.
-    turns++;
+    started = true;
     scheduleKeepAlive();
     keepRelaysAlive();
   }
@@ -141,7 +143,7 @@ public final class Overlay {
       Set<String> before = new HashSet<>(neighbours);
       neighbours =
           current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
-      if (turns > 0) {
+      if (started) {
         neighbours.stream().filter(site -> !before.contains(site)).forEach(this::dialSoon);
       }
     }
@@ -213,12 +215,12 @@ public final class Overlay {
 
   private void keepAlive() {
     scheduleKeepAlive();
-    List<String> sites = neighbours();
-    int stride = Math.clamp(sites.size() / PROBED_EACH_TURN, 1, MOST_TURNS_UNPROBED);
-    long place = ++turns + self.hashCode();
-    for (String site : sites) {
-      detector().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
-    }
+    neighbours().forEach(site -> detector().check(site, LONGEST_IDLE_MILLIS));
+    neighbours().stream()
+        .filter(detector()::isReachable)
+        .sorted(Comparator.comparingLong(detector()::heardAt))
+        .limit(PROBED_EACH_TURN)
+        .forEach(site -> detector().check(site, KEEP_ALIVE_MILLIS));
     detector().forgetIdle();
   }
 }

@@ -1,54 +1,68 @@
 package org.muster.protocol.overlay;
 
+import org.muster.core.runtime.Loop;
+
 /**
- * How often an open call is renewed, and so how soon its caller notices silence.
- *
- * <p>Renewals thin out as a call ages. A slow pact is a busy one, and must not be made busier by
- * asking it ever more whether it is done.
+ * How long the callee holds a call that is not renewed, and how closely the caller watches the
+ * callee. Each policy has one allowance of probes for all of a peer's links: see {@link Watch}.
  */
 public enum RenewalPolicy {
-  /** Everything else waits on the callee, and there are few such calls. */
-  CLOSE(150, 8, 1_000),
-  NORMAL(200, 2, 4_000),
-  /** Someone else watches the callee, or nobody waits; renewals only repair lost frames. */
-  PATIENT(1_500, 2, 4_000),
+  /** A role in a query. Everything else waits on the callee. */
+  CLOSE(20_000, 400, 64, 128),
+  /** One of the many sites that a role asks at once. Only the last to reply needs watching. */
+  ONE_OF_MANY(20_000, 500, 4, 2),
+  NORMAL(12_000, 400, 4, 8),
+  /** Someone else watches the callee, or nobody waits. Probes only repair lost frames. */
+  PATIENT(12_000, 1_500, 2, 4),
   /** The reply is known to take seconds, and every peer has such calls open. */
-  RARE(10_000, 1, 10_000);
+  RARE(30_000, 10_000, 1, 1);
 
-  private static final long SHORTEST_LIFETIME_MILLIS = 12_000;
+  /** A lease is renewed this long before it ends. */
+  private static final long MARGIN_MILLIS = 6_000;
 
-  /** Only a query with an unusual deadline, in a pact that is far behind, has older calls. */
+  /** Only a query with an unusual deadline has older calls. */
   private static final long OLD_MILLIS = 20_000;
 
   private static final long LONGEST_WHEN_OLD_MILLIS = 12_000;
 
-  private final long shortestMillis;
-  private final long ageDivisor;
-  private final long longestMillis;
+  private final long leaseMillis;
+  private final long silenceMillis;
+  private final int probesPerSecond;
+  private final int burst;
 
-  RenewalPolicy(long shortestMillis, long ageDivisor, long longestMillis) {
-    this.shortestMillis = shortestMillis;
-    this.ageDivisor = ageDivisor;
-    this.longestMillis = longestMillis;
+  RenewalPolicy(long leaseMillis, long silenceMillis, int probesPerSecond, int burst) {
+    this.leaseMillis = leaseMillis;
+    this.silenceMillis = silenceMillis;
+    this.probesPerSecond = probesPerSecond;
+    this.burst = burst;
   }
 
-  /** How long a callee holds a call that is not renewed. */
-  long lifetimeMillis() {
-    return Math.max(SHORTEST_LIFETIME_MILLIS, 3 * longestMillis);
+  long leaseMillis() {
+    return leaseMillis;
   }
 
-  /** How long a callee must hold a call of this age, at least, to see some more renewals. */
-  static long leaseMillis(long ageMillis) {
+  /** The least lease that a renewal gives to a call of this age. */
+  static long leaseWhenOldMillis(long ageMillis) {
     return 3 * gapWhenOldMillis(ageMillis);
   }
 
-  static long gapWhenOldMillis(long ageMillis) {
-    return ageMillis < OLD_MILLIS ? 0 : Math.min(ageMillis / 4, LONGEST_WHEN_OLD_MILLIS);
+  /** How long after a renewal at this age the next one is needed. */
+  long renewalGapMillis(long ageMillis) {
+    return Math.max(leaseMillis - MARGIN_MILLIS, gapWhenOldMillis(ageMillis));
   }
 
-  /** Probing before a prompt reply could have come would only triple the frames of a call. */
-  long gapMillis(long ageMillis, long usualReplyMillis) {
-    long soonest = this == CLOSE ? usualReplyMillis / 2 : usualReplyMillis * 5 / 4;
-    return Math.clamp(Math.max(ageMillis / ageDivisor, soonest), shortestMillis, longestMillis);
+  /** How long the callee of a call of this age may be silent before it is worth a probe. */
+  long silenceMillis(long ageMillis) {
+    return Math.max(
+        Math.clamp(ageMillis / 2, silenceMillis, 5 * silenceMillis / 2),
+        gapWhenOldMillis(ageMillis));
+  }
+
+  Allowance newAllowance(Loop loop) {
+    return new Allowance(loop, 1_000 / probesPerSecond, burst);
+  }
+
+  private static long gapWhenOldMillis(long ageMillis) {
+    return ageMillis < OLD_MILLIS ? 0 : Math.min(ageMillis / 4, LONGEST_WHEN_OLD_MILLIS);
   }
 }

@@ -10,7 +10,7 @@ public interface Responder<R> {
   /** Only the first reply counts, and none once the call is abandoned. */
   void reply(R reply);
 
-  /** Forgets the call, so that its caller's next renewal puts it again. For "not yet". */
+  /** Forgets the call, and has its caller put it again in a moment. For "not yet". */
   void putOff();
 
   /** Runs if the caller cancels or stops renewing before there is a reply. Keeps the last given. */

@@ -1,10 +1,11 @@
 package org.muster.protocol.overlay;
 
+import java.util.List;
 import com.google.common.collect.EvictingQueue;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Queue;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.SplitMix;
 
@@ -14,7 +15,7 @@ import org.muster.core.runtime.SplitMix;
  * delays every step of those roles.
  *
  * <p>Others could find that out only by losing a query's time to it. But the peer itself sees its
- * timers run late, and so it tells them. It speaks only of itself, and can therefore be believed.
+ * timers run late, so it tells them once, and marks all its frames until it has recovered. It speaks only of itself, and can therefore be believed.
  */
 final class Starvation {
   private static final long LONGEST_GAP_MILLIS = 750;
@@ -26,36 +27,31 @@ final class Starvation {
   private static final int STALLS = 3;
 
   private static final long SPELL_MILLIS = 4_000;
-  private static final long ANNOUNCING_GAP_MILLIS = 10_000;
-  private static final long MEMORY_MILLIS = 25_000;
+  /** For how long after its last stall a peer counts itself as starved. */
+  private static final long OWN_MEMORY_MILLIS = 10_000;
+
+  /** A peer that is starved on and off tells all its links no more often than this. */
+  private static final long ONSET_GAP_MILLIS = 60_000;
 
   /** If more of the sites in reach are starved, moving their roles would only add to the load. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
 
-  /** While most are starved, each says so this seldom, since all that telling starves them more. */
-  private static final long WIDESPREAD_GAP_MILLIS = 60_000;
-
-  private static final long WIDESPREAD_MEMORY_MILLIS = WIDESPREAD_GAP_MILLIS + MEMORY_MILLIS;
-
-  /** Fewer than these cannot keep one another busy with telling and retrying. */
-  private static final int FEWEST_WIDESPREAD = 32;
-
   private final Loop loop;
-  private final IntSupplier sitesInReach;
+  private final Supplier<List<String>> sitesInReach;
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
-  private final Map<String, Long> toldAt = new HashMap<>();
+  private final Set<String> starved = new HashSet<>();
   private long lostMillis;
   private long stalledAt = Contact.NEVER;
-  private long announcedAt = Contact.NEVER;
-  private long widespreadAt = Contact.NEVER;
+  private long starvedAt = Contact.NEVER;
+  private long onsetAt = Contact.NEVER;
 
-  Starvation(Loop loop, IntSupplier sitesInReach) {
+  Starvation(Loop loop, Supplier<List<String>> sitesInReach) {
     this.loop = loop;
     this.sitesInReach = sitesInReach;
   }
 
-  /** Watches this peer from now on, and has it announce itself for as long as it is starved. */
-  void watch(Runnable announce) {
+  /** Watches this peer from now on, and runs the task when it becomes one of a few starved. */
+  void watch(Runnable onOnset) {
     // Timers at a fixed gap could keep falling into the moments in which the peer runs.
     long scatter = Math.floorMod(SplitMix.at(loop.now(), 0), LONGEST_GAP_MILLIS - STALL_MILLIS);
     long gap = STALL_MILLIS + (loop.now() - stalledAt < SPELL_MILLIS ? 0 : scatter);
@@ -64,60 +60,52 @@ final class Starvation {
         gap,
         () -> {
           if (loop.now() - due > STALL_MILLIS) {
-            stalled(loop.now() - due, announce);
+            stalled(loop.now() - due, onOnset);
           }
-          watch(announce);
+          watch(onOnset);
         });
   }
 
-  /** Whether this peer has said that it is starved, and will not say so again yet. */
-  boolean hasJustAnnounced() {
-    return loop.now() - announcedAt < ANNOUNCING_GAP_MILLIS;
+  boolean isStarvedHere() {
+    return loop.now() - starvedAt <= OWN_MEMORY_MILLIS;
   }
 
-  /** The site says that it is starved. */
-  void told(String site) {
-    toldAt.put(site, loop.now());
+  /** What the site's newest frame has said. */
+  void told(String site, boolean isStarved) {
+    if (isStarved) {
+      starved.add(site);
+    } else {
+      starved.remove(site);
+    }
   }
 
-  /** Whether the site has lately said that it is starved, and few others have. */
+  /** Whether the site last said that it is starved, and few others did. */
   boolean singlesOut(String site) {
-    return isRecent(toldAt.getOrDefault(site, Contact.NEVER))
-        && toldAt.values().stream().filter(this::isRecent).count()
-            <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt())
-        && !mostAreStarved();
+    return starved.contains(site) && areFewStarved();
   }
 
-  /** Whether this peer has lately been starved together with most of the many in its reach. */
-  boolean isWidespread() {
-    return isRecent(widespreadAt);
+  boolean singlesOutThisPeer() {
+    return isStarvedHere() && areFewStarved();
   }
 
-  private boolean isRecent(long moment) {
-    return loop.now() - moment <= MEMORY_MILLIS;
+  private boolean areFewStarved() {
+    List<String> others = sitesInReach.get();
+    long count = others.stream().filter(starved::contains).count() + (isStarvedHere() ? 1 : 0);
+    return count <= Math.ceil(OUTLIER_SHARE * (others.size() + 1));
   }
 
-  private boolean mostAreStarved() {
-    toldAt.values().removeIf(moment -> loop.now() - moment > WIDESPREAD_MEMORY_MILLIS);
-    return toldAt.size() >= FEWEST_WIDESPREAD && 2 * toldAt.size() > sitesInReach.getAsInt();
-  }
-
-  private void stalled(long millis, Runnable announce) {
+  private void stalled(long millis, Runnable onOnset) {
     stalledAt = loop.now();
     lostMillis += millis;
     long ranMillis = stalledAt - lostMillis;
     stalls.add(ranMillis);
-    if (stalls.size() < STALLS || ranMillis - stalls.element() >= SPELL_MILLIS) {
-      return;
-    }
-    long gap = ANNOUNCING_GAP_MILLIS;
-    if (mostAreStarved()) {
-      widespreadAt = stalledAt;
-      gap = WIDESPREAD_GAP_MILLIS;
-    }
-    if (stalledAt - announcedAt >= gap) {
-      announcedAt = stalledAt;
-      announce.run();
+    if (stalls.size() == STALLS && ranMillis - stalls.element() < SPELL_MILLIS) {
+      boolean isOnset = !isStarvedHere() && stalledAt - onsetAt >= ONSET_GAP_MILLIS;
+      starvedAt = stalledAt;
+      if (isOnset && areFewStarved()) {
+        onsetAt = stalledAt;
+        onOnset.run();
+      }
     }
   }
 }

@@ -21,7 +21,7 @@ final class TimeoutEstimator {
 
   private static final double HALF_LIFE_MILLIS = 5_000;
 
-  private final BooleanSupplier mostAreStarved;
+  private final BooleanSupplier isStarvedHere;
 
   /** The contact whose replies have lately been the latest, and by how much. */
   private String slowest = "";
@@ -33,8 +33,8 @@ final class TimeoutEstimator {
 
   private long notedAt;
 
-  TimeoutEstimator(BooleanSupplier mostAreStarved) {
-    this.mostAreStarved = mostAreStarved;
+  TimeoutEstimator(BooleanSupplier isStarvedHere) {
+    this.isStarvedHere = isStarvedHere;
   }
 
   void replied(Contact contact, long roundTripMillis, long now) {
@@ -54,8 +54,8 @@ final class TimeoutEstimator {
   }
 
   long millis(Contact contact, long now) {
-    // Among starved peers, the replies that would stretch the timeout come too late to count.
-    long floor = mostAreStarved.getAsBoolean() ? STALL_MILLIS : FLOOR_MILLIS;
+    // As in Lifeguard, a peer that is itself late is slow to blame others.
+    long floor = isStarvedHere.getAsBoolean() ? STALL_MILLIS : FLOOR_MILLIS;
     long slack = Math.max(floor, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.hasLink() && !contact.isRelayed() ? 0 : DIALLING_MILLIS;
     return contact.roundTrip.longMillis(now) + slack + dialling;
@@ -74,7 +74,7 @@ final class TimeoutEstimator {
 
   /** If not, a silence is more likely to be a queue than a stall. */
   boolean repliesArePrompt(long now) {
-    return othersMillis * fading(now) < 2 * FLOOR_MILLIS && !mostAreStarved.getAsBoolean();
+    return othersMillis * fading(now) < 2 * FLOOR_MILLIS && !isStarvedHere.getAsBoolean();
   }
 
   private double lateness(Contact contact, long now) {

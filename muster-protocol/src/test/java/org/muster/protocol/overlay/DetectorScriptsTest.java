@@ -107,6 +107,7 @@ class DetectorScriptsTest {
       case "link-breaks", "dial-fails" -> detector.broken(site);
       case "doubt-about" -> detector.doubted(site);
       case "machine-acknowledges" -> surroundings.acknowledging.add(site);
+      case "call-waits-for" -> surroundings.called.add(site);
       case "tcp-backs-off" -> surroundings.backingOff.add(site);
       case "look-afresh" -> detector.lookAfresh(site);
       case "second-look" -> {
@@ -178,6 +179,7 @@ class DetectorScriptsTest {
   /** The transport below the detector, and the calls above it. */
   private final class Surroundings implements Transport, FailureDetector.Listener {
     final Set<String> acknowledging = new HashSet<>();
+    final Set<String> called = new HashSet<>();
     final Set<String> backingOff = new HashSet<>();
 
     @Override
@@ -188,6 +190,11 @@ class DetectorScriptsTest {
     @Override
     public void reconnected(String site) {
       note("tell the calls to try " + site + " again");
+    }
+
+    @Override
+    public boolean waitsFor(String site) {
+      return called.contains(site);
     }
 
     @Override

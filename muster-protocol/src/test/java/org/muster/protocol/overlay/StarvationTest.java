@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
@@ -12,14 +11,17 @@ import org.muster.testkit.world.World;
 class StarvationTest {
   private final World world = new World(1);
   private final Host host = world.addHost("a");
-  private final Starvation starvation = new Starvation(host.loop(), () -> 6);
+  private final Starvation starvation = new Starvation(host.loop(), () -> List.of("b", "c", "d", "e", "f"));
   private final List<Long> announcements = new ArrayList<>();
 
   @Test
-  void aPeerThatKeepsStallingSaysSoNowAndThen() {
+  void aPeerThatKeepsStallingSaysSoOnceAndIsStarvedUntilItStops() {
     stall(45, 500, 100);
-    assertThat(announcements).hasSize(3);
+    assertThat(announcements).hasSize(1);
     assertThat(announcements.getFirst()).isLessThan(6_000);
+    assertThat(starvation.isStarvedHere()).isTrue();
+    world.runFor(11_000);
+    assertThat(starvation.isStarvedHere()).isFalse();
   }
 
   @Test
@@ -35,32 +37,29 @@ class StarvationTest {
   }
 
   @Test
-  void aSiteIsSparedOnlyForAWhileAndWhileFewOthersAre() {
-    starvation.told("b");
-    world.runFor(20_000);
-    starvation.told("c");
+  void aSiteIsSparedOnlyWhileItSaysSoAndFewOthersDo() {
+    starvation.told("b", true);
+    starvation.told("c", true);
     assertThat(starvation.singlesOut("b")).isTrue();
     assertThat(starvation.singlesOut("d")).isFalse();
 
-    starvation.told("d");
+    starvation.told("d", true);
     assertThat(starvation.singlesOut("c")).isFalse();
 
-    world.runFor(10_000);
+    starvation.told("b", false);
     assertThat(starvation.singlesOut("b")).isFalse();
     assertThat(starvation.singlesOut("c")).isTrue();
   }
 
   @Test
-  void amongManyStarvedPeersEachSaysSoSeldomAndNoneIsSpared() {
-    IntStream.range(0, 40).forEach(site -> starvation.told("site-" + site));
+  void amongManyStarvedPeersNoneSendsAFrameToSaySoAndNoneIsSpared() {
+    List.of("b", "c", "d").forEach(site -> starvation.told(site, true));
     stall(90, 500, 100);
-    starvation.told("site-0");
 
-    assertThat(announcements).hasSize(1);
-    assertThat(starvation.isWidespread()).isTrue();
-    assertThat(starvation.singlesOut("site-0")).isFalse();
-    world.runFor(30_000);
-    assertThat(starvation.isWidespread()).isFalse();
+    assertThat(announcements).isEmpty();
+    assertThat(starvation.isStarvedHere()).isTrue();
+    assertThat(starvation.singlesOutThisPeer()).isFalse();
+    assertThat(starvation.singlesOut("b")).isFalse();
   }
 
   private void stall(int times, long pausedMillis, long runningMillis) {

@@ -300,7 +300,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     settings.shaper().attach(loop, authenticated.channel(), site, connection);
     authenticated.channel().pipeline().addLast(connection);
     if (link.offer(connection)) {
-      loop.run(() -> requireNonNull(receiver).heard(site));
+      loop.run(() -> requireNonNull(receiver).connected(site));
     }
     settings.descriptors().countUntilClosed(authenticated.channel());
     if (settings.descriptors().areOverdrawn()) {

@@ -17,6 +17,15 @@ final class SocketOptions {
   private static final int READ_BYTES = 64 << 10;
   private static final long UNSENT_IN_KERNEL_BYTES = 32 << 10;
 
+  /**
+   * The kernel keeps an idle link open in firewalls, and closes it within two minutes of the other
+   * machine's death. That wakes neither peer.
+   */
+  private static final int KEEP_ALIVE_SECONDS = 60;
+
+  private static final int KEEP_ALIVE_GAP_SECONDS = 15;
+  private static final int KEEP_ALIVE_TRIES = 4;
+
   private SocketOptions() {}
 
   static void apply(Channel channel, TrafficShaper shaper) {
@@ -26,7 +35,11 @@ final class SocketOptions {
     // is always wrong.
     config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
     config.setOption(ChannelOption.TCP_NODELAY, true);
-    // Without epoll this is not supported, and does nothing.
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    // Without epoll these are not supported, and do nothing.
+    config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+    config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_GAP_SECONDS);
+    config.setOption(EpollChannelOption.TCP_KEEPCNT, KEEP_ALIVE_TRIES);
     config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
     shaper.configure(config);
   }

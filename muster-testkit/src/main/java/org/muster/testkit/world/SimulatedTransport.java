@@ -198,7 +198,7 @@ public final class SimulatedTransport implements Transport {
   }
 
   void connected(String site) {
-    tell(Trail.Wait.OPENING, Tariff::handshake, () -> receiver().heard(site));
+    tell(Trail.Wait.OPENING, Tariff::handshake, () -> receiver().connected(site));
   }
 
   /** Takes in a chunk that does not end its frame. */

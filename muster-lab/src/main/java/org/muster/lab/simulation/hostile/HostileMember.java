@@ -90,6 +90,11 @@ public final class HostileMember implements Transport {
           }
 
           @Override
+          public void connected(String site) {
+            peer.connected(site);
+          }
+
+          @Override
           public void broken(String site) {
             peer.broken(site);
           }

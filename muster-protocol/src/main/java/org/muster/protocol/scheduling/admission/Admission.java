@@ -282,7 +282,6 @@ public final class Admission {
         || pact.open() + rateOf(LoadReport::getTurnedAway) * OwnLoad.RECENT_MILLIS / 2
             > BUSY_QUERIES) {
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
-      overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
     window.review();
     steppingDown.review(report(), pact, this::stepDown);
