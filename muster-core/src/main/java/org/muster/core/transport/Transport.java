@@ -34,8 +34,8 @@ public interface Transport {
 
   /**
    * Links up with whichever member listens at this host and port, which is then {@link
-   * Receiver#connected}. The two ends exchange their own roster records, so this is how a site joins. A
-   * failure is not reported.
+   * Receiver#connected}. The two ends exchange their own roster records, so this is how a site
+   * joins. A failure is not reported.
    *
    * @param answered is given the name that the other end has proved
    */
@@ -95,6 +95,9 @@ public interface Transport {
     default void connected(String site) {
       heard(site);
     }
+
+    /** Reports that a frame, which was not urgent, has been dropped for want of room. */
+    default void dropped(String site) {}
 
     /**
      * The last link to the site broke, or none could be made, or the site is not in the roster. Not

@@ -4,6 +4,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Overlay;
@@ -138,6 +140,12 @@ public final class Dht {
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
     return overlay.calls().call(member, namespace, request, order, listener);
+  }
+
+  /** Puts an item at one member, with no acknowledgement: see {@link Calls#post}. */
+  public <Q extends MessageLite> Cancellable post(
+      String member, Procedure<Q, Empty> namespace, Q item, long order, Runnable delivered) {
+    return overlay.calls().post(member, namespace, item, order, delivered);
   }
 
   /** Has the handler told of each item that is put at this peer, and of each request. */

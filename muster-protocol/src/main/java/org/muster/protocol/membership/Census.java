@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -44,7 +45,11 @@ public final class Census {
   private final CheckedFiles files;
   private final Supplier<Map<String, String>> linkedReleases;
   private final String ownRelease;
-  private final Map<String, Sighting> notes = new TreeMap<>();
+  private final Map<String, Sighting.Builder> notes = new HashMap<>();
+
+  /** The neighbours at the last look. */
+  private List<String> watched = List.of();
+
   private long savedAt;
 
   /**
@@ -62,7 +67,7 @@ public final class Census {
     this.linkedReleases = linkedReleases;
     for (Sighting note :
         Sightings.parseFrom(files.read(FILE).orElse(ByteString.EMPTY)).getSitesList()) {
-      notes.put(note.getSite(), note);
+      notes.put(note.getSite(), note.toBuilder());
     }
   }
 
@@ -87,35 +92,61 @@ public final class Census {
     // A stale note could get a site expelled, so the end of a long silence is saved at once.
     if (look(LOOK_EVERY_MILLIS) || loop.now() - savedAt >= SAVE_EVERY_MILLIS) {
       savedAt = loop.now();
-      ByteString content =
-          Sightings.newBuilder().addAllSites(notes.values()).build().toByteString();
+      ByteString content = Sightings.newBuilder().addAllSites(sightings()).build().toByteString();
       loop.offload(() -> save(content), _ -> {});
     }
   }
 
-  /** Brings the notes up to date, and says whether a site has come back from a long silence. */
+  /**
+   * Brings the notes up to date, and says whether a site has come back from a long silence. An idle
+   * peer does little else, so this allocates nothing unless a site has come or gone.
+   */
+  @SuppressWarnings("ReferenceEquality") // The list is replaced when the roster changes.
   private boolean look(long elapsedMillis) {
     List<String> neighbours = overlay.neighbours();
-    notes.keySet().retainAll(new HashSet<>(neighbours));
+    if (neighbours != watched) {
+      watched = neighbours;
+      notes.keySet().retainAll(new HashSet<>(neighbours));
+    }
     if (neighbours.stream().noneMatch(overlay.detector()::isReachable)) {
       return false;
     }
-    Map<String, String> releases = linkedReleases.get();
+    long now = loop.wallClock();
+    boolean anyIsNew = false;
     boolean anyIsBack = false;
     for (String site : neighbours) {
       Sighting.Builder note =
-          notes.getOrDefault(site, Sighting.getDefaultInstance()).toBuilder().setSite(site);
+          notes.computeIfAbsent(site, name -> Sighting.newBuilder().setSite(name));
       if (overlay.detector().isReachable(site)) {
+        anyIsNew |=
+            note.getSilentMillis() > 0 || now - note.getLastSeenMillis() > 2 * LOOK_EVERY_MILLIS;
         anyIsBack |= note.getSilentMillis() >= SAVE_EVERY_MILLIS;
-        note.clearSilentMillis()
-            .setLastSeenMillis(loop.wallClock())
-            .setRelease(releases.getOrDefault(site, note.getRelease()));
+        note.setSilentMillis(0).setLastSeenMillis(now);
       } else {
         note.setSilentMillis(note.getSilentMillis() + elapsedMillis);
       }
-      notes.put(site, note.build());
+    }
+    if (anyIsNew) {
+      noteReleases();
     }
     return anyIsBack;
+  }
+
+  private void noteReleases() {
+    linkedReleases
+        .get()
+        .forEach(
+            (site, release) -> {
+              Sighting.Builder note = notes.get(site);
+              if (note != null) {
+                note.setRelease(release);
+              }
+            });
+  }
+
+  private List<Sighting> sightings() {
+    noteReleases();
+    return new TreeMap<>(notes).values().stream().map(Sighting.Builder::build).toList();
   }
 
   private synchronized boolean save(ByteString content) {
@@ -131,7 +162,7 @@ public final class Census {
   private Sightings ownNotes() {
     look(0);
     return Sightings.newBuilder()
-        .addAllSites(notes.values())
+        .addAllSites(sightings())
         .addSites(
             Sighting.newBuilder()
                 .setSite(overlay.self())

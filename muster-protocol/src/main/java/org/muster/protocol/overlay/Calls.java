@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +81,20 @@ public final class Calls {
     return outgoingTo(site).open(procedure, request, request(procedure, order), listener);
   }
 
+  /**
+   * Makes a call whose reply would say only that the request has come, and saves that frame. TCP's
+   * acknowledgement takes its place. Cancel a post only when its request is no longer needed, since
+   * until then it is sent again if it turns out to be lost.
+   *
+   * @param delivered runs once, when the site's machine has the request. The site itself can still
+   *     lose it or put it off, which only this peer can make up for
+   */
+  public <Q extends MessageLite> Cancellable post(
+      String site, Procedure<Q, Empty> procedure, Q request, long order, Runnable delivered) {
+    var post = request(procedure, order).setLifetimeMillis(RenewalPolicy.POSTED.leaseMillis());
+    return outgoingTo(site).post(procedure, request, post, delivered);
+  }
+
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
   public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
     if (!links.detector().suspects(site)) {
@@ -152,6 +167,12 @@ public final class Calls {
     @Override
     public void reconnected(String site) {
       withCallsTo(site, OutgoingCalls::reconnected);
+    }
+
+    @Override
+    public void dropped(String site) {
+      withCallsTo(site, OutgoingCalls::findLosses);
+      links.send(site, Frame.newBuilder().setPutOff(NOTICE).build(), URGENT);
     }
 
     @Override

@@ -198,6 +198,10 @@ public final class FailureDetector {
     return transport.isAcknowledged(site);
   }
 
+  boolean isBackingOff(String site) {
+    return transport.isBackingOff(site);
+  }
+
   /** How many of these sites' machines have taken a dial that their peers have yet to answer. */
   public long handshakesWith(List<String> sites) {
     return sites.stream()

@@ -81,9 +81,12 @@ final class IncomingCalls {
   void probed(Route route, Frame.Probe probe) {
     var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
     for (long number : probe.getCallsList()) {
-      Call<?, ?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseWhenOldMillis);
+      Call<?, ?> call =
+          calls.renew(new Key(route.site(), number), RenewalPolicy::leaseWhenOldMillis);
       if (call == null) {
         reply.addUnknownCalls(number);
+      } else if (call.isPosted && call.ended) {
+        reply.addTakenPosts(number);
       } else {
         call.renewedBy(route);
         if (call.version > 0) {
@@ -137,7 +140,8 @@ final class IncomingCalls {
     private Runnable onAbandoned = Router.IGNORE;
     private Runnable onEnded = Router.IGNORE;
     private Cancellable queuedReply = Cancellable.NOTHING;
-    private boolean ended;
+    final boolean isPosted;
+    boolean ended;
     Consumer<Q> onUpdate = _ -> {};
     int version;
     ByteString newestReport = ByteString.EMPTY;
@@ -148,6 +152,7 @@ final class IncomingCalls {
       this.procedure = procedure;
       this.version = request.getVersion();
       this.key = key;
+      this.isPosted = request.getPosted();
       this.route = route;
       this.order = request.getOrder();
       this.ageMillis = Math.max(0, request.getAgeMillis());
@@ -169,8 +174,11 @@ final class IncomingCalls {
         return;
       }
       ended = true;
-      // The call is held until its reply has left, or a probe would have a large one sent twice.
-      send(Messages.serialize(reply), 0, this::forget);
+      // A post is held until its lease ends. Any other call is held until its reply has left, or a
+      // probe would have a large one sent twice.
+      if (!isPosted) {
+        send(Messages.serialize(reply), 0, this::forget);
+      }
     }
 
     @Override

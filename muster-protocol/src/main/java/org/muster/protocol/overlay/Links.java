@@ -18,6 +18,9 @@ public final class Links {
   /** The layer above. */
   interface Listener extends FailureDetector.Listener {
     void received(Route route, Frame frame);
+
+    /** See {@link Transport.Receiver#dropped}. */
+    void dropped(String site);
   }
 
   private static final long FENCE_FRESH_MILLIS = 500;
@@ -138,7 +141,10 @@ public final class Links {
   private Frame withNews(Frame frame, long order) {
     boolean bearsLoad =
         order == Transport.URGENT
-            && (frame.hasRequest() || frame.hasReply() || frame.hasProbe() || frame.hasProbeReply());
+            && (frame.hasRequest()
+                || frame.hasReply()
+                || frame.hasProbe()
+                || frame.hasProbeReply());
     LoadReport load = bearsLoad ? ownLoad.get() : LoadReport.getDefaultInstance();
     Frame loaded = load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
     return starvation.isStarvedHere() ? loaded.toBuilder().setStarved(true).build() : loaded;
@@ -186,6 +192,11 @@ public final class Links {
     @Override
     public void connected(String site) {
       detector.connected(site);
+    }
+
+    @Override
+    public void dropped(String site) {
+      listener.dropped(site);
     }
 
     @Override

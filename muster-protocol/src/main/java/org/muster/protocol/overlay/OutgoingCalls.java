@@ -1,6 +1,7 @@
 package org.muster.protocol.overlay;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class OutgoingCalls {
   private static final long IN_TURN = Long.MAX_VALUE - Integer.MAX_VALUE;
 
   /** A callee that is heard, but has not replied, is asked this many times more seldom. */
-  private static final int SILENCES_PER_CHECK = 5;
+  private static final int SILENCES_PER_CHECK = 4;
 
   private static final long GAP_AMID_LOSSES_MILLIS = 200;
 
@@ -45,8 +46,10 @@ final class OutgoingCalls {
   private final Map<Long, Call<?, ?>> calls = new LinkedHashMap<>();
   private long probedAt = Contact.NEVER;
 
-  /** Whether the link is new, or the site is back, and no probe has found what that lost. */
-  private boolean isReconnected;
+  /** When something last happened that can lose frames, such as a change of the connection. */
+  private long disturbedAt = Contact.NEVER;
+
+  private boolean owesProbe;
 
   OutgoingCalls(String site, Loop loop, Links links, Watch watch, Runnable onIdle) {
     this.watch = watch;
@@ -71,6 +74,11 @@ final class OutgoingCalls {
         new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
   }
 
+  <Q extends MessageLite> Cancellable post(
+      Procedure<Q, Empty> procedure, Q body, Frame.Request.Builder request, Runnable delivered) {
+    return start(new Post<>(procedure, body, request, delivered));
+  }
+
   static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
     return reply.getProbeSentAt() > IN_TURN;
   }
@@ -84,7 +92,9 @@ final class OutgoingCalls {
 
   void putOff(long number) {
     Call<?, ?> call = calls.get(number);
-    if (call != null && call.stage != Stage.HELD_BACK && call.stage != Stage.PUT_OFF) {
+    if (number == Calls.NOTICE) {
+      findLosses();
+    } else if (call != null && call.stage != Stage.HELD_BACK && call.stage != Stage.PUT_OFF) {
       call.putAgainSoon();
     }
   }
@@ -92,24 +102,29 @@ final class OutgoingCalls {
   /** Makes up for what the reply to a probe shows to be lost. */
   void repair(Frame.ProbeReply reply) {
     calls.values().forEach(call -> call.renewedAt = call.probedAt);
+    for (long number : reply.getTakenPostsList()) {
+      if (calls.get(number) instanceof Post<?> post) {
+        post.receive(Frame.Reply.getDefaultInstance());
+      }
+    }
     boolean lost = false;
     for (long number : reply.getUnknownCallsList()) {
       Call<?, ?> call = calls.get(number);
       if (call != null && call.probed) {
-        lost |= call.putAgainIfLost(reply);
+        boolean isUnexplained = call.sentAt > disturbedAt;
+        lost |= call.putAgainIfLost(reply) && isUnexplained;
       }
     }
     for (Frame.SessionState state : reply.getSessionsList()) {
       Call<?, ?> call = calls.get(state.getCall());
       if (call != null && call.probed && call.isBehind(state) && call.confirmsLoss(reply)) {
+        lost |= call.openedAt > disturbedAt;
         call.catchUpWith(state);
-        lost = true;
       }
     }
-    if (lost && !isReconnected) {
+    if (lost) {
       watch.noteLoss();
     }
-    isReconnected = false;
   }
 
   void suspected() {
@@ -133,10 +148,15 @@ final class OutgoingCalls {
       }
     }
     if (mayHaveLost) {
-      isReconnected = true;
-      probedAt = Contact.NEVER;
-      watch.lookAt(loop.now());
+      findLosses();
     }
+  }
+
+  /** Probes at once, since something has happened that can lose frames. */
+  void findLosses() {
+    disturbedAt = loop.now();
+    owesProbe = true;
+    watch.lookAt(loop.now());
   }
 
   /** The probe that is due first. Of those that are due now, it is the most closely watched. */
@@ -156,7 +176,7 @@ final class OutgoingCalls {
     long earliest = isSettled ? loop.now() : loop.now() + usualMillis;
     for (Call<?, ?> call : calls.values()) {
       long at = Math.max(earliest, call.wantedAt(heardAt, usualMillis));
-      RenewalPolicy policy = call.procedure.renewal();
+      RenewalPolicy policy = call.policy();
       RenewalPolicy other = due.policy();
       if (at < due.at() || (at == due.at() && other != null && policy.compareTo(other) < 0)) {
         due = new Watch.Due(this, at, policy, heardAt);
@@ -168,6 +188,7 @@ final class OutgoingCalls {
   /** Asks for a sign of life, renews every call, and finds out which have been lost. */
   void probe() {
     probedAt = loop.now();
+    owesProbe = false;
     boolean probing = !detector.suspects(site);
     List<Long> sent = new ArrayList<>();
     List<Call<?, ?>> watched = new ArrayList<>();
@@ -187,7 +208,7 @@ final class OutgoingCalls {
       if (call.stage == Stage.SENT || call.hasOpenedSession()) {
         sent.add(call.request.getCall());
       }
-      if (call.session == null && call.procedure.renewal() == RenewalPolicy.CLOSE) {
+      if (call.session == null && call.policy() == RenewalPolicy.CLOSE) {
         watched.add(call);
       }
     }
@@ -223,7 +244,7 @@ final class OutgoingCalls {
     PUT_OFF
   }
 
-  private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
+  private class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
     final Procedure<Q, R> procedure;
     final Frame.Request.Builder request;
     final ReplyListener<R> listener;
@@ -242,7 +263,6 @@ final class OutgoingCalls {
 
     /** Its lease runs from this moment, or from a later one. */
     long renewedAt = openedAt;
-
 
     boolean wasProbed;
 
@@ -288,24 +308,28 @@ final class OutgoingCalls {
       }
     }
 
+    RenewalPolicy policy() {
+      return procedure.renewal();
+    }
+
     /** When it needs a probe whatever the allowance. */
     long owedAt() {
       long lastProbe = OutgoingCalls.this.probedAt;
-      if (isReconnected && lastProbe == Contact.NEVER) {
+      if (owesProbe) {
         return loop.now();
       }
       if (watch.isLosingFrames() && !links.isSelf(site)) {
         return probedAt + GAP_AMID_LOSSES_MILLIS;
       }
-      long renewAt = renewedAt + procedure.renewal().renewalGapMillis(renewedAt - sentAt);
+      long renewAt = renewedAt + policy().renewalGapMillis(renewedAt - sentAt);
       return Math.max(renewAt, lastProbe + REPEAT_MILLIS);
     }
 
     /** When its callee has been silent for too long, or it may itself have been lost. */
     long wantedAt(long heardAt, long usualMillis) {
-      long gap = Math.max(procedure.renewal().silenceMillis(probedAt - openedAt), usualMillis);
+      long gap = Math.max(policy().silenceMillis(probedAt - openedAt), usualMillis);
       // A holder may have stalled before it got its role, so the silence before that counts too.
-      boolean isNewRole = procedure.renewal() == RenewalPolicy.CLOSE && !wasProbed;
+      boolean isNewRole = policy() == RenewalPolicy.CLOSE && !wasProbed;
       long silentSince = isNewRole ? heardAt : Math.max(probedAt, heardAt);
       return Math.min(silentSince + gap, probedAt + SILENCES_PER_CHECK * gap);
     }
@@ -471,7 +495,7 @@ final class OutgoingCalls {
       }
     }
 
-    private void sent(int sending) {
+    void sent(int sending) {
       if (sending == sendings) {
         stage = Stage.SENT;
         sentAt = loop.now();
@@ -483,7 +507,7 @@ final class OutgoingCalls {
       return request.getBody().size() > Calls.CONTROL_BYTES ? request.getOrder() : Transport.URGENT;
     }
 
-    private boolean close() {
+    boolean close() {
       if (calls.remove(request.getCall()) == null) {
         return false;
       }
@@ -491,6 +515,115 @@ final class OutgoingCalls {
         onIdle.run();
       }
       return true;
+    }
+  }
+
+  /** See {@link Calls#post}. Through a relay it is a plain call, as TCP then proves nothing. */
+  private final class Post<Q extends MessageLite> extends Call<Q, Empty> {
+    /** The link is looked at on such a beat, so that many posts share one waking. */
+    private static final long BEAT_MILLIS = 50;
+
+    /** By then TCP has an acknowledgement, or has sent the frame again. */
+    private static final long ACKNOWLEDGED_WITHIN_MILLIS = 600;
+
+    private final Q body;
+    private @Nullable Runnable delivered;
+    private boolean needsProbe;
+
+    Post(Procedure<Q, Empty> procedure, Q body, Frame.Request.Builder request, Runnable delivered) {
+      super(procedure, body, request, _ -> {}, null);
+      this.body = body;
+      this.delivered = delivered;
+    }
+
+    @Override
+    RenewalPolicy policy() {
+      return needsProbe ? RenewalPolicy.CLOSE : RenewalPolicy.POSTED;
+    }
+
+    @Override
+    void send() {
+      boolean isDirect = !links.isSelf(site) && detector.routeTo(site).relay() == null;
+      if (request.getBody().isEmpty()) {
+        request.setBody(Messages.serialize(body));
+      }
+      request.setPosted(isDirect);
+      needsProbe = !isDirect;
+      super.send();
+      if (stage == Stage.QUEUED) {
+        lookLater(sendings);
+      }
+    }
+
+    @Override
+    void sent(int sending) {
+      super.sent(sending);
+      if (sending == sendings) {
+        // The poster keeps the rows anyway, and these bytes may be a copy.
+        request.clearBody();
+      }
+    }
+
+    @Override
+    long wantedAt(long heardAt, long usualMillis) {
+      // No reply is due, so other frames from the site say nothing about this one.
+      return super.wantedAt(needsProbe ? heardAt : Contact.NEVER, usualMillis);
+    }
+
+    @Override
+    void receive(Frame.Reply reply) {
+      close();
+      queued.cancel();
+      noteDelivered();
+    }
+
+    @Override
+    public void cancel() {
+      close();
+      queued.cancel();
+    }
+
+    private void lookLater(int sending) {
+      loop.schedule(BEAT_MILLIS - Math.floorMod(loop.now(), BEAT_MILLIS), () -> look(sending));
+    }
+
+    private void look(int sending) {
+      if (!isOpen() || sending != sendings || needsProbe) {
+        return;
+      }
+      // Waiting for a thin line is no reason to ask.
+      boolean isOverdue = stage == Stage.SENT && loop.now() - sentAt > ACKNOWLEDGED_WITHIN_MILLIS;
+      if (stage == Stage.SENT
+          && sentAt > disturbedAt
+          && detector.isLinkedDirectly(site)
+          && detector.isAcknowledged(site)) {
+        // A single segment that has just been sent passes for acknowledged, even on a cut link.
+        loop.schedule(ACKNOWLEDGED_WITHIN_MILLIS, this::probeIfBackingOff);
+        noteDelivered();
+      } else if (isOverdue || detector.isBackingOff(site)) {
+        probeSoon();
+      } else {
+        lookLater(sending);
+      }
+    }
+
+    private void probeIfBackingOff() {
+      if (isOpen() && detector.isBackingOff(site)) {
+        probeSoon();
+      }
+    }
+
+    private void probeSoon() {
+      needsProbe = true;
+      watch.lookAt(loop.now());
+    }
+
+    private void noteDelivered() {
+      Runnable task = delivered;
+      delivered = null;
+      if (task != null) {
+        task.run();
+      }
     }
   }
 }

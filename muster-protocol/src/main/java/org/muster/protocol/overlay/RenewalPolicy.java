@@ -10,10 +10,12 @@ public enum RenewalPolicy {
   /** A role in a query. Everything else waits on the callee. */
   CLOSE(20_000, 400, 64, 128),
   /** One of the many sites that a role asks at once. Only the last to reply needs watching. */
-  ONE_OF_MANY(20_000, 500, 4, 2),
+  ONE_OF_MANY(20_000, 500, 2, 2),
   NORMAL(12_000, 400, 4, 8),
   /** Someone else watches the callee, or nobody waits. Probes only repair lost frames. */
   PATIENT(12_000, 1_500, 2, 4),
+  /** See {@link Calls#post}. */
+  POSTED(20_000, 2_000, 1, 2),
   /** The reply is known to take seconds, and every peer has such calls open. */
   RARE(30_000, 10_000, 1, 1);
 
@@ -54,8 +56,7 @@ public enum RenewalPolicy {
   /** How long the callee of a call of this age may be silent before it is worth a probe. */
   long silenceMillis(long ageMillis) {
     return Math.max(
-        Math.clamp(ageMillis / 2, silenceMillis, 5 * silenceMillis / 2),
-        gapWhenOldMillis(ageMillis));
+        Math.clamp(ageMillis / 2, silenceMillis, 5 * silenceMillis), gapWhenOldMillis(ageMillis));
   }
 
   Allowance newAllowance(Loop loop) {

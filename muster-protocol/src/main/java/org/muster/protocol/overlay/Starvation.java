@@ -1,10 +1,10 @@
 package org.muster.protocol.overlay;
 
-import java.util.List;
 import com.google.common.collect.EvictingQueue;
 import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.SplitMix;
@@ -15,7 +15,8 @@ import org.muster.core.runtime.SplitMix;
  * delays every step of those roles.
  *
  * <p>Others could find that out only by losing a query's time to it. But the peer itself sees its
- * timers run late, so it tells them once, and marks all its frames until it has recovered. It speaks only of itself, and can therefore be believed.
+ * timers run late, so it tells them once, and marks all its frames until it has recovered. It
+ * speaks only of itself, and can therefore be believed.
  */
 final class Starvation {
   private static final long LONGEST_GAP_MILLIS = 750;
@@ -27,6 +28,7 @@ final class Starvation {
   private static final int STALLS = 3;
 
   private static final long SPELL_MILLIS = 4_000;
+
   /** For how long after its last stall a peer counts itself as starved. */
   private static final long OWN_MEMORY_MILLIS = 10_000;
 

@@ -14,9 +14,9 @@ import org.muster.core.runtime.Loop;
  * Decides which of the sites that this peer's calls wait for are probed.
  *
  * <p>Any frame is a sign of life, so a probe is wanted only on a link that has fallen silent. In a
- * slow pact that is most links, and probing them all would slow it further. So probes come out of
- * a fixed allowance, and the site that has been silent for longest goes first. A stalled site soon
- * is that one.
+ * slow pact that is most links, and probing them all would slow it further. So probes come out of a
+ * fixed allowance, and the site that has been silent for longest goes first. A stalled site soon is
+ * that one.
  *
  * <p>Only evidence of a fault lifts the allowance, and lateness is none. A site that has timed out
  * has all other silent links probed once, since failures come together. A frame that has provably

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ class CallsTest {
   private static final Procedure<BytesValue, BytesValue> ECHO =
       new Procedure<>("echo", BytesValue.parser(), BytesValue.parser(), RenewalPolicy.NORMAL);
 
+  private static final Procedure<BytesValue, Empty> POST =
+      new Procedure<>("post", BytesValue.parser(), Empty.parser(), RenewalPolicy.NORMAL);
+
   private final World world = new World(7);
   private final Roster roster = SeededPact.of(16).roster();
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -31,6 +35,7 @@ class CallsTest {
   private final List<String> events = new ArrayList<>();
   private long workMillis;
   private int handled;
+  private int postsToPutOff;
   private long ageMillis;
   private String caller = "";
   private String callee = "";
@@ -84,6 +89,77 @@ class CallsTest {
         .hasSizeBetween(5, 11);
     assertThat(events).containsExactly("replied");
     assertThat(handled).isOne();
+  }
+
+  @Test
+  void aCalleeThatKeepsSendingFramesIsSeldomProbed() {
+    workMillis = 5_000;
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    call(10);
+    for (int time = 0; time < 50; time++) {
+      overlay(callee).calls().notice(caller, POST, BytesValue.getDefaultInstance());
+      world.runFor(100);
+    }
+
+    assertThat(frames).filteredOn(Frame::hasProbe).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void waitingForEverySiteTakesNoMoreProbesThanTheAllowance() {
+    workMillis = 5_000;
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    for (String site : hosts.keySet()) {
+      callee = site;
+      call(10);
+    }
+    world.runFor(6_000);
+
+    assertThat(events).hasSize(16).containsOnly("replied");
+    assertThat(frames).filteredOn(Frame::hasProbe).hasSizeLessThanOrEqualTo(8 + 4 * 5);
+  }
+
+  @Test
+  void aPostTakesOneFrame() {
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    Cancellable post = post();
+    world.runFor(1_000);
+    post.cancel();
+    world.runFor(1_000);
+
+    assertThat(events).containsExactly("taken", "delivered");
+    assertThat(frames).hasSize(1);
+  }
+
+  @Test
+  void aPostIntoACutLinkIsNotDeliveredUntilItHasGoneThroughANeighbour() {
+    world.network().cutPair(caller, callee);
+    post();
+    world.runFor(3_000);
+
+    assertThat(events).containsExactly("taken", "delivered");
+  }
+
+  @Test
+  void aPostThatIsLostInSilenceIsSentAgain() {
+    world.network().setFlakiness(new Flakiness(1, 0, 0, 0));
+    post();
+    world.runFor(300);
+    world.network().setFlakiness(Flakiness.NONE);
+    world.runFor(3_000);
+
+    assertThat(events).containsExactlyInAnyOrder("taken", "delivered");
+  }
+
+  @Test
+  void aPostThatIsPutOffIsSentAgainUntilItIsTaken() {
+    postsToPutOff = 2;
+    post();
+    world.runFor(1_500);
+
+    assertThat(events).containsExactlyInAnyOrder("taken", "delivered");
   }
 
   @Test
@@ -416,8 +492,26 @@ class CallsTest {
               responder.onAbandoned(() -> events.add("abandoned"));
               overlay.loop().schedule(workMillis, () -> responder.reply(request));
             });
+    overlay
+        .calls()
+        .serve(
+            POST,
+            (_, responder) -> {
+              if (postsToPutOff-- > 0) {
+                responder.putOff();
+              } else {
+                events.add("taken");
+                responder.reply(Empty.getDefaultInstance());
+              }
+            });
     overlay.start();
     overlays.put(site, overlay);
+  }
+
+  private Cancellable post() {
+    return overlay(caller)
+        .calls()
+        .post(callee, POST, BytesValue.getDefaultInstance(), 0, () -> events.add("delivered"));
   }
 
   private Cancellable call(int bytes) {

@@ -11,7 +11,8 @@ import org.muster.testkit.world.World;
 class StarvationTest {
   private final World world = new World(1);
   private final Host host = world.addHost("a");
-  private final Starvation starvation = new Starvation(host.loop(), () -> List.of("b", "c", "d", "e", "f"));
+  private final Starvation starvation =
+      new Starvation(host.loop(), () -> List.of("b", "c", "d", "e", "f"));
   private final List<Long> announcements = new ArrayList<>();
 
   @Test

@@ -119,6 +119,7 @@ class RoleScriptsTest {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final List<String> transcript = new ArrayList<>();
   private final Set<List<String>> routesThatLoseBlocks = new HashSet<>();
+  private boolean lostBlocksLeave;
   private final List<Dispute> disputes = new ArrayList<>();
   private boolean isShown = true;
   private Consumer<Assignment.Builder> rootsEdit = _ -> {};
@@ -455,6 +456,10 @@ class RoleScriptsTest {
       case "probe" ->
           requireNonNull(peers.get(words.get(0))).overlay().detector().check(words.get(1), 0);
       case "lose-blocks" -> routesThatLoseBlocks.add(List.copyOf(words));
+      case "drop-blocks" -> {
+        routesThatLoseBlocks.add(List.copyOf(words));
+        lostBlocksLeave = true;
+      }
       case "wait" -> world.runFor(Long.parseLong(words.getFirst()));
       case "skip" -> {
         isShown = false;
@@ -559,10 +564,15 @@ class RoleScriptsTest {
             method.getName().equals("send")
                     && routesThatLoseBlocks.contains(List.of(host.site(), (String) arguments[0]))
                     && hasRows(((Frame) arguments[1]).getRequest())
-                ? Cancellable.NOTHING
+                ? lose(host, (Runnable) arguments[3])
                 : method.invoke(
                     host.transport(),
                     method.getName().equals("send") ? edited(arguments) : arguments));
+  }
+
+  /** The frame stays queued for ever, or it leaves and never arrives. */
+  private Cancellable lose(Host host, Runnable left) {
+    return lostBlocksLeave ? host.loop().schedule(0, left) : Cancellable.NOTHING;
   }
 
   private static boolean hasRows(Frame.Request request) throws IOException {

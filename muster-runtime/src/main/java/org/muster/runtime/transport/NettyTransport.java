@@ -158,6 +158,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
       link.traffic().framesDropped++;
       handshaker.warn("No room for " + frame.getSerializedSize() + " more bytes to " + site);
       loop.execute(left);
+      if (order != URGENT) {
+        loop.execute(() -> requireNonNull(receiver).dropped(site));
+      }
     }
     if (link.needsDial()) {
       dial(link);

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.testkit.world.World;
 
@@ -75,7 +74,6 @@ class ScopedAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("both-ends-had-to-find-a-cut")
   void evenWithAShortDeadlineAcrossTheWorld() {
     assertCoveredBehindACut(7_000, 250, 3_000);
   }

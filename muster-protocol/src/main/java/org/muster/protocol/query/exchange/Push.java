@@ -79,6 +79,12 @@ final class Push implements Cancellable {
     fillWindow();
   }
 
+  /** Sends a block that is one small chunk. No window waits for it, so it needs no reply. */
+  Cancellable post() {
+    Chunk whole = chunk(0, chunks.getFirst().getRows());
+    return means.dht().post(site, Procedures.CHUNK, whole, order, delivered);
+  }
+
   @Override
   public void cancel() {
     retry.cancel();

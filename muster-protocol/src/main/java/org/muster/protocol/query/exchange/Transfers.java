@@ -128,7 +128,8 @@ public final class Transfers {
   }
 
   /**
-   * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
+   * Pushes one block, and runs {@code delivered} when the consumer holds all of it. For a block
+   * that {@linkplain #fitsInAMessage fits in a message}, that is only likely: see {@link Dht#post}.
    *
    * @param order its place in the queue for the link
    * @param fellows how many blocks share the window with this one, itself included
@@ -152,6 +153,9 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push = new Push(means, to.getSite(), header, chunks, order, delivered, failed);
+    if (chunks.size() == 1 && fitsInAMessage(rows)) {
+      return push.post();
+    }
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }

@@ -36,6 +36,9 @@ final class AggregatorAttempt {
   /** The reducers that have signed for other blocks than it has. */
   final Set<String> contradictedBy = new HashSet<>();
 
+  /** Whether it is gone, and a reducer seems to lack a block that it took for delivered. */
+  boolean hasLostBlocks;
+
   AggregatorAttempt(Holder holder, CheckTracker checks) {
     this.checks = checks;
     this.holder = holder;
@@ -65,6 +68,7 @@ final class AggregatorAttempt {
   boolean isUsable(Assignment assignment) {
     return holder.isLive()
         || (progress(assignment) == DELIVERED
+            && !hasLostBlocks
             && report.getSealsList().stream().allMatch(seal -> checks.hasPassed(seal.getStep())));
   }
 

@@ -5,8 +5,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,12 +17,14 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Chain;
 import org.muster.core.query.Layout;
 import org.muster.protocol.dht.Holder;
+import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.trust.Chains;
 import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Round;
 import org.muster.protocol.query.wire.Seal;
 import org.muster.protocol.query.wire.Step;
 import org.muster.protocol.query.wire.Topology;
+import org.muster.protocol.scheduling.Patience;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -53,6 +57,7 @@ final class RoundTracker {
   private final List<PartitionTracker> partitions;
   private final List<Holder> reducers;
   private final Round round;
+  private final Map<AggregatorAttempt, Long> lostAt = new HashMap<>();
   private boolean broken;
 
   RoundTracker(
@@ -77,6 +82,34 @@ final class RoundTracker {
 
   void start() {
     partitions.forEach(partition -> partition.run(round));
+  }
+
+  /**
+   * Blocks are not acknowledged, and only their aggregator can repair their loss. So the seals of
+   * one that is gone are given up unless every reducer soon shows that it has read them.
+   */
+  void doubtLostAggregators(Job job) {
+    for (Choice.Offer offer : choice.offers()) {
+      AggregatorAttempt attempt = offer.attempt();
+      if (attempt.holder.isLive()) {
+        lostAt.remove(attempt);
+      } else if (!haveAllReadTheSeals()) {
+        long since = lostAt.computeIfAbsent(attempt, _ -> job.now());
+        attempt.hasLostBlocks |= job.hasReached(since + Patience.leastLagMillis(job.query()));
+      }
+    }
+  }
+
+  private boolean haveAllReadTheSeals() {
+    for (int stage = 1; stage <= topology.lastStage(); stage++) {
+      for (int partition = 0; partition < topology.width(stage); partition++) {
+        if (topology.newProducers(stage, partition).contains(0)
+            && stepOf(stage, partition).isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Whether one of its peers has been lost or has needed a backup. It may finish all the same. */

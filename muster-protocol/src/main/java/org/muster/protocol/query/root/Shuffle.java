@@ -60,6 +60,9 @@ final class Shuffle {
         rounds.getLast().choiceToRepeat(assignment).ifPresent(this::run);
       }
     }
+    if (hasBegun()) {
+      rounds.getLast().doubtLostAggregators(job);
+    }
     if (isUnderWay()) {
       int stages = job.query().getPlan().getStagesCount();
       speculation.review(partitions, Topology.progress(stages, false));

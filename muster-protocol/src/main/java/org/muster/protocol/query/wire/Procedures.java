@@ -18,7 +18,10 @@ public final class Procedures {
 
   public static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
       new Procedure<>(
-          "contribute", ContributeRequest.parser(), ContributeReply.parser(), RenewalPolicy.ONE_OF_MANY);
+          "contribute",
+          ContributeRequest.parser(),
+          ContributeReply.parser(),
+          RenewalPolicy.ONE_OF_MANY);
 
   public static final Procedure<DeltaGroup, DeltaGroupReply> DELTAS =
       new Procedure<>(
