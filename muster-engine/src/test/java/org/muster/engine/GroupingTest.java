@@ -105,6 +105,8 @@ class GroupingTest {
         "SELECT * FROM %s ORDER BY duration_ms DESC NULLS LAST LIMIT 1",
         "SELECT * FROM %s ORDER BY ts DESC LIMIT 100",
         "SELECT site, count(DISTINCT dst_port), sum(DISTINCT tcp_flags), count(DISTINCT dst_ip) FROM %s GROUP BY 1",
+        "SELECT site, proto, count(DISTINCT (tcp_flags, dst_ip)), count(DISTINCT (src_ip, direction, reply)) FROM %s GROUP BY 1, 2",
+        "SELECT proto, min(bytes * -0.25), max(extract(epoch FROM ts)) FILTER (WHERE reply) FROM %s GROUP BY 1",
         // These outgrow a bit for each value: by their groups, their size and their sign.
         "SELECT site, time_bucket(INTERVAL '5 seconds', ts), count(DISTINCT dst_port) FROM %s GROUP BY 1, 2",
         "SELECT site, proto, count(DISTINCT CASE WHEN ts > now() - INTERVAL '1 minute' THEN 999 * src_port ELSE dst_port END) FROM %s GROUP BY 1, 2",
@@ -152,6 +154,31 @@ class GroupingTest {
         FROM (SELECT * FROM %s) f JOIN (SELECT DISTINCT site, proto AS other FROM %2$s) p USING (site)
         GROUP BY 1, 2, 3, dst_port + other"""
             .formatted(condition, FLOWS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bytes * 1.0 / packets",
+        "(500 - bytes) * 0.001 / nullif(duration_ms, 0)",
+        "packets / (bytes * -1000000.5)",
+        "7.25 / (tcp_flags - 0.5)",
+        "bytes * 100000.0 / 3",
+        "bytes * 8 / (nullif(duration_ms, 0) / 1000.0)",
+        "(bytes / -7.0) * (3.0 / packets)"
+      })
+  void exactQuotientsAreAddedAndComparedInMemory(String quotient) {
+    check(
+        "SELECT dst_port %% 5, sum(%1$s), min(%1$s), max(%1$s) FROM %2$s AND bytes %% 50 = 7 GROUP BY 1"
+            .formatted(quotient, FLOWS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DESC NULLS LAST", "DESC", "ASC", "ASC NULLS FIRST"})
+  void aRankingByAQuotientPlacesItsNulls(String order) {
+    check(
+        "SELECT src_ip, bytes * 8.0 / CASE WHEN bytes %% 999 > 0 THEN packets END FROM %s ORDER BY 2 %s, 1 LIMIT 300"
+            .formatted(FLOWS, order));
   }
 
   /** With the coarser scores, many groups tie although their totals differ. */

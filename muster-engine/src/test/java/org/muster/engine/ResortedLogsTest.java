@@ -42,6 +42,11 @@ class ResortedLogsTest {
         "SELECT * FROM %s AND dst_ip <<= '128.0.0.0/5' ORDER BY bytes DESC LIMIT 40",
         "SELECT site, src_ip, dst_ip, sum(bytes) FROM %s AND dst_ip <<= '0.0.0.0/3' GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 9",
         "SELECT site, dst_ip, max(gap) FROM (SELECT site, dst_ip, ts - lag(ts) OVER (PARTITION BY site, dst_ip ORDER BY ts) AS gap FROM %s) g GROUP BY 1, 2",
+        "SELECT least(src_ip, dst_ip), greatest(src_ip, dst_ip), sum(bytes) FROM %s GROUP BY 1, 2",
+        "SELECT proto, CASE WHEN dst_ip < src_ip THEN src_ip ELSE dst_ip END, count(*) FROM %s GROUP BY 1, 2",
+        "SELECT site, CASE WHEN reply THEN dst_ip ELSE src_ip END, count(DISTINCT src_ip) FROM %s GROUP BY 1, 2",
+        "SELECT host, port, sum(n) FROM (SELECT src_ip AS host, src_port AS port, bytes AS n FROM %1$s UNION ALL SELECT dst_ip, dst_port, -packets FROM %1$s) ends GROUP BY 1, 2",
+        "SELECT site, dst_ip, percentile_disc(0.5) WITHIN GROUP (ORDER BY gap), max(most) FROM (SELECT site, dst_ip, t - lag(t, 1, 0.5) OVER w AS gap, max(t) OVER w AS most FROM (SELECT *, extract(epoch FROM ts) AS t FROM %s) f WINDOW w AS (PARTITION BY site, dst_ip ORDER BY t)) g GROUP BY 1, 2",
         "SELECT site, dst_ip, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) FROM %s GROUP BY 1, 2"
       })
   void groupsSearchesAndWindowsAreThoseOfDuckDb(String sql) throws IOException {

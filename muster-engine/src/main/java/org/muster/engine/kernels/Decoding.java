@@ -36,4 +36,26 @@ public final class Decoding {
       values[row] = code < ipv4.length ? ipv4[code] & 0xffff_ffffL : lows[code - ipv4.length];
     }
   }
+
+  /** Writes -1, 0 or 1 for the order that SQL gives the addresses of each pair of codes. */
+  public static void compare(
+      long[] ones,
+      long[] others,
+      int count,
+      int ipv4Count,
+      long[] highs,
+      long[] lows,
+      long[] orders) {
+    for (int row = 0; row < count; row++) {
+      int one = (int) ones[row] - ipv4Count;
+      int other = (int) others[row] - ipv4Count;
+      if ((one | other) < 0) {
+        orders[row] = Integer.signum(one - other);
+      } else if (highs[one] != highs[other]) {
+        orders[row] = Integer.signum(Long.compareUnsigned(highs[one], highs[other]));
+      } else {
+        orders[row] = Integer.signum(Long.compareUnsigned(lows[one], lows[other]));
+      }
+    }
+  }
 }

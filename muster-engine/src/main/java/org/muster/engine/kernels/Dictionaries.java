@@ -70,21 +70,9 @@ public final class Dictionaries {
     return high != otherHigh ? Long.compare(high, otherHigh) : Long.compare(low, otherLow);
   }
 
-  /** Merges two ascending sets of unsigned numbers. */
-  public static int[] union(int[] ones, int[] others) {
-    int[] all = new int[ones.length + others.length];
-    int count = 0;
-    for (int one = 0, other = 0; one < ones.length || other < others.length; count++) {
-      long left = one < ones.length ? Integer.toUnsignedLong(ones[one]) : Long.MAX_VALUE;
-      long right = other < others.length ? Integer.toUnsignedLong(others[other]) : Long.MAX_VALUE;
-      all[count] = (int) Math.min(left, right);
-      one += left <= right ? 1 : 0;
-      other += right <= left ? 1 : 0;
-    }
-    return Arrays.copyOf(all, count);
-  }
-
-  /** The same for pairs of signed halves. Gives the high halves, and then the low. */
+  /**
+   * Merges two ascending sets of pairs of signed halves. Gives the high halves, and then the low.
+   */
   public static long[][] union(long[] highs, long[] lows, long[] otherHighs, long[] otherLows) {
     long[][] all = new long[2][highs.length + otherHighs.length];
     int count = 0;

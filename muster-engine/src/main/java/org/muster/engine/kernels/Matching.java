@@ -275,19 +275,4 @@ public final class Matching {
       starts[key] += starts[key - 1];
     }
   }
-
-  /** Writes the place of each of some ascending unsigned values among others, or -1. */
-  public static void findEach(int[] values, int[] others, int[] places) {
-    int next = 0;
-    for (int place = 0; next < values.length && place < others.length; ) {
-      long difference =
-          Integer.toUnsignedLong(values[next]) - Integer.toUnsignedLong(others[place]);
-      int isLess = (int) (difference >> 63);
-      int isGreater = (int) (-difference >> 63);
-      places[next] = place | isLess | isGreater;
-      next += 1 + isGreater;
-      place += 1 + isLess;
-    }
-    Arrays.fill(places, next, values.length, -1);
-  }
 }

@@ -15,8 +15,8 @@ import org.muster.engine.kernels.Bucketing;
 import org.muster.engine.kernels.Decoding;
 import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.kernels.KeyWords;
-import org.muster.engine.kernels.Matching;
 import org.muster.engine.kernels.Searches;
+import org.muster.engine.kernels.SortedSets;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -77,11 +77,16 @@ final class AddressDictionary {
   private volatile @Nullable Hinted lastHinted;
 
   private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
+    this(ipv4, highs, lows, serialOfCode, Dictionaries.inverse(serialOfCode));
+  }
+
+  private AddressDictionary(
+      int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, int[] codeOfSerial) {
     this.ipv4 = ipv4;
     this.highs = highs;
     this.lows = lows;
     this.serialOfCode = serialOfCode;
-    codeOfSerial = Dictionaries.inverse(serialOfCode);
+    this.codeOfSerial = codeOfSerial;
   }
 
   int size() {
@@ -206,16 +211,16 @@ final class AddressDictionary {
 
   /** The addresses of both. No segment has its serial numbers. */
   AddressDictionary union(AddressDictionary other) {
-    int[] narrow = Dictionaries.union(ipv4, other.ipv4);
+    int[] narrow = SortedSets.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
-    return new AddressDictionary(
-        narrow, wide[0], wide[1], Rows.numbers(0, narrow.length + wide[0].length));
+    int[] same = Rows.numbers(0, narrow.length + wide[0].length);
+    return new AddressDictionary(narrow, wide[0], wide[1], same, same);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
   int[] codesOf(AddressDictionary other) {
     int[] codes = new int[other.size()];
-    Matching.findEach(other.ipv4, ipv4, codes);
+    SortedSets.findEach(other.ipv4, ipv4, codes);
     int[] wide = Dictionaries.findEach(other.highs, other.lows, highs, lows, ipv4.length);
     System.arraycopy(wide, 0, codes, other.ipv4.length, wide.length);
     return codes;
@@ -241,6 +246,11 @@ final class AddressDictionary {
     }
     int order = Long.compare(highs[code - ipv4.length], high);
     return order != 0 ? order : Long.compare(lows[code - ipv4.length], low);
+  }
+
+  /** Writes -1, 0 or 1 for the order that SQL gives the addresses of each pair of codes. */
+  void compare(long[] ones, long[] others, int count, long[] orders) {
+    Decoding.compare(ones, others, count, ipv4.length, highs, lows, orders);
   }
 
   /** Fills an empty vector with one field of the addresses that have these codes. */

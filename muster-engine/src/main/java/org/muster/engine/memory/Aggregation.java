@@ -86,6 +86,10 @@ final class Aggregation {
   private final Pipeline.Source source;
   private final Pages pages;
   private final GroupKeys keys;
+
+  /** Present if the input can be read by ranges of the first part. */
+  private final Optional<RangeReader> ranges;
+
   private final List<Field> keyFields;
   private final Scalar arguments;
   private final Combiner combiner;
@@ -130,11 +134,10 @@ final class Aggregation {
     // Making groups again in another order would cost more than hashing them does.
     pages =
         Pages.of(
-            input,
-            input.readsLogs() ? Subnets.columnsAmong(leaders, source) : List.of(),
-            resources);
+            input, groupsBelow().isEmpty() ? wantedOrders(leaders, input) : List.of(), resources);
     Interpreter interpreter = pages.interpreter(input, resources);
     keys = new GroupKeys(source, order.orElse(keyColumns), pages, interpreter, resources);
+
     for (GroupKeys.Part part : keys.parts()) {
       part.dictionary().ifPresent(dictionary -> dictionaries.put(types.size(), dictionary));
       types.add(part.type());
@@ -171,7 +174,30 @@ final class Aggregation {
       anyIsDistinct |= measure.getDistinct();
     }
     growsWithRows = keyFields.size() > 1 || anyIsDistinct;
+    ranges =
+        keys.leader().isPresent()
+            ? Optional.of(pages)
+            : keys.eitherLeader()
+                .filter(_ -> growsWithRows)
+                .flatMap(key -> EitherRanges.of(key, pages, input, resources));
     startAfresh();
+  }
+
+  /**
+   * A flood's victim has a million distinct sources. In their order, few need be remembered at a
+   * time.
+   */
+  private List<Integer> wantedOrders(List<Expression> leaders, Pipeline input) {
+    List<Integer> wanted = Subnets.columnsAmong(leaders, source);
+    for (Measure measure : grouping.aggregate().getMeasuresList()) {
+      if (measure.getDistinct() && source instanceof Pipeline.Stored log && !wanted.isEmpty()) {
+        Expression counted = input.outputs().get(measure.getArguments(0));
+        log.source()
+            .filter(column -> counted.equals(Expressions.column(column)))
+            .ifPresent(wanted::add);
+      }
+    }
+    return wanted;
   }
 
   /** Only the first groups are made now, and the rest as they are read. */
@@ -187,13 +213,16 @@ final class Aggregation {
 
   /**
    * The same aggregation, in which a part has changed places with the first, and leads. Empty
-   * unless both are columns of addresses, and the logs can be read in that order.
+   * unless both are columns of addresses, and the logs can be read in that order without one
+   * address having too many rows for a range, as the victim of a flood does.
    */
   Optional<Aggregation> ledBy(int part) {
     return keys.withFirst(part)
         .filter(_ -> readsLogs())
         .map(order -> new Aggregation(pipeline, grouping, Optional.of(order), resources))
-        .filter(other -> other.hasRanges() && other.hasPartsOf(this, part));
+        .filter(other -> other.hasRanges() && other.hasPartsOf(this, part))
+        .filter(
+            other -> ((StoredPages) other.pages).mostRowsOfARange() <= MOST_GROUPS_OF_ALL_SOURCES);
   }
 
   /** A batch may have come meanwhile, and given the addresses other codes. */
@@ -211,7 +240,7 @@ final class Aggregation {
   }
 
   boolean hasRanges() {
-    return keys.leader().isPresent();
+    return ranges.isPresent();
   }
 
   int partCount() {
@@ -232,9 +261,9 @@ final class Aggregation {
     return hasRanges() ? leadingCodes().size() : 1;
   }
 
-  /** As {@link Pages#endOfRange}. */
+  /** As {@link RangeReader#endOfRange}. */
   int endOfRange(int from, int mostCodes, long mostRows) {
-    return hasRanges() ? roundUp(pages.endOfRange(from, mostCodes, mostRows)) : 1;
+    return hasRanges() ? roundUp(ranges.orElseThrow().endOfRange(from, mostCodes, mostRows)) : 1;
   }
 
   /** The end of a range of the size that suits this grouping. */
@@ -290,7 +319,7 @@ final class Aggregation {
   /** What had no room at the last reading is not tried again, unless a sieve leaves less. */
   private List<Partition> partitionsOf(int from, int to, boolean isSifted) {
     if (hasRanges()) {
-      return List.of(new Partition(() -> pages.read(from, to)));
+      return List.of(new Partition(() -> ranges.orElseThrow().read(from, to)));
     }
     Partition whole = new Partition(this::readAll, 0, 0, keys.sourceIsNull().isPresent());
     if (isSifted || (partitionBits == 0 && !hasSplitBySource)) {
@@ -341,10 +370,14 @@ final class Aggregation {
 
   /** Each partition reads all the input again, so the input's own partitions multiply them. */
   private int partitionBitsBelow() {
+    return groupsBelow().map(below -> below.partitionBits + below.partitionBitsBelow()).orElse(0);
+  }
+
+  private Optional<Aggregation> groupsBelow() {
     return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source)
             instanceof Grouped below
-        ? below.aggregation().partitionBits + below.aggregation().partitionBitsBelow()
-        : 0;
+        ? Optional.of(below.aggregation())
+        : Optional.empty();
   }
 
   /** The arrays are counted only while a range is made, and a job may have many aggregations. */

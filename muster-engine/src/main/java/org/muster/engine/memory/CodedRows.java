@@ -64,6 +64,12 @@ final class CodedRows {
     return dictionaries.apply(column);
   }
 
+  /** Whether another scan of the same source has the same codes for all its addresses. */
+  boolean hasCodesOf(CodedRows other) {
+    return layout.addresses().stream()
+        .allMatch(column -> dictionaryOf(column).equals(other.dictionaryOf(column)));
+  }
+
   /** By their codes, for a column that is held as those. */
   List<String> textsOf(int column) {
     return texts.apply(column);

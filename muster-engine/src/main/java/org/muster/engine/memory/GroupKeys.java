@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ final class GroupKeys {
   private final List<Expression> ordered;
 
   private Optional<Scalar> sourceIsNull = Optional.empty();
+  private Optional<EitherAddress> eitherLeader = Optional.empty();
   private int fromCode;
   private int toCode;
 
@@ -91,6 +93,14 @@ final class GroupKeys {
       }
     }
     leader = found;
+    for (int key = 0;
+        found.isEmpty() && eitherLeader.isEmpty() && key < columnsFirst.size();
+        key++) {
+      eitherLeader = eitherOf(columnsFirst.get(key));
+      if (eitherLeader.isPresent()) {
+        columnsFirst.addFirst(columnsFirst.remove(key));
+      }
+    }
     ordered = List.copyOf(new LinkedHashSet<>(HashJoin.concat(columnsFirst, keys)));
     for (Expression key : ordered) {
       add(key);
@@ -122,6 +132,13 @@ final class GroupKeys {
   /** What the first part is, if the groups can be made one range of codes at a time. */
   Optional<Subnets> leader() {
     return leader;
+  }
+
+  /**
+   * What the first part is if there is no {@link #leader}, and a key picks one of two addresses.
+   */
+  Optional<EitherAddress> eitherLeader() {
+    return eitherLeader;
   }
 
   /**
@@ -226,11 +243,13 @@ final class GroupKeys {
   }
 
   private Optional<Expression> eitherAddress(Expression key) {
-    return pages
-        .coded()
-        .filter(_ -> key.getType().getKind() == Type.Kind.INET)
-        .flatMap(rows -> EitherAddress.of(key, rows, sharedCodes))
-        .map(either -> addCodes(either.dictionary(), either.codes()));
+    return eitherOf(key).map(either -> addCodes(either.dictionary(), either.codes()));
+  }
+
+  private Optional<EitherAddress> eitherOf(Expression key) {
+    return key.getType().getKind() == Type.Kind.INET
+        ? pages.coded().flatMap(rows -> EitherAddress.of(key, rows, sharedCodes))
+        : Optional.empty();
   }
 
   /** A code is never NULL, so this takes two parts: whether it is, and else the code. */
@@ -295,27 +314,26 @@ final class GroupKeys {
 
   /** A choice among constant texts is made among their numbers. */
   private Optional<Expression> label(Expression key) {
-    List<String> labels = new ArrayList<>();
+    Map<String, Integer> labels = new LinkedHashMap<>();
     return Optional.of(key)
         .filter(_ -> key.getType().getKind() == Type.Kind.TEXT)
         .flatMap(_ -> numbered(key, labels))
         .filter(_ -> !labels.isEmpty())
-        .map(numbers -> addTexts(key.getType(), numbers, labels));
+        .map(numbers -> addTexts(key.getType(), numbers, List.copyOf(labels.keySet())));
   }
 
-  private static Optional<Expression> numbered(Expression choice, List<String> labels) {
+  private static Optional<Expression> numbered(Expression choice, Map<String, Integer> labels) {
     Type type = CodedSource.CODE.toBuilder().setNullable(true).build();
     if (choice.hasLiteral()) {
       if (!choice.getLiteral().hasText()) {
         return Optional.of(Expressions.nullOf(type));
       }
       String text = choice.getLiteral().getText();
-      if (!labels.contains(text)) {
-        labels.add(text);
-      }
+      labels.putIfAbsent(text, labels.size());
       return Optional.of(
           Expressions.literal(
-              Type.Kind.INTEGER, Literal.newBuilder().setInteger(labels.indexOf(text))));
+              Type.Kind.INTEGER,
+              Literal.newBuilder().setInteger(Objects.requireNonNull(labels.get(text)))));
     }
     return Expressions.mapBranches(choice, type, branch -> numbered(branch, labels));
   }

@@ -37,6 +37,10 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
       columns.add(hashable(column(key, types), types.get(key)));
     }
     for (Measure measure : aggregate.getMeasuresList()) {
+      // A tuple of NULLs counts, so it cannot stand for a row that is left out.
+      if (measure.hasFilter() && measure.getDistinct() && measure.getArgumentsCount() > 1) {
+        return Optional.empty();
+      }
       Measure.Builder plain = measure.toBuilder().clearFilter().clearArguments().clearOrderBy();
       int arguments = Math.max(measure.getArgumentsCount(), measure.hasFilter() ? 1 : 0);
       for (int position = 0; position < arguments; position++) {
@@ -49,7 +53,10 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
                       ? Decimals.toUnits(argument, type)
                       : argument;
               case COUNT -> countable(argument, type);
-              case MIN, MAX -> comparable(argument, type);
+              case MIN, MAX ->
+                  Decimals.areAlike(type, measure.getType()) && Decimals.hasShortScale(type)
+                      ? Decimals.toUnits(argument, type)
+                      : comparable(argument, type);
               default -> argument;
             };
         plain

@@ -9,7 +9,7 @@ import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Heap;
 
 /** The rows of a pipeline's source that meet its conditions. They can be read more than once. */
-sealed interface Pages permits RunPages, StoredPages {
+sealed interface Pages extends RangeReader permits RunPages, StoredPages {
   /** Throws {@link org.muster.engine.rows.Fallback} if the rows are not in memory. */
   static Pages of(Pipeline pipeline, Resources resources) {
     return of(pipeline, List.of(), resources);
@@ -48,12 +48,6 @@ sealed interface Pages permits RunPages, StoredPages {
 
   /** The column of addresses by whose codes the rows can be read in ranges. */
   Optional<Integer> sortedBy();
-
-  /** The rows that have a code from one to just before another in that column. */
-  Iterator<Page> read(int fromCode, int toCode);
-
-  /** Where a range must end to stay about within both limits. It has at least one code. */
-  int endOfRange(int fromCode, int mostCodes, long mostRows);
 
   /** Whether a reading for a sieve costs little more than a scan. */
   default boolean canSift() {

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.muster.core.plan.Type;
 
 /**
@@ -15,6 +16,7 @@ final class Produced implements Pipeline.Computed {
   private final long mostRows;
   private final Iterable<RunPages.Run> runs;
   private final Optional<RunPages.Ranges> ranges;
+  private final IntFunction<Optional<RunPages.Ranges>> otherRanges;
   private final Resources resources;
   private Optional<Pipeline.Held> kept = Optional.empty();
 
@@ -23,7 +25,9 @@ final class Produced implements Pipeline.Computed {
       long mostRows,
       Iterable<RunPages.Run> runs,
       Optional<RunPages.Ranges> ranges,
+      IntFunction<Optional<RunPages.Ranges>> otherRanges,
       Resources resources) {
+    this.otherRanges = otherRanges;
     this.types = types;
     this.mostRows = mostRows;
     this.runs = runs;
@@ -39,10 +43,24 @@ final class Produced implements Pipeline.Computed {
       Iterable<RunPages.Run> runs,
       Optional<RunPages.Ranges> ranges,
       Resources resources) {
+    return of(columns, dictionaries, mostRows, runs, ranges, _ -> Optional.empty(), resources);
+  }
+
+  /** The same, with a function that may arrange for ranges of any column. */
+  static Pipeline of(
+      List<Type> columns,
+      Map<Integer, AddressDictionary> dictionaries,
+      long mostRows,
+      Iterable<RunPages.Run> runs,
+      Optional<RunPages.Ranges> ranges,
+      IntFunction<Optional<RunPages.Ranges>> otherRanges,
+      Resources resources) {
     List<Type> held = CodedSource.asHeld(columns, dictionaries.keySet());
     return Pipeline.of(
         Pipeline.Encoded.of(
-            columns, new Produced(held, mostRows, runs, ranges, resources), dictionaries));
+            columns,
+            new Produced(held, mostRows, runs, ranges, otherRanges, resources),
+            dictionaries));
   }
 
   /** Makes the rows once for all later readings, or throws {@link Fallback}. */
@@ -76,5 +94,15 @@ final class Produced implements Pipeline.Computed {
   @Override
   public Optional<RunPages.Ranges> ranges() {
     return ranges.filter(_ -> kept.isEmpty());
+  }
+
+  @Override
+  public Optional<Pipeline.Computed> inOrderOf(int column) {
+    return Optional.of(column)
+        .filter(_ -> kept.isEmpty())
+        .flatMap(otherRanges::apply)
+        .map(
+            other ->
+                new Produced(types, mostRows, runs, Optional.of(other), otherRanges, resources));
   }
 }

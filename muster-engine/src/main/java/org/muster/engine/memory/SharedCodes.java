@@ -22,8 +22,8 @@ final class SharedCodes {
 
   /** Makes those that one operator needs, each once. */
   static final class Maker {
-    /** Sharing a code costs about half of what a row then saves. */
-    private static final int MOST_CODES_PER_ROW = 2;
+    /** Sharing so many codes costs about what a row then saves. */
+    private static final int MOST_CODES_PER_ROW = 6;
 
     private final long mostRows;
     private final Heap heap;

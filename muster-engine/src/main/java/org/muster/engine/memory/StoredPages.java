@@ -94,14 +94,24 @@ final class StoredPages implements Pages {
     if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
       return end;
     }
+    end = Math.min(end, histogram().endOfRange(fromCode, mostRows));
+    int landmark = end - end % Segment.CODES_PER_LANDMARK;
+    return landmark > fromCode && end < sources.size() ? landmark : end;
+  }
+
+  /** About how many rows, before any is tested, the fullest of the shortest ranges has. */
+  long mostRowsOfARange() {
+    return histogram().mostRowsOfABucket();
+  }
+
+  private SourceHistogram histogram() {
     if (histogram == null) {
       histogram =
           new SourceHistogram(
-              Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
+              Lists.transform(scans, SegmentScan::segment),
+              stored.dictionaryOf(sortedBy().orElseThrow()).codesOfSerials());
     }
-    end = Math.min(end, histogram.endOfRange(fromCode, mostRows));
-    int landmark = end - end % Segment.CODES_PER_LANDMARK;
-    return landmark > fromCode && end < sources.size() ? landmark : end;
+    return histogram;
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */

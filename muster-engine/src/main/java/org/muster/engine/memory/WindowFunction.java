@@ -81,7 +81,15 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     List<Expression> arguments =
         List.of(Iterables.get(given, 0, none), Iterables.get(given, 2, none));
     return Expressions.typesOf(arguments, types).stream().allMatch(type -> isOfType(type, call))
-        ? Optional.of(new WindowFunction(call, arguments, constant))
+        ? Optional.of(
+            new WindowFunction(
+                call,
+                Decimals.hasShortScale(call.getType())
+                    ? arguments.stream()
+                        .map(each -> Decimals.toUnits(each, call.getType()))
+                        .toList()
+                    : arguments,
+                constant))
         : Optional.empty();
   }
 
@@ -120,19 +128,26 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
 
   /** The type of what {@link #compute} gives. */
   Type computedType() {
-    return (addsDecimals() ? arguments.getFirst().getType() : call.getType())
+    return (isInUnits() ? arguments.getFirst().getType() : call.getType())
         .toBuilder().setNullable(true).build();
   }
 
   /** The call's value, from what has been computed. */
   Expression finished(Expression computed) {
-    return addsDecimals() ? Decimals.ofUnits(computed, call.getType()) : computed;
+    return isInUnits() ? Decimals.ofUnits(computed, call.getType()) : computed;
   }
 
-  private boolean addsDecimals() {
-    return call.getFunction() == WindowCall.Function.MEASURE
-        && call.getMeasure().getFunction() == Measure.Function.SUM
-        && call.getType().getKind() == Type.Kind.DECIMAL;
+  /** The same function, of an input in which each column has been replaced. */
+  WindowFunction over(List<Expression> columns) {
+    return new WindowFunction(call, Expressions.substitute(arguments, columns::get), constant);
+  }
+
+  /** Whether it adds or picks decimals as whole numbers. */
+  private boolean isInUnits() {
+    return Decimals.hasShortScale(call.getType())
+        || (call.getFunction() == WindowCall.Function.MEASURE
+            && call.getMeasure().getFunction() == Measure.Function.SUM
+            && call.getType().getKind() == Type.Kind.DECIMAL);
   }
 
   /** Fills the empty result, given the values of each argument. */
@@ -164,7 +179,7 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
       List<SortKey> best = List.of(SortKey.newBuilder().setDescending(greatest).build());
       pick(
           sorted.pickFirst(
-              SqlOrder.lanesOf(values.getFirst(), List.of(call.getType()), best), frames),
+              SqlOrder.lanesOf(values.getFirst(), List.of(computedType()), best), frames),
           values,
           result);
       return;

@@ -17,6 +17,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.memory.expressions.Decimals;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.operators.KeyTable;
@@ -128,13 +129,28 @@ public final class Windows {
     return Optional.of(
         (rows, engine) -> {
           Fallback.unless(rows.supports(arguments), Fallback.Reason.EXPRESSION);
-          int width = rows.outputs().size();
-          return withColumns(
-              SortedWindow.run(rows, functions, ties, engine.resources()),
-              width,
-              calls.size(),
-              call -> functions.get(call).finished(Expressions.column(width + call)));
+          return sorted(rows, functions, ties, engine.resources());
         });
+  }
+
+  /** Decimals that are computed pass through as whole numbers, and so are not spelled out. */
+  private static Pipeline sorted(
+      Pipeline rows, List<WindowFunction> functions, List<Integer> ties, Resources resources) {
+    List<Type> types = rows.types();
+    List<Expression> held = new ArrayList<>(Expressions.columns(types.size()));
+    List<Expression> outputs = new ArrayList<>(held);
+    for (int column = 0; column < types.size(); column++) {
+      Type type = types.get(column);
+      if (Decimals.hasShortScale(type) && rows.outputs().get(column).hasCall()) {
+        held.set(column, Decimals.toUnits(held.get(column), type));
+        outputs.set(column, Decimals.ofUnits(outputs.get(column), type));
+      }
+    }
+    List<WindowFunction> ofHeld = functions.stream().map(each -> each.over(outputs)).toList();
+    for (WindowFunction function : functions) {
+      outputs.add(function.finished(Expressions.column(outputs.size())));
+    }
+    return SortedWindow.run(rows.project(held), ofHeld, ties, resources).project(outputs);
   }
 
   private static Optional<Pass> byGrouping(List<WindowCall> calls, List<Type> types) {

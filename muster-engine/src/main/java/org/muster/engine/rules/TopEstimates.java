@@ -60,7 +60,7 @@ record TopEstimates(Sort sort) implements Operator.Pruner {
         .map(estimate -> new Pipeline(rows.source(), rows.conditions(), List.of(estimate)));
   }
 
-  /** Every NULL is kept, so none may take a number's place. */
+  /** NULLs that lead are all kept, so none may take a number's place. */
   private Sort byEstimate() {
     return sort.toBuilder()
         .clearKeys()
@@ -80,12 +80,14 @@ record TopEstimates(Sort sort) implements Operator.Pruner {
   private Expression reaches(Expression estimate, double last) {
     boolean descends = sort.getKeys(0).getDescending();
     double bar = last + (descends ? -2 : 2) * Math.abs(last) * Estimates.ERROR;
-    return Expressions.condition(
-        Call.Operator.OR,
+    Expression reaches =
         Expressions.condition(
             descends ? Call.Operator.GREATER_OR_EQUAL : Call.Operator.LESS_OR_EQUAL,
             estimate,
-            Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(bar))),
-        Expressions.condition(Call.Operator.IS_NULL, estimate));
+            Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(bar)));
+    return !sort.getKeys(0).getNullsFirst()
+        ? reaches
+        : Expressions.condition(
+            Call.Operator.OR, reaches, Expressions.condition(Call.Operator.IS_NULL, estimate));
   }
 }

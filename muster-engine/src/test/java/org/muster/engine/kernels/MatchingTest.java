@@ -63,8 +63,10 @@ class MatchingTest {
       int[] expected = Arrays.stream(some).map(rank -> Ints.indexOf(others, rank)).toArray();
 
       int[] places = new int[some.length];
-      Matching.findEach(ipv4(some), ipv4(others), places);
+      SortedSets.findEach(ipv4(some), ipv4(others), places);
       assertThat(places).isEqualTo(expected);
+      assertThat(SortedSets.union(ipv4(some), ipv4(others)))
+          .isEqualTo(ipv4(Arrays.stream(Ints.concat(some, others)).sorted().distinct().toArray()));
       assertThat(Dictionaries.findEach(highs(some), lows(some), highs(others), lows(others), 7))
           .isEqualTo(Arrays.stream(expected).map(place -> place < 0 ? -1 : 7 + place).toArray());
     }

@@ -146,3 +146,12 @@ SELECT b.site, count(*), sum(f.n), count(DISTINCT «f.n¦b.network»)
   FROM (SELECT src_ip, count(*) AS n FROM «flows¦firewall» GROUP BY 1 «¦HAVING count(DISTINCT site) > 1¦ORDER BY 2 DESC, 1 LIMIT 5») f
   JOIN blocklist b ON f.src_ip <<= b.network «¦¦JOIN blocklist c ON f.src_ip <<= c.network AND c.site < b.site» GROUP BY «1¦1¦ROLLUP (b.site)»;
 SELECT a.site, b.site, count(*), count(a.reason) FROM blocklist a JOIN blocklist b ON a.network «<<=¦<<¦>>=¦&&» b.network «¦AND a.site <> b.site» GROUP BY 1, 2;
+
+# alternative matches at home: (Join \(mark\).*\n *Join \(mark\))|Union
+SELECT site, proto, count(*), sum(bytes) FROM flows f WHERE «¦NOT» EXISTS (SELECT 1 FROM blocklist b
+  WHERE b.site = f.site AND (f.src_ip <<= b.network OR f.dst_ip <<= b.network «¦¦OR reason = 'scanner'») «¦AND reason <> 'botnet'») GROUP BY 1, 2;
+SELECT f.site, b.reason, count(*), count(f.ts) FROM flows f «JOIN¦LEFT JOIN¦RIGHT JOIN» blocklist b
+  ON b.site = f.site AND (f.src_ip <<= b.network OR f.dst_ip <<= b.network) GROUP BY 1, 2;
+SELECT f.site, f.ts, f.bytes, w.action, w.ts FROM flows f «JOIN¦LEFT JOIN¦FULL JOIN» firewall w
+  ON w.site = f.site AND (w.src_ip = f.src_ip OR «w.src_ip = f.dst_ip¦w.dst_port = f.dst_port¦(w.dst_port = f.src_port AND w.proto = 6)») «¦AND w.ts < f.ts»;
+SELECT site, ts, bytes, EXISTS (SELECT 1 FROM firewall w WHERE w.site = f.site AND (w.dst_port = f.dst_port OR w.dst_port = f.src_port)) FROM flows f;

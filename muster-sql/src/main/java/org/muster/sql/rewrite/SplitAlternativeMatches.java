@@ -1,5 +1,6 @@
 package org.muster.sql.rewrite;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.muster.sql.tree.Variety;
 /**
  * Splits a join with a list on {@code src_ip <<= l.ip OR dst_ip <<= l.ip} into one join for each
  * alternative (OR-expansion). Each of those can look its matches up, where the whole condition
- * would have to be tested for every pair of rows.
+ * would have to be tested for every pair of rows. The same goes for a join of a site's own rows, as
+ * of its flows with its blocklist.
  *
  * <p>An inner join of plain columns at home waits until its rows have been {@linkplain #narrow
  * narrowed} and perhaps grouped, so that this is done once for all the alternatives.
@@ -108,8 +110,9 @@ final class SplitAlternativeMatches implements Rule {
 
   /** The condition by which the join is to be split. */
   private static Optional<Term> alternativeMatches(Node.Join join) {
-    if (!(isMadeOfLists(join.left()) || isMadeOfLists(join.right()))
-        || join.conditions().stream().anyMatch(condition -> isKeyed(join, condition))) {
+    if (!(isMadeOfLists(join.left()) || isMadeOfLists(join.right()) || joinsOwnRows(join))
+        || join.conditions().stream()
+            .anyMatch(condition -> isKeyed(join, condition) && !equatesSites(join, condition))) {
       return Optional.empty();
     }
     return join.conditions().stream()
@@ -149,6 +152,22 @@ final class SplitAlternativeMatches implements Rule {
 
   private static boolean isMadeOfLists(Node side) {
     return side.contains(SplitAlternativeMatches::isList) && Home.isConstant(side);
+  }
+
+  /** Such a join moves no rows, so splitting it costs only further readings of its sides. */
+  private static boolean joinsOwnRows(Node.Join join) {
+    return Home.runs(join) && !Home.isConstant(join.left()) && !Home.isConstant(join.right());
+  }
+
+  /** At home that leaves every pair. */
+  private static boolean equatesSites(Node.Join join, Term condition) {
+    List<Term> sides = condition.argumentsOf(Operator.EQUAL);
+    return !sides.isEmpty()
+        && joinsOwnRows(join)
+        && Sets.union(
+                Home.siteColumns(join.left()).orElseThrow(),
+                Home.siteColumns(join.right()).orElseThrow())
+            .containsAll(sides);
   }
 
   private static boolean isKeyedInEachCase(Node.Join join, Term condition) {

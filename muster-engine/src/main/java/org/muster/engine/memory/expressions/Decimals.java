@@ -57,6 +57,11 @@ public final class Decimals {
         && one.getScale() == other.getScale();
   }
 
+  /** Whether it is a decimal whose everyday values fit in 64 bits as units. */
+  public static boolean hasShortScale(Type type) {
+    return type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE;
+  }
+
   /** A decimal of the given type, in units of its last digit. */
   public static Expression toUnits(Expression decimal, Type type) {
     Expression power = constant(BigDecimal.TEN.pow(type.getScale()));
@@ -264,8 +269,7 @@ public final class Decimals {
   private boolean isShort(Expression number) {
     Type type = typeOf(number);
     return number.getLiteral().getDigits().length() <= MOST_DIGITS
-        && (Kernels.WHOLE.contains(type.getKind())
-            || (type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE));
+        && (Kernels.WHOLE.contains(type.getKind()) || hasShortScale(type));
   }
 
   private int greatestScale(List<Expression> numbers) {

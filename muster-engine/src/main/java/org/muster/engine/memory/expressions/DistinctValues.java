@@ -53,7 +53,14 @@ final class DistinctValues implements Scalar {
       values.clear();
       seen = new KeyTable(Field.of(keyTypes));
     }
-    seen.add(keys.evaluate(page), numbers);
+    List<Vector> fields = keys.evaluate(page);
+    for (Vector field : fields) {
+      // A table has no keys of more than 64 bits.
+      if (field.carries() != null) {
+        return expression.evaluate(page);
+      }
+    }
+    seen.add(fields, numbers);
     int known = values.size();
     int found = 0;
     for (int row = 0; known + found < seen.count(); row++) {

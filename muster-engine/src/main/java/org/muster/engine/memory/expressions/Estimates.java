@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -12,7 +13,7 @@ public final class Estimates {
   public static final double ERROR = 1e-11;
 
   /** A plan adds this to a number, so that its digits sort as it does. */
-  private static final String OFFSET = "5" + "0".repeat(39);
+  static final String OFFSET = "5" + "0".repeat(39);
 
   /** An estimate with more steps might underflow. */
   private static final int MOST_DEPTH = 3;
@@ -41,7 +42,10 @@ public final class Estimates {
                           Expressions.call(
                               DOUBLE,
                               Call.Operator.CASE,
-                              List.of(arguments.getFirst(), Expressions.nullOf(DOUBLE), estimate)))
+                              List.of(
+                                  unrounded(arguments.getFirst()),
+                                  Expressions.nullOf(DOUBLE),
+                                  estimate)))
               : Optional.empty();
       case SUM_DIGITS -> {
         if (constant.equals("0.0")) {
@@ -53,6 +57,22 @@ public final class Estimates {
       }
       default -> Optional.empty();
     };
+  }
+
+  /**
+   * A check of a number's size need not round it first, which costs more than the estimate does.
+   */
+  private static Expression unrounded(Expression check) {
+    Call call = check.getCall();
+    if (call.getOperator() == Call.Operator.SIGNIFICANT_DIGITS) {
+      return call.getArguments(0);
+    }
+    return check.hasCall()
+        ? Expressions.call(
+            check.getType(),
+            call.getOperator(),
+            Lists.transform(call.getArgumentsList(), Estimates::unrounded))
+        : check;
   }
 
   /** There is none for a sum, whose terms might cancel. */

@@ -53,6 +53,8 @@ public final class Interpreter {
       EnumSet.of(
           Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT, Type.Kind.INET, Type.Kind.CIDR);
 
+  private static final Set<Type.Kind> WHOLE = EnumSet.copyOf(Kernels.WHOLE);
+
   private static final Set<Type.Kind> OFTEN_FEW =
       EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
 
@@ -135,6 +137,7 @@ public final class Interpreter {
   private final class Program implements Scalar {
     private final Input input;
     private final Map<Expression, Scalar> calls = new HashMap<>();
+    private final Map<List<SortableQuotient.Operand>, SortableQuotient> quotients = new HashMap<>();
     private final List<Scalar> outputs;
     private long pages;
 
@@ -192,6 +195,20 @@ public final class Interpreter {
     }
 
     private Scalar call(Expression expression) {
+      Optional<SortableQuotient.Piece> piece = SortableQuotient.pieceOf(expression, columns);
+      if (piece.isEmpty()) {
+        return byKernel(expression);
+      }
+      SortableQuotient quotient = quotients.get(piece.get().operands());
+      if (quotient == null) {
+        quotient = new SortableQuotient(piece.get(), this::scalarOf, () -> pages, heap);
+        quotients.put(piece.get().operands(), quotient);
+      }
+      return quotient.scalarOf(
+          piece.get(), expression.getType(), Suppliers.memoize(() -> byKernel(expression)));
+    }
+
+    private Scalar byKernel(Expression expression) {
       List<Expression> operands =
           DigitsFunction.of(expression.getCall().getOperator()).isPresent()
               ? new DigitsFormula(expression).operands()
@@ -316,7 +333,8 @@ public final class Interpreter {
 
   /** Empty if the columns that the expression reads are unlikely to repeat their values. */
   private Optional<Scalar> forEachDistinctValue(Expression expression) {
-    if (!readsOnly(RECURRING, expression)) {
+    if (!readsOnly(RECURRING, expression)
+        && !(isCutFromDigits(expression) && readsOnly(WHOLE, expression))) {
       return Optional.empty();
     }
     List<Expression> read = Lists.transform(Expressions.columnsOf(expression), Expressions::column);
@@ -329,6 +347,16 @@ public final class Interpreter {
     return Optional.of(
         new DistinctValues(
             types, compile(keys), expression.getType(), ofDistinct, new Page(columns), heap));
+  }
+
+  /** A piece of an exact summand costs microseconds, which repays looking even for sizes again. */
+  private static boolean isCutFromDigits(Expression piece) {
+    return Kernels.WHOLE.contains(piece.getType().getKind()) && hasDigits(piece);
+  }
+
+  private static boolean hasDigits(Expression expression) {
+    return DigitsFunction.of(expression.getCall().getOperator()).isPresent()
+        || expression.getCall().getArgumentsList().stream().anyMatch(Interpreter::hasDigits);
   }
 
   private boolean isWorthAvoiding(List<Expression> expressions) {

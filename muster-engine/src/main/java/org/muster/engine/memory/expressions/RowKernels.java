@@ -49,6 +49,9 @@ final class RowKernels {
   /** Long texts are left to DuckDB, which has a budget for them. */
   private static final int MOST_CHARACTERS_IN_PAGE = 1 << 19;
 
+  /** Longer whole numbers could overflow the carry of a sum. */
+  private static final int MOST_BITS = 96;
+
   private interface OfRow extends Function<RowOperands, Object> {}
 
   private final Call call;
@@ -124,7 +127,12 @@ final class RowKernels {
     return switch (kind) {
       case INTEGER, BIGINT, HUGEINT ->
           from == TEXT
-              ? when(true, in -> inRange(new BigInteger(in.digits())))
+              ? when(
+                  true,
+                  in ->
+                      kind == HUGEINT
+                          ? new BigInteger(in.digits())
+                          : inRange(new BigInteger(in.digits())))
               : when(
                   from == DECIMAL,
                   in -> inRange(in.exact(0).setScale(0, RoundingMode.HALF_UP).toBigInteger()));
@@ -189,7 +197,12 @@ final class RowKernels {
         if (operands.hasNull()) {
           values[row] = 0;
         } else {
-          values[row] = operands.repeat() ? values[row - 1] : valueOf(function, operands, result);
+          if (operands.repeat()) {
+            values[row] = values[row - 1];
+            result.setCarry(row, result.carry(row - 1));
+          } else {
+            values[row] = valueOf(function, operands, result, row);
+          }
           characters += result.field() == Field.VARCHAR ? result.text(row).length() : 0;
         }
         Fallback.unless(characters <= MOST_CHARACTERS_IN_PAGE, Fallback.Reason.TOO_MUCH_TEXT);
@@ -197,11 +210,17 @@ final class RowKernels {
     };
   }
 
-  private static long valueOf(OfRow function, RowOperands operands, Vector result) {
+  private static long valueOf(OfRow function, RowOperands operands, Vector result, int row) {
     Interruption.check();
     try {
       return switch (function.apply(operands)) {
         case String text -> result.intern(text);
+        case BigInteger whole when result.field() == Field.HUGEINT -> {
+          Fallback.unless(whole.bitLength() <= MOST_BITS, Fallback.Reason.UNUSUAL_VALUE);
+          result.setCarry(
+              row, whole.shiftRight(Long.SIZE).longValue() + (whole.longValue() >>> 63));
+          yield whole.longValue();
+        }
         case Boolean truth -> truth ? 1 : 0;
         case Double floating -> {
           Fallback.unless(Double.isFinite(floating), Fallback.Reason.UNUSUAL_VALUE);

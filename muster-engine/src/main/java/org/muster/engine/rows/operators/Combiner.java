@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
@@ -69,6 +70,15 @@ public final class Combiner {
             .isPresent();
   }
 
+  /** Their columns must follow one another, and leave room in a key for the group. */
+  private static boolean countsTuples(Measure measure, List<Type> types) {
+    return measure.getFunction() == Measure.Function.COUNT
+        && measure.getDistinct()
+        && Field.of(types).size() < KeyTable.MOST_FIELDS
+        && IntStream.range(0, measure.getArgumentsCount())
+            .allMatch(place -> measure.getArguments(place) == measure.getArguments(0) + place);
+  }
+
   private boolean addStep(Measure measure, List<Type> inputTypes) {
     List<Type> distinct =
         measure.getDistinct()
@@ -79,7 +89,7 @@ public final class Combiner {
             : List.of();
     // Equal values of 128 bits would need their carries compared too.
     if (measure.hasFilter()
-        || measure.getArgumentsCount() > 1
+        || (measure.getArgumentsCount() > 1 && !countsTuples(measure, distinct))
         || (measure.getDistinct()
             && (!KeyTable.suits(distinct) || Field.of(distinct).contains(Field.HUGEINT)))) {
       return false;
@@ -101,7 +111,9 @@ public final class Combiner {
           default -> null;
         };
     if (kind != null) {
-      steps.add(new Totals.Step(kind, field, result, Field.of(distinct)));
+      steps.add(
+          new Totals.Step(
+              kind, field, result, Field.of(distinct), measure.getArgumentsCount() > 1));
     }
     return kind != null;
   }

@@ -26,12 +26,14 @@ final class FirstOccurrences {
   private final KeyTable seen;
   private final Vector groupNumbers = new Vector(Field.INTEGER);
   private final Vector shown;
+  private final boolean showsNulls;
   private int[] numbers = {};
 
   /** Absent once the pairs are hashed. */
   private @Nullable SeenBits bits;
 
-  FirstOccurrences(List<Field> fields) {
+  FirstOccurrences(List<Field> fields, boolean showsNulls) {
+    this.showsNulls = showsNulls;
     seen = new KeyTable(Stream.concat(Stream.of(Field.INTEGER), fields.stream()).toList());
     shown = new Vector(fields.getFirst() == Field.VARCHAR ? Field.INTEGER : fields.getFirst());
     bits = fields.equals(List.of(Field.INTEGER)) ? new SeenBits() : null;
@@ -41,7 +43,7 @@ final class FirstOccurrences {
   Vector of(int[] groups, int groupLimit, int count, List<Vector> values) {
     Vector first = values.getFirst();
     long[] source = first.values();
-    boolean[] nulls = first.nulls();
+    boolean[] nulls = showsNulls ? null : first.nulls();
     shown.clear();
     shown.grow(count);
     boolean[] hidden = shown.allNulls();

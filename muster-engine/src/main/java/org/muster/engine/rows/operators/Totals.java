@@ -35,8 +35,9 @@ public final class Totals {
   /**
    * @param field the first field of the argument, which is negative for a count of rows
    * @param distinct all the fields of the argument if only its distinct values count, or else none
+   * @param ofTuples whether those are several columns, so that a NULL among them counts too
    */
-  record Step(Kind kind, int field, Field result, List<Field> distinct) {}
+  record Step(Kind kind, int field, Field result, List<Field> distinct, boolean ofTuples) {}
 
   /** A measure that is no step. Its results are the fields from one to just before another. */
   record Further(Supplier<Accumulator> maker, int first, int end) {}
@@ -183,7 +184,8 @@ public final class Totals {
 
     Total(Step step) {
       this.step = step;
-      firstOccurrences = step.distinct.isEmpty() ? null : new FirstOccurrences(step.distinct);
+      firstOccurrences =
+          step.distinct.isEmpty() ? null : new FirstOccurrences(step.distinct, step.ofTuples);
       inversion = step.kind == Kind.LEAST ? -1 : 0;
       empty = step.kind == Kind.LEAST || step.kind == Kind.GREATEST ? Long.MIN_VALUE : 0;
     }

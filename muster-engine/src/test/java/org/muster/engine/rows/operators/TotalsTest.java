@@ -53,7 +53,8 @@ class TotalsTest {
   private static Totals countsOf(int field) {
     Totals totals =
         new Totals(
-            List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), List.of());
+            List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of(), false)),
+            List.of());
     totals.makeRoom(2);
     return totals;
   }
