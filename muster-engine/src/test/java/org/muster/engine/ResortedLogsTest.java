@@ -56,6 +56,18 @@ class ResortedLogsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"0, 48", "1, 0", "3, 3", "9, 64", "16, 65", "31, 127"})
+  void subnetsAreListedWithoutReadingAllTheirRows(String lengths) {
+    for (String address : List.of("src_ip", "dst_ip")) {
+      for (String condition : List.of("true", "bytes % 9973 = 1")) {
+        check(
+            "SELECT DISTINCT subnet(%s, %s) FROM %s AND %s"
+                .formatted(address, lengths, FLOWS, condition));
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "LEFT", "FULL"})
   void groupsAreMadeAgainInTheOrderThatAJoinWants(String kind) {
     check(

@@ -108,6 +108,20 @@ final class AddressDictionary {
     return countBefore(6, high, low, true);
   }
 
+  /** The first code whose address is in the same subnet as this code's. */
+  int startOfSubnet(int code, int ipv4Bits, int ipv6Bits) {
+    if (code < ipv4.length) {
+      return countBefore(
+          4, 0, ipv4[code] & 0xffff_ffffL & ~hostBits(Integer.SIZE + ipv4Bits), false);
+    }
+    long high = ipv6Bits == 0 ? Long.MIN_VALUE : highs[code - ipv4.length] & ~hostBits(ipv6Bits);
+    long low =
+        ipv6Bits <= Long.SIZE
+            ? Long.MIN_VALUE
+            : lows[code - ipv4.length] & ~hostBits(ipv6Bits - Long.SIZE);
+    return countBefore(6, high, low, false);
+  }
+
   /** Writes the first code of each code's subnet, for a range that begins with such a code. */
   void firstsOfSubnets(int from, int to, int ipv4Bits, int ipv6Bits, int[] firsts) {
     int mask = (int) ~hostBits(Integer.SIZE + ipv4Bits);

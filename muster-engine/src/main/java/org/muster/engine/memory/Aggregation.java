@@ -47,6 +47,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
 final class Aggregation {
   private static final int CODES_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_RANGE = 1 << 15;
+  private static final int ROWS_IN_LISTED_RANGE = 1 << 16;
   private static final long MOST_BYTES = 48 << 20;
   private static final long MOST_BYTES_AHEAD = 256 << 10;
 
@@ -268,6 +269,12 @@ final class Aggregation {
 
   /** The end of a range of the size that suits this grouping. */
   int endOfRange(int from) {
+    if (listsSubnets()) {
+      // A subnet with many rows gets a range of its own, of which one row is enough.
+      int end = pages.endOfRange(from, CODES_IN_RANGE, ROWS_IN_LISTED_RANGE);
+      int start = keys.leader().orElseThrow().roundDown(leadingCodes(), end);
+      return start > from ? start : roundUp(end);
+    }
     boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
     return endOfRange(
         from,
@@ -352,6 +359,12 @@ final class Aggregation {
     return ranges;
   }
 
+  /** Whether it only asks which subnets there are, as the proof about a site's own hosts does. */
+  private boolean listsSubnets() {
+    return types.size() == 1
+        && keys.leader().filter(subnets -> !subnets.areAddresses()).isPresent();
+  }
+
   private AddressDictionary leadingCodes() {
     return keys.parts().getFirst().dictionary().orElseThrow();
   }
@@ -406,10 +419,13 @@ final class Aggregation {
       if (!makeRoom(numbers, partition)) {
         return false;
       }
-      while (input.hasNext()) {
-        if (!add(within(partition, input.next()), numbers, partition)) {
+      boolean needsOneRow = listsSubnets() && roundUp(from + 1) >= to;
+      for (boolean isDone = false; !isDone && input.hasNext(); ) {
+        Page page = within(partition, input.next());
+        if (!add(page, numbers, partition)) {
           return false;
         }
+        isDone = needsOneRow && page.size() > 0;
       }
       result.clear();
       List<Vector> fields = result.vectors();

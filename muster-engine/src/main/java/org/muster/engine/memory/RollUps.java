@@ -17,8 +17,13 @@ import java.util.stream.Stream;
  * stands in for only those. So late rows, which are in other segments, cannot make one wrong.
  *
  * @param ofStretches those of up to five minutes, by source
+ * @param complete the segments that it is known to have just the roll-ups of, or none
  */
-record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
+record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches, List<Segment> complete) {
+  private RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
+    this(ofMinutes, ofStretches, List.of());
+  }
+
   static final RollUps NONE = new RollUps(List.of(), List.of());
 
   private static final long STRETCH_MICROS = 5 * Minutes.MICROS;
@@ -28,6 +33,10 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
   RollUps of(List<Segment> sealed, SegmentFormat format) {
     if (format.sortedBy().isEmpty()) {
       return NONE;
+    }
+    // Most batches seal nothing.
+    if (!complete.isEmpty() && complete.equals(sealed)) {
+      return this;
     }
     Map<Segment, List<RollUp>> known =
         ofMinutes.stream().collect(Collectors.groupingBy(each -> each.of().getFirst()));
@@ -51,15 +60,13 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
       }
     }
     long unfinished = Math.floorDiv(latest + Minutes.MICROS, STRETCH_MICROS);
-    RollUps all =
-        new RollUps(
-            minutes,
-            byStretch.headMap(unfinished).values().stream()
-                .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
-                .map(parts -> ofStretch(parts, format))
-                .toList());
-    // Versions of a copy that share their roll-ups are quicker to measure.
-    return all.equals(this) ? this : all;
+    return new RollUps(
+        minutes,
+        byStretch.headMap(unfinished).values().stream()
+            .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
+            .map(parts -> ofStretch(parts, format))
+            .toList(),
+        sealed);
   }
 
   /** Without those that were made from any other segment. */

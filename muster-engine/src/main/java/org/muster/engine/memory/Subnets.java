@@ -51,6 +51,13 @@ record Subnets(int column, int ipv4Bits, int ipv6Bits) {
         : dictionary.endOfSubnet(code - 1, ipv4Bits, ipv6Bits);
   }
 
+  /** The first code of the subnet that this one is in, or the end. */
+  int roundDown(AddressDictionary dictionary, int code) {
+    return code >= dictionary.size() || areAddresses()
+        ? code
+        : dictionary.startOfSubnet(code, ipv4Bits, ipv6Bits);
+  }
+
   boolean areAddresses() {
     return ipv4Bits == 32 && ipv6Bits == 128;
   }

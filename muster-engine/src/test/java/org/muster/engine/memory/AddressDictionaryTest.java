@@ -44,4 +44,30 @@ class AddressDictionaryTest {
         .addArguments(Expressions.text(listed))
         .build();
   }
+
+  @Test
+  void codesAreComparedAsSqlComparesTheirAddresses() {
+    // In SQL's order, which is unsigned.
+    long[][] ascending = {
+      {4, 0, 1}, {4, 0, 1L << 31}, {6, 1, 1}, {6, 1, -1}, {6, -1, 1}, {6, -1, -1}
+    };
+    Rows addresses = Rows.empty(AddressDictionary.FIELDS);
+    for (long[] address : ascending) {
+      for (int field = 0; field < address.length; field++) {
+        addresses.vector(field).repeat(address[field], 1);
+      }
+    }
+    AddressDictionary dictionary = AddressDictionary.EMPTY.encode(addresses).dictionary();
+    long[] order = new long[1];
+    for (int one = 0; one < ascending.length; one++) {
+      for (int other = 0; other < ascending.length; other++) {
+        dictionary.compare(
+            new long[] {dictionary.codeOf(addresses.vectors(), one)},
+            new long[] {dictionary.codeOf(addresses.vectors(), other)},
+            1,
+            order);
+        assertThat(order[0]).isEqualTo(Integer.signum(one - other));
+      }
+    }
+  }
 }
