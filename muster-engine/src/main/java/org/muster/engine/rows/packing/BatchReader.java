@@ -1,7 +1,6 @@
 package org.muster.engine.rows.packing;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
-import org.muster.core.runtime.SpilledBytes;
 import org.muster.engine.kernels.ValueChecks;
 import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
@@ -19,24 +17,17 @@ import org.muster.engine.rows.Vector;
 
 /** Reads what {@link BatchWriter} wrote, a page at a time, and trusts none of it. */
 final class BatchReader extends AbstractIterator<Rows> {
-  /** An array is the fastest to read, but a merge has all its batches open at once. */
-  private static final int LARGEST_COPY_BYTES = 512 << 10;
-
-  private static final int BUFFER_BYTES = 64 << 10;
-
   private final Rows page;
   private final NumberPacking packing;
+  private final PackedInput input;
   private final CodedInputStream in;
   private long rowsLeft;
 
   BatchReader(Rows page, NumberPacking packing, Batch batch) {
     this.page = page;
     this.packing = packing;
-    ByteString data = batch.getData();
-    this.in =
-        data.size() <= LARGEST_COPY_BYTES
-            ? CodedInputStream.newInstance(SpilledBytes.toArray(data))
-            : CodedInputStream.newInstance(SpilledBytes.open(data), BUFFER_BYTES);
+    this.input = new PackedInput(batch.getData());
+    this.in = input.stream();
     this.rowsLeft = batch.getRows();
   }
 
@@ -106,7 +97,7 @@ final class BatchReader extends AbstractIterator<Rows> {
 
   private void read(Vector vector, int count) throws IOException {
     int flags = in.readUInt32();
-    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : packing.read(in, count);
+    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : packing.read(input, count);
     int present = marks == null ? count : ValueChecks.countZeros(marks, count);
     if (vector.field() == Field.VARCHAR) {
       int texts = in.readUInt32();
@@ -116,7 +107,7 @@ final class BatchReader extends AbstractIterator<Rows> {
       }
     }
     long unit = (flags & BatchWriter.HAS_UNIT) == 0 ? 1 : in.readUInt64();
-    packing.read(in, vector, present);
+    packing.read(input, vector, present);
     if (unit != 1) {
       ValueCopies.multiply(vector.values(), present, unit);
     }
@@ -126,7 +117,7 @@ final class BatchReader extends AbstractIterator<Rows> {
       ValueCopies.spreadOut(vector.values(), present, marks, count, vector.allNulls());
     }
     if ((flags & BatchWriter.HAS_CARRIES) != 0) {
-      long[] carries = packing.read(in, count);
+      long[] carries = packing.read(input, count);
       for (int row = 0; row < count; row++) {
         vector.setCarry(row, carries[row]);
       }

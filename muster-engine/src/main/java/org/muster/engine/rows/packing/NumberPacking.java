@@ -53,14 +53,15 @@ public final class NumberPacking {
   }
 
   /** The next call overwrites the result. */
-  long[] read(CodedInputStream in, int count) throws IOException {
+  long[] read(PackedInput in, int count) throws IOException {
     marks.clear();
     read(in, marks, count);
     return marks.values();
   }
 
   /** The vector must be empty. */
-  void read(CodedInputStream in, Vector target, int count) throws IOException {
+  void read(PackedInput input, Vector target, int count) throws IOException {
+    CodedInputStream in = input.stream();
     int bits = in.readUInt32();
     if (bits == 0) {
       target.repeat(in.readSInt64(), count);
@@ -70,8 +71,7 @@ public final class NumberPacking {
       throw QueryException.damagedBatch();
     }
     makeRoom(count);
-    byte[] received = in.readRawBytes(Math.ceilDiv(bits, Byte.SIZE));
-    System.arraycopy(received, 0, bytes, 0, received.length);
+    input.read(bytes, Math.ceilDiv(bits, Byte.SIZE));
     bytesAsWords.get(0, words, 0, Math.ceilDiv(bits, Long.SIZE));
     target.grow(count);
     if (!decoder.decode(words, bits, target.values(), count)) {

@@ -48,7 +48,7 @@ class PackingTest {
       packing.write(values, values.length, out);
       out.flush();
       Vector read = new Vector(Field.BIGINT);
-      packing.read(bytes.toByteString().newCodedInput(), read, values.length);
+      packing.read(new PackedInput(bytes.toByteString()), read, values.length);
       assertThat(read.values()).isEqualTo(values);
     }
   }
