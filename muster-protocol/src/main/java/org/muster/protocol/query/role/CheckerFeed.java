@@ -23,12 +23,17 @@ import org.muster.protocol.query.wire.Procedures;
 /**
  * What one holder has sent to one of its checkers. Inputs go in <em>parcels</em>, which are blocks
  * that join many of them, so that a cell's small contributions take one frame and not one each. A
- * parcel that fits is enclosed in its step's exhibit. No input is sent twice, even if several steps
+ * small parcel is enclosed in its step's exhibit. No input is sent twice, even if several steps
  * read it.
  */
 final class CheckerFeed implements Cancellable {
   /** Parcels that are sent ahead can be under way together, so each has half a window. */
   private static final int FELLOWS = 2;
+
+  /**
+   * An exhibit keeps its copy of what it encloses until the step is checked, outside any account.
+   */
+  private static final int MOST_ENCLOSED_BYTES = 64 << 10;
 
   private final Job job;
   private final String root;
@@ -107,7 +112,8 @@ final class CheckerFeed implements Cancellable {
     List<BlockStore.Name> unsent = unsent(inputs);
     if (!unsent.isEmpty()) {
       Chunk parcel = parcelOf(unsent);
-      if (job.context().transfers().fitsInAMessage(parcel.getRows())) {
+      if (parcel.getRows().getSerializedSize() <= MOST_ENCLOSED_BYTES
+          && job.context().transfers().fitsInAMessage(parcel.getRows())) {
         exhibit.setEnclosed(parcel);
       } else {
         scope.add(push(parcel, 1));
