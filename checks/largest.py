@@ -89,7 +89,7 @@ FLOWS = log("ts,src_ip,dst_ip,proto,packets,bytes\n", "%s,%s,192.0.2.1,6,1,60\n"
 DENIALS = log("ts,src_ip,dst_ip,proto,action\n", "%s,%s,192.0.2.1,6,deny\n")
 SHIPPED = log("", '{"ts":"%s","src_ip":"%s","dst_ip":"192.0.2.1","proto":6,"packets":1,"bytes":60}\n')
 WITHOUT_INPUT = """status members keys counters health roster roster/records sources imports held tables budgets audit
-    grants answers saved-questions standing-questions networks"""
+    grants answers saved-questions standing-questions named-lists networks"""
 
 # In this order, a call that reads something follows the one that stores it.
 REQUESTS = {
@@ -111,6 +111,9 @@ REQUESTS = {
     "PUT /v1/standing-questions/{name}": Request(padded({"every_ms": 3_600_000}), 8192),
     "GET /v1/standing-questions/{name}": Request(),
     "POST /v1/standing-questions/{name}": Request(),
+    "PUT /v1/named-lists/{name}": Request(padded({"file": "/no/such/list"}), 256 << 10, 400),
+    "GET /v1/named-lists/{name}": Request(status=404),
+    "DELETE /v1/named-lists/{name}": Request(status=404),
     "POST /v1/grants": Request(padded({"names": ["site-0001"], "times": 2, "expires_in_ms": 60_000}), MB,
                                when_repeated=400),
     "DELETE /v1/grants/{id}": Request(status=404),

@@ -15,6 +15,7 @@ import org.muster.cli.asking.BudgetCommand;
 import org.muster.cli.asking.ExportCommand;
 import org.muster.cli.asking.FetchCommand;
 import org.muster.cli.asking.HistoryCommand;
+import org.muster.cli.asking.ListCommand;
 import org.muster.cli.asking.ProfileCommand;
 import org.muster.cli.asking.QueryCommand;
 import org.muster.cli.asking.ResolveCommand;
@@ -78,6 +79,7 @@ public final class Main {
           HistoryCommand.class,
           SavedCommand.class,
           StandingCommand.class,
+          ListCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           ImportsCommand.class,

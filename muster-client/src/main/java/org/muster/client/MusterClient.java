@@ -227,7 +227,12 @@ public final class MusterClient {
 
   /** Any call whose reply is JSON. */
   public JsonNode call(String method, String path, BodyPublisher body) throws IOException {
-    return Json.MAPPER.readTree(send(request(method, path, body), PATIENCE));
+    return call(method, path, body, PATIENCE);
+  }
+
+  public JsonNode call(String method, String path, BodyPublisher body, Duration patience)
+      throws IOException {
+    return Json.MAPPER.readTree(send(request(method, path, body), patience));
   }
 
   private HttpRequest.Builder query(Question question) {

@@ -89,10 +89,7 @@ final class Contributions {
       if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      CoveredSite covered = describe(snapshot, query);
-      if (query.getEarlierTickMillis() != 0) {
-        covered = covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
-      }
+      CoveredSite covered = describeWithLateRecords(snapshot, query);
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
@@ -105,7 +102,7 @@ final class Contributions {
       // The rows in memory are masked, so a site that masks reads its store.
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
-          describe(snapshot, query),
+          describeWithLateRecords(snapshot, query),
           computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
@@ -124,6 +121,13 @@ final class Contributions {
           .mergeSnapshot(describe(snapshot, query))
           .build();
     }
+  }
+
+  private CoveredSite describeWithLateRecords(Snapshot snapshot, Query query) throws SQLException {
+    CoveredSite covered = describe(snapshot, query);
+    return query.getEarlierTickMillis() == 0
+        ? covered
+        : covered.toBuilder().addAllLateRecords(lateRecords.of(snapshot, query)).build();
   }
 
   private static CoveredSite describe(Snapshot snapshot, Query query) throws SQLException {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ import org.muster.sql.explain.Explanation;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.rewrite.Sweep;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Request;
@@ -168,6 +170,16 @@ public final class Planner {
         });
   }
 
+  /** The lists whose new entries can be {@linkplain Sweep swept} through the past. */
+  public Set<String> sweepableLists(String sql, Attachments attachments, Instant asOf) {
+    return read(
+        sql,
+        (statement, kind) ->
+            kind == Request.Kind.RUN
+                ? Sweep.listsOf(QueryBinder.bind(statement, asOf, attachments))
+                : Set.of());
+  }
+
   private static Request.Kind checkLocal(Request.Kind kind) {
     if (kind == Request.Kind.EXPLAIN_ANALYZE) {
       throw new Rejection(
@@ -190,7 +202,8 @@ public final class Planner {
 
   private static QueryTree bind(
       Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
-    QueryTree bound = QueryBinder.bind(statement, asOf, attachments);
+    QueryTree written = QueryBinder.bind(statement, asOf, attachments);
+    QueryTree bound = attachments.isSweep() ? Sweep.overAllTimes(written) : written;
     reader.accept(bound);
     return bound;
   }

@@ -48,9 +48,9 @@ public final class StandingCommand {
     @Option(
         names = "--expires-in",
         paramLabel = "<time>",
-        defaultValue = "7d",
-        description = "How long it lasts unless renewed. Default: ${DEFAULT-VALUE}. At most 30d.")
-    private Duration lifetime;
+        description =
+            "How long it lasts unless renewed, at most 30d. Default: 7d, or for ever if it is local.")
+    private @Nullable Duration lifetime;
 
     @Option(
         names = "--key-columns",
@@ -70,7 +70,7 @@ public final class StandingCommand {
           JsonNodeFactory.instance
               .objectNode()
               .put("every_ms", every.toMillis())
-              .put("expires_in_ms", lifetime.toMillis())
+              .put("expires_in_ms", lifetime == null ? null : lifetime.toMillis())
               .put("webhook", webhook)
               .put("keep_webhook", !dropsWebhook)
               .put("webhook_secret", System.getenv("MUSTER_WEBHOOK_SECRET"))
@@ -97,7 +97,15 @@ public final class StandingCommand {
         spec,
         peer.client().get(PATH).path("standing_questions"),
         List.of(
-            "name", "analyst", "state", "every", "last asked", "expires", "problem", "warnings"),
+            "name",
+            "analyst",
+            "state",
+            "every",
+            "last asked",
+            "expires",
+            "sweeps",
+            "problem",
+            "warnings"),
         status ->
             List.of(
                 status.path("name").asText(),
@@ -105,7 +113,8 @@ public final class StandingCommand {
                 status.path("state").asText(),
                 interval(status),
                 status.at("/last_tick/as_of").asText(),
-                status.path("expires_at").asText(),
+                status.path("expires_at").asText("never"),
+                String.join(", ", status.path("sweeps").findValuesAsText("list")),
                 joined(Stream.of(status.path("problem"), status.path("webhook_problem"))),
                 joined(status.at("/last_tick/warnings").findValues("message").stream())));
   }
@@ -125,11 +134,17 @@ public final class StandingCommand {
         spec,
         call(peer, "GET", name, "").path("events"),
         List.of("at", "event", "details"),
-        event ->
-            List.of(
-                event.path("at").asText(),
-                event.path("type").asText(),
-                event.path("text").asText() + " " + event.path("message").asText()));
+        event -> List.of(event.path("at").asText(), event.path("type").asText(), details(event)));
+  }
+
+  /** A local event's rows are in no stored answer, so they are shown here. */
+  private static String details(JsonNode event) {
+    Stream<JsonNode> rows =
+        event.has("answer")
+            ? Stream.empty()
+            : Stream.of("appeared", "changed").flatMap(kind -> event.path(kind).valueStream());
+    return joined(Stream.of(event.path("text"), event.path("message")))
+        + rows.map(row -> " " + row).collect(Collectors.joining());
   }
 
   @Command(description = "Let a standing question last for another lifetime, from now.")
@@ -150,11 +165,11 @@ public final class StandingCommand {
   }
 
   private void printExpiry(JsonNode status) {
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "It is asked every %s, until %s unless you renew it.%n",
-            interval(status), status.path("expires_at").asText());
+    String end =
+        status.hasNonNull("expires_at")
+            ? status.path("expires_at").asText() + " unless you renew it"
+            : "you stop it";
+    spec.commandLine().getOut().printf("It is asked every %s, until %s.%n", interval(status), end);
   }
 
   private static String interval(JsonNode status) {

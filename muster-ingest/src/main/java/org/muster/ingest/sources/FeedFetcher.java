@@ -2,26 +2,18 @@ package org.muster.ingest.sources;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListWording;
 
 /** Keeps a feed's copy fresh. Only a download that is whole, and has entries, replaces it. */
 final class FeedFetcher {
   private static final long MOST_BYTES = 64 << 20;
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private volatile BlocklistFeed feed;
   private volatile Interruption work = new Interruption();
@@ -57,7 +49,7 @@ final class FeedFetcher {
     try {
       return work.call(
           () -> {
-            replace(copy, download(next));
+            replace(copy, Download.of(feed.url(), next, MOST_BYTES));
             return false;
           });
     } finally {
@@ -65,21 +57,18 @@ final class FeedFetcher {
     }
   }
 
-  private static void replace(Path copy, HttpResponse<Path> reply) throws IOException {
-    if (reply.statusCode() != 200) {
-      throw new RefusedListException("the server replied " + reply.statusCode());
-    }
-    BlocklistFile fetched = BlocklistFile.survey(reply.body(), "the reply");
+  private static void replace(Path copy, Download reply) throws IOException {
+    BlocklistFile fetched = BlocklistFile.survey(reply.file(), "the reply");
     checkIsAList(fetched.wording(), copy);
     if (fetched.isUnterminated()
-        && !announcesItsEnd(reply)
+        && !reply.announcesItsEnd()
         && lastList(copy).filter(last -> !last.isUnterminated()).isPresent()) {
       throw new RefusedListException("the reply breaks off inside a line");
     }
-    try (FileChannel written = FileChannel.open(reply.body(), StandardOpenOption.WRITE)) {
+    try (FileChannel written = FileChannel.open(reply.file(), StandardOpenOption.WRITE)) {
       written.force(true);
     }
-    Files.move(reply.body(), copy, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(reply.file(), copy, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void checkIsAList(ListWording reply, Path copy) throws RefusedListException {
@@ -113,34 +102,6 @@ final class FeedFetcher {
       if (!former.equals(next) && !Files.exists(copy)) {
         Files.move(former, copy, StandardCopyOption.ATOMIC_MOVE);
       }
-    }
-  }
-
-  /** Otherwise the body ends with its connection, and a break looks like that end. */
-  private static boolean announcesItsEnd(HttpResponse<?> reply) {
-    return reply.version() != HttpClient.Version.HTTP_1_1
-        || reply.headers().firstValue("Content-Length").isPresent()
-        || reply.headers().firstValue("Transfer-Encoding").isPresent();
-  }
-
-  private HttpResponse<Path> download(Path file) throws IOException {
-    HttpClient client = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
-    try {
-      CompletableFuture<HttpResponse<Path>> reply =
-          client.sendAsync(
-              HttpRequest.newBuilder(feed.url()).build(),
-              HttpResponse.BodyHandlers.limiting(
-                  HttpResponse.BodyHandlers.ofFile(file), MOST_BYTES));
-      // Unless the exchange itself is cancelled, the client dials again when its connection closes.
-      try (var _ = Interruption.watch(() -> reply.cancel(true))) {
-        return reply.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
-      }
-    } catch (CompletionException failure) {
-      Interruption.check();
-      throw new IOException(
-          "it cannot be fetched, so the last list stays in force: " + failure.getCause(), failure);
-    } finally {
-      client.shutdownNow();
     }
   }
 }

@@ -178,6 +178,11 @@ public final class Sources implements Closeable {
     closedPorts.closeOthers();
   }
 
+  /** For work that is not configured here, but is watched as these sources are. */
+  public Polling polling() {
+    return Polling.among(statuses);
+  }
+
   /** Returns the status of each source, in a thread-safe list that follows later changes. */
   public List<SourceStatus> statuses() {
     return Collections.unmodifiableList(statuses);

@@ -198,7 +198,7 @@ class LocalQuestionsIT {
                     "PUT",
                     "/v1/standing-questions/ours",
                     BodyPublishers.ofString("{\"every_ms\": 60000}")))
-        .hasMessageContaining("cannot be a standing one");
+        .hasMessageContaining("no right");
   }
 
   private static Answer askLocally(MusterClient client, String sql) throws IOException {

@@ -11,11 +11,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.lab.testpact.Launcher;
@@ -259,13 +263,47 @@ class SavedWorkIT {
   @Test
   void aLocalQuestionIsNotSavedOverAWatchedOne() throws IOException {
     JsonNode before = call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    call("PUT", "standing", "{'every_ms': 60000}");
     open("SELECT 1");
     browser.click("#whom option[value=local]");
     browser.click("#watch");
     browser.click("#confirm");
 
-    browser.see("#dialog", "cannot be watched");
+    browser.see("#dialog", "Stop it first");
     assertThat(call("GET", "saved", "")).isEqualTo(before);
+  }
+
+  @Test
+  void ourOwnLogsAreWatchedAgainstANamedList(@TempDir Path folder) throws IOException {
+    Path file =
+        Files.writeString(folder.resolve("intel.txt"), "# TLP:RED\n203.0.113.77\n<b>x</b>\n");
+    String flow = Instant.now().minusSeconds(7_200) + ",10.0.9.1,203.0.113.77,6,1,60\n";
+    pact.site(0)
+        .client()
+        .ingest(
+            "flows",
+            BodyPublishers.ofString("ts,src_ip,dst_ip,proto,packets,bytes\n" + flow),
+            "old");
+    browser.click("#tab-lists");
+    browser.click("#library-items", "Add a list");
+    browser.fill("#named-list-name", "intel");
+    browser.fill("#named-list-source", file.toString());
+    confirm();
+    browser.see("#library-items", "1 row of (ip) · TLP:RED");
+    browser.see("#library-items", "<b>x</b>");
+
+    call(
+        "PUT",
+        "saved",
+        "{'question': {'local': true, 'sql': 'SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip"
+            + " WHERE ts > now() - INTERVAL \\u00271 hour\\u0027'}}");
+    open("JOIN intel");
+    browser.click("#watch");
+    confirm();
+    browser.click("#library-items", "kept");
+    browser.see("#dialog", "It does not expire");
+    browser.see("#dialog", "10.0.9.1");
+    browser.see("#dialog", "swept for 1 new row of intel");
   }
 
   @Test
@@ -289,7 +327,7 @@ class SavedWorkIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'sql': 'SELECT 2', 'local': true", "'sql': 'SELECT $1'"})
+  @ValueSource(strings = {"'sql': 'SELECT $1', 'local': true", "'sql': 'SELECT $1'"})
   void whatNoTickCouldAskIsNeitherWatchedNorSavedOverAWatch(String fields) throws IOException {
     String unfit = "{'question': {%s}}".formatted(fields);
     call("PUT", "saved", unfit);

@@ -65,7 +65,7 @@ public final class ListCalls {
   }
 
   /** The pieces are counted first, since each takes a hundred bytes once it is cut out. */
-  static IndicatorFile read(String text) throws HttpException {
+  public static IndicatorFile read(String text) throws HttpException {
     if (text.lines().count() > MOST_LINES || SEPARATOR.countIn(text) > MOST_SEPARATORS) {
       throw new HttpException(
           413,

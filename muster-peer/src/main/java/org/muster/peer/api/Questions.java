@@ -33,8 +33,13 @@ public interface Questions {
    *
    * @param earlierMillis for a standing question's tick; see {@code Query.earlier_tick_millis}
    * @param isPast whether it repeats an earlier instant, and so reads no record that is dated later
+   * @param isSweep whether it reads all the logs, whatever window of time its text has
    */
-  record Tick(long earlierMillis, boolean isPast) {
+  record Tick(long earlierMillis, boolean isPast, boolean isSweep) {
+    public Tick(long earlierMillis, boolean isPast) {
+      this(earlierMillis, isPast, false);
+    }
+
     static final Tick NONE = new Tick(0, false);
     private static final Warning PAST =
         Warnings.of(
@@ -78,10 +83,7 @@ public interface Questions {
 
     /** Says why it can never be asked as a standing question, if that is so. */
     public Optional<String> whyItCannotStand() {
-      if (isLocal) {
-        return Optional.of(
-            "A local question cannot be a standing one, since its rows are never stored or sent on.");
-      } else if (!AnswerReferences.idsIn(sql).isEmpty()) {
+      if (!AnswerReferences.idsIn(sql).isEmpty()) {
         return Optional.of(
             "A standing question cannot read an earlier answer. Export that, and attach the file.");
       } else if (Streams.stream(Lexeme.iterate(sql))
@@ -115,7 +117,7 @@ public interface Questions {
 
     /** The same question as a standing question's tick. */
     public Question as(Tick other) {
-      return with(new Tick(other.earlierMillis(), other.isPast() || tick.isPast()))
+      return with(new Tick(other.earlierMillis(), other.isPast() || tick.isPast(), other.isSweep()))
           .warning(other.isPast() ? List.of(Tick.PAST) : List.of());
     }
 
@@ -130,20 +132,23 @@ public interface Questions {
 
     /** All that planning needs besides the SQL, for the pact and for this site's logs alike. */
     public Attachments attachments(NetworkDirectory networks) {
-      return new Attachments(lists, networks, tick.isPast());
+      return new Attachments(lists, networks, tick.isPast(), tick.isSweep());
     }
 
     public Question reading(AnswerTable table) {
+      return reading(table.list()).warning(table.warnings());
+    }
+
+    public Question reading(AttachedList list) {
       return new Question(
-              analyst,
-              sql,
-              asOfMillis,
-              terms,
-              Stream.concat(lists.stream(), Stream.of(table.list())).toList(),
-              isLocal,
-              warnings,
-              tick)
-          .warning(table.warnings());
+          analyst,
+          sql,
+          asOfMillis,
+          terms,
+          Stream.concat(lists.stream(), Stream.of(list)).toList(),
+          isLocal,
+          warnings,
+          tick);
     }
 
     /** The same question, whose answer is to have more warnings. */
@@ -167,6 +172,11 @@ public interface Questions {
    * the checked answer, with an ID that will never fetch anything and so must not be given out.
    */
   CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test);
+
+  /** Those of the site's named lists that the text reads, for finding its columns' types. */
+  default List<AttachedList> namedListsIn(String sql) {
+    return List.of();
+  }
 
   /** Whether the text has the form of an answer's ID. */
   boolean isAnswerId(String text);

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,6 +40,9 @@ import org.muster.peer.context.ContextCalls;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.http.HttpServer;
+import org.muster.peer.lists.ListedQuestions;
+import org.muster.peer.lists.NamedListCalls;
+import org.muster.peer.lists.NamedLists;
 import org.muster.peer.policy.BudgetCalls;
 import org.muster.peer.policy.DeclineForecast;
 import org.muster.peer.policy.Grants;
@@ -69,6 +73,7 @@ final class ClientServices {
   private final Closer closer;
   private final Callers callers;
   private final Routes routes;
+  private final NamedLists lists;
   private final Questions logged;
   private final StandingQuestions standing;
   private volatile Optional<SslContext> renewedTls = Optional.empty();
@@ -98,7 +103,18 @@ final class ClientServices {
             questions,
             new EarlierAnswers(
                 questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads));
-    logged = new RecordedQuestions(parts.metrics().measure(routed, configuration.site()), history);
+    lists =
+        closer.register(
+            new NamedLists(
+                disk("named-lists"),
+                configuration.stateDir().resolve("uploads"),
+                parts.logs().polling(),
+                InstantSource.system()));
+    NamedListCalls.addTo(routes, lists);
+    logged =
+        new ListedQuestions(
+            new RecordedQuestions(parts.metrics().measure(routed, configuration.site()), history),
+            lists);
     LargeRequests large = new LargeRequests(resources.listThreads);
     QueryCalls.addTo(
         routes,
@@ -126,6 +142,7 @@ final class ClientServices {
   void serve(NettyTransport transport, HealthMonitor monitor) throws IOException {
     serveHttp(transport, monitor);
     serveSql();
+    lists.start();
     standing.start();
   }
 
@@ -182,8 +199,10 @@ final class ClientServices {
                 configuration.stateDir().resolve("standing-reserves"),
                 pact,
                 saved,
+                lists,
                 permissions));
-    SavedQuestionCalls.addTo(routes, saved, standing, parts.networks(), resources.recordsThread);
+    SavedQuestionCalls.addTo(
+        routes, saved, standing, parts.networks(), lists::attachTo, resources.recordsThread);
     StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
     return standing;
   }

@@ -79,6 +79,7 @@ final class LocalInquiry implements Lanes.Work {
             .setIssuedAtMillis(site.loop().wallClock())
             .setSql(question.sql())
             .setAsOfMillis(question.asOfMillis())
+            .setEarlierTickMillis(question.tick().earlierMillis())
             .setTerms(question.terms());
   }
 

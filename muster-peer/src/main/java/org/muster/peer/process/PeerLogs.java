@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.sources.Polling;
 import org.muster.ingest.sources.Shipper;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.ingest.sources.Sources;
@@ -132,6 +133,10 @@ final class PeerLogs implements Closeable {
       held = List.of();
     }
     return new LogUpkeep(held, compactionFailure, freeingFailure, reloadRefused);
+  }
+
+  Polling polling() {
+    return sources.polling();
   }
 
   List<SourceStatus> statuses() {

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Loop;
 import org.muster.peer.api.AnswerSummary;
+import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
@@ -25,6 +26,9 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
   @Override
   public Result ask(Question question, Predicate<ByteString> isWorthStoring)
       throws InterruptedException, ExecutionException {
+    if (question.isLocal()) {
+      return askLocally(question, isWorthStoring);
+    }
     loop.execute(() -> meters.start(site, question.analyst()));
     AtomicInteger rows = new AtomicInteger();
     CompletableFuture<Verdict> verdict =
@@ -40,6 +44,21 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
           .get();
     } finally {
       verdict.cancel(false);
+    }
+  }
+
+  private Result askLocally(Question question, Predicate<ByteString> reader)
+      throws InterruptedException, ExecutionException {
+    CompletableFuture<Verdict> pending = questions.ask(question);
+    try {
+      Verdict verdict = pending.get();
+      if (verdict instanceof Verdict.Local(LocalAnswer answer)) {
+        var _ = reader.test(answer.read(0));
+        return new Result(new Verdict.Unstored(), 0, 0);
+      }
+      return new Result(verdict, 0, 0);
+    } finally {
+      pending.cancel(false);
     }
   }
 

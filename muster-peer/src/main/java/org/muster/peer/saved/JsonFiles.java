@@ -82,7 +82,7 @@ public final class JsonFiles<T> {
     }
   }
 
-  T read(String name) throws IOException {
+  public T read(String name) throws IOException {
     return readFile(fileOf(name));
   }
 
@@ -99,7 +99,7 @@ public final class JsonFiles<T> {
     disk.delete(fileOf(name));
   }
 
-  long size(String name) {
+  public long size(String name) {
     return disk.size(fileOf(name));
   }
 

@@ -56,6 +56,11 @@ public record SavedQuestion(
     }
   }
 
+  /** Whether it is for this site's own logs alone. */
+  public boolean asksLocally() {
+    return question.path("local").asBoolean();
+  }
+
   /** Leaves out the attached lists, which may be large. */
   SavedQuestion withoutTables() {
     ObjectNode brief = question.objectNode().setAll(question);

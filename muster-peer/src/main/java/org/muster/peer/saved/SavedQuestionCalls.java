@@ -12,11 +12,13 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.BlockingCalls;
+import org.muster.peer.api.Caller;
 import org.muster.peer.api.LargeRequests;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
@@ -42,15 +44,23 @@ public final class SavedQuestionCalls {
   public interface Dependants {
     boolean asks(String name);
 
+    /** Throws unless the caller may have this asked in place of what has its name. */
+    void checkReplacement(SavedQuestion entry, Caller caller) throws HttpException;
+
     void delete(String name) throws IOException;
   }
 
   private final SavedQuestions saved;
   private final Dependants dependants;
   private final NetworkDirectory networks;
+  private final UnaryOperator<Question> withNamedLists;
 
   private SavedQuestionCalls(
-      SavedQuestions saved, Dependants dependants, NetworkDirectory networks) {
+      SavedQuestions saved,
+      Dependants dependants,
+      NetworkDirectory networks,
+      UnaryOperator<Question> withNamedLists) {
+    this.withNamedLists = withNamedLists;
     this.saved = saved;
     this.dependants = dependants;
     this.networks = networks;
@@ -61,8 +71,9 @@ public final class SavedQuestionCalls {
       SavedQuestions saved,
       Dependants dependants,
       NetworkDirectory networks,
+      UnaryOperator<Question> withNamedLists,
       Executor threads) {
-    SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants, networks);
+    SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants, networks, withNamedLists);
     BlockingCalls table = new BlockingCalls(routes, threads);
     table.addText("GET /v1/saved-questions", _ -> saved.list());
     table.addText("GET /v1/saved-questions/{name}", call -> saved.text(call.name()));
@@ -97,6 +108,7 @@ public final class SavedQuestionCalls {
     // Reading it checks its terms. Unless it is watched, its SQL may be a draft.
     Question asked = entry.askedBy(analyst);
     if (dependants.asks(call.name())) {
+      dependants.checkReplacement(entry, call.caller());
       entry.checkCanStand();
       checkSql(asked);
     }
@@ -108,7 +120,7 @@ public final class SavedQuestionCalls {
     CompletableFuture.delayedExecutor(Questions.DEFAULT_DEADLINE_MILLIS, TimeUnit.MILLISECONDS)
         .execute(deadline::request);
     try {
-      Attachments lists = new Attachments(question.lists(), networks);
+      Attachments lists = new Attachments(withNamedLists.apply(question).lists(), networks);
       var _ = deadline.call(() -> new Planner().plainPlan(question.sql(), lists, Instant.now()));
     } catch (InvalidQueryException | CancellationException unplanned) {
       throw HttpException.badRequest(

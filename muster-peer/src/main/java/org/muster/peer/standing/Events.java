@@ -5,11 +5,13 @@ import static org.muster.peer.saved.JsonFiles.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.display.CoverageText;
+import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Replies;
@@ -40,17 +42,70 @@ record Events(String site, String question, long nowMillis, @Nullable String las
                         news.changed().size(),
                         CoverageText.share(manifest.covered().size(), manifest.members()),
                         id))
-            .put("answer", id)
-            .put("as_of", answer.asOf())
-            .put("covered", manifest.covered().size())
-            .put("members", manifest.members())
-            .put("appeared_count", news.appeared().size())
-            .put("changed_count", news.changed().size());
+            .put("answer", id);
+    list(news.appeared(), event.putArray("appeared"), 0);
+    list(news.changed(), event.putArray("changed"), 0);
+    return withNews(event, answer, news);
+  }
+
+  /**
+   * Reports news in a local answer. That is stored nowhere, so every row is listed, in as many
+   * events as it takes.
+   *
+   * @param sweptList the list whose new entries were looked for in the past, if this was a sweep
+   */
+  List<ObjectNode> localRows(
+      Answer answer, ReportedRows.News news, List<UsedList> lists, @Nullable String sweptList) {
+    String predicate =
+        "has %d new and %d changed rows in the site's own logs%s."
+            .formatted(
+                news.appeared().size(),
+                news.changed().size(),
+                sweptList == null ? "" : ", from a sweep for the new entries of " + sweptList);
+    List<ObjectNode> parts = new ArrayList<>();
+    List<List<JsonNode>> appeared = news.appeared();
+    List<List<JsonNode>> changed = news.changed();
+    while (!appeared.isEmpty() || !changed.isEmpty()) {
+      ObjectNode event =
+          withNews(begin("rows", predicate), answer, news)
+              .put("part", parts.size() + 1)
+              .put("snapshot", answer.manifest().covered().getFirst().snapshot())
+              .put("sweep", sweptList)
+              .set("lists", JSON.valueToTree(lists));
+      appeared = list(appeared, event.putArray("appeared"), 1);
+      changed = list(changed, event.putArray("changed"), 1);
+      parts.add(event);
+    }
+    parts.forEach(event -> event.put("parts", parts.size()));
+    return parts;
+  }
+
+  private static ObjectNode withNews(ObjectNode event, Answer answer, ReportedRows.News news) {
+    event
+        .put("as_of", answer.asOf())
+        .put("covered", answer.manifest().covered().size())
+        .put("members", answer.manifest().members())
+        .put("appeared_count", news.appeared().size())
+        .put("changed_count", news.changed().size());
     event.set("columns", JSON.valueToTree(answer.columns()));
-    event.set("warnings", JSON.valueToTree(answer.warnings()));
-    list(news.appeared(), event.putArray("appeared"));
-    list(news.changed(), event.putArray("changed"));
-    return event;
+    return event.set("warnings", JSON.valueToTree(answer.warnings()));
+  }
+
+  ObjectNode sweepFailed(String list, String message) {
+    return begin("unanswered", "could not sweep the past for the new entries of " + list + ".")
+        .put("code", "sweep_failed")
+        .put("message", message)
+        .put("sweep", list);
+  }
+
+  ObjectNode sweepWarnings(String list, Answer answer) {
+    return begin(
+            "warnings",
+            "found nothing new in its sweep for the new entries of %s, but may have missed rows."
+                .formatted(list))
+        .put("as_of", answer.asOf())
+        .put("sweep", list)
+        .set("warnings", JSON.valueToTree(answer.warnings()));
   }
 
   /** Too few sites were reached, so there is no answer. */
@@ -119,14 +174,17 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("last_answer", lastAnswer);
   }
 
-  private static void list(List<List<JsonNode>> rows, ArrayNode listed) {
+  /** Lists the rows that fit, but no fewer than {@code least}, and returns the rest. */
+  private static List<List<JsonNode>> list(List<List<JsonNode>> rows, ArrayNode listed, int least) {
     int characters = 0;
     for (List<JsonNode> row : rows) {
       characters += row.toString().length();
-      if (listed.size() == MOST_LISTED_ROWS || characters > MOST_LISTED_CHARACTERS) {
-        return;
+      if (listed.size() == MOST_LISTED_ROWS
+          || (characters > MOST_LISTED_CHARACTERS && listed.size() >= least)) {
+        break;
       }
       listed.addArray().addAll(row);
     }
+    return rows.subList(listed.size(), rows.size());
   }
 }

@@ -22,7 +22,10 @@ public interface Pact {
 
   boolean isReady();
 
-  /** Asks as {@link Questions#askAndStoreIf} does. An interrupt cancels the query. */
+  /**
+   * Asks as {@link Questions#askAndStoreIf} does. An interrupt cancels the query. A local answer's
+   * first page is shown to the test too, but is never stored, and costs nothing.
+   */
   Result ask(Question question, Predicate<ByteString> isWorthStoring)
       throws InterruptedException, ExecutionException;
 }

@@ -124,11 +124,13 @@ final class PastTicks {
     doubtedFrom = Math.max(doubtedFrom, lastForgotten + 1);
   }
 
-  /** Counts rows as found by a tick that could not see them, so that they have not gone in it. */
-  void credit(long asOf, Map<Long, Values> rows) {
-    Found tick = byAsOf.get(asOf);
-    if (tick != null) {
-      rows.forEach(tick.rows()::putIfAbsent);
+  /**
+   * Counts rows as found by the latest tick, which could not see them. They are then no news in a
+   * tick that is asked again.
+   */
+  void credit(Map<Long, Values> rows) {
+    if (!byAsOf.isEmpty()) {
+      rows.forEach(byAsOf.lastEntry().getValue().rows()::putIfAbsent);
     }
   }
 
@@ -201,6 +203,25 @@ final class PastTicks {
               && known.stream().noneMatch(each -> each.digest() == values.digest())
               && (valuesOf(key, asOf, asOf).stream().anyMatch(values::differsOverTheSameSites)
                   || valuesOf(key, from, asOf).stream().allMatch(values::hasClearlyOutgrown))) {
+            changed.addAll(group.rows());
+          }
+        });
+    return new News(appeared, changed, appeared.isEmpty() ? reported : reported.and(fresh));
+  }
+
+  /** What is news in a sweep: whatever no remembered tick has had. */
+  News compareSweep(long asOf, Map<Long, Group> groups, ReportedRows reported, boolean onlyNew) {
+    Basis fresh = new Basis(asOf, Set.of(), new HashMap<>());
+    List<List<JsonNode>> appeared = new ArrayList<>();
+    List<List<JsonNode>> changed = new ArrayList<>();
+    groups.forEach(
+        (key, group) -> {
+          List<Values> known = valuesOf(key, 0, Long.MAX_VALUE);
+          if (known.isEmpty() && !reported.remembers(key)) {
+            fresh.rows().put(key, group.values());
+            appeared.addAll(group.rows());
+          } else if (!onlyNew
+              && known.stream().noneMatch(each -> each.digest() == group.values().digest())) {
             changed.addAll(group.rows());
           }
         });

@@ -28,7 +28,11 @@ public final class Permissions {
     this.prefixes = prefixes.stream().map(URI::create).toList();
   }
 
-  boolean mayAsk(String analyst) {
+  boolean mayAsk(String analyst, boolean isLocal) {
+    return mayAsk(analyst) && (!isLocal || has(analyst, Right.LOCAL));
+  }
+
+  private boolean mayAsk(String analyst) {
     return has(analyst, Right.ASK);
   }
 

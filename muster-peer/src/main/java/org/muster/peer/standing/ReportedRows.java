@@ -237,10 +237,12 @@ record ReportedRows(
   static Map<Long, Group> groupsOf(
       Answer answer, Set<Integer> grouped, Settings settings, long now) {
     int mostRows = mostRows(answer);
-    if (answer.rows().size() > mostRows) {
+    // A local answer comes in pages.
+    long count = Math.max(answer.totalRows(), answer.rows().size());
+    if (count > mostRows || count > answer.rows().size()) {
       throw new IllegalArgumentException(
           "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
-              .formatted(answer.rows().size(), mostRows));
+              .formatted(count, Math.min(mostRows, answer.rows().size())));
     }
     List<Integer> keys = keysOf(answer, grouped, settings.keyColumns());
     if (settings.onlyNew() && keys.isEmpty() && answer.rows().size() > 1) {

@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the saved question to ask
  * @param analyst in whose name it is asked
- * @param lifetimeMillis how long it lasts from each renewal
+ * @param lifetimeMillis how long it lasts from each renewal, or {@link #FOR_EVER}
  * @param keyColumns the columns that identify a row, or none to choose them by the question and
  *     their types
  * @param onlyNew whether to ignore changes in the other columns
+ * @param isLocal whether its question is for the site's own logs. That never changes, since its
+ *     events hold real addresses
  */
 record Settings(
     String name,
@@ -20,4 +22,7 @@ record Settings(
     long lifetimeMillis,
     @Nullable Webhook webhook,
     List<String> keyColumns,
-    boolean onlyNew) {}
+    boolean onlyNew,
+    boolean isLocal) {
+  static final long FOR_EVER = 0;
+}

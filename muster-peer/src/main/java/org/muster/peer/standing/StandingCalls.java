@@ -36,7 +36,8 @@ public final class StandingCalls {
       @Nullable List<String> keyColumns,
       boolean onlyNew,
       boolean keepWebhook,
-      boolean dryRun) {}
+      boolean dryRun,
+      boolean local) {}
 
   private final StandingQuestions standing;
   private final SavedQuestions saved;
@@ -52,8 +53,10 @@ public final class StandingCalls {
     BlockingCalls table = new BlockingCalls(routes, thread);
     table.add(
         "GET /v1/standing-questions",
-        _ -> JSON.valueToTree(Map.of("standing_questions", standing.describeAll())));
-    table.add("GET /v1/standing-questions/{name}", call -> standing.describe(call.name()));
+        call ->
+            JSON.valueToTree(Map.of("standing_questions", standing.describeAll(call.caller()))));
+    table.add(
+        "GET /v1/standing-questions/{name}", call -> standing.describe(call.name(), call.caller()));
     table.add("PUT /v1/standing-questions/{name}", MOST_BODY_BYTES, calls::put);
     table.add("POST /v1/standing-questions/{name}", calls::renew);
     table.add("DELETE /v1/standing-questions/{name}", calls::delete);
@@ -67,20 +70,21 @@ public final class StandingCalls {
     if (request.keepWebhook() && former != null && (webhook == null || webhook.secret() == null)) {
       webhook = new Webhook(requireNonNullElse(webhook, former).url(), former.secret());
     }
+    boolean isLocal = request.dryRun() ? request.local() : saved.brief(call.name()).asksLocally();
+    StandingQuestions.checkRight(call.caller(), isLocal);
     Settings settings =
         new Settings(
             call.name(),
             standing
-                .ownerWhoMay(call.name(), webhook)
+                .ownerWhoMay(call.name(), webhook, isLocal)
                 .filter(call.caller()::mayActFor)
                 .orElse(call.caller().name()),
             checked("The interval", request.everyMs()),
-            checked(
-                "The time until it expires",
-                requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
+            lifetime(request.expiresInMs(), isLocal),
             webhook,
             keyColumns.stream().map(String::valueOf).toList(),
-            request.onlyNew());
+            request.onlyNew(),
+            isLocal);
     if (request.dryRun()) {
       standing.check(settings);
       return JSON.createObjectNode().put("dry_run", true);
@@ -89,13 +93,14 @@ public final class StandingCalls {
     entry.checkMayChange(call.caller());
     entry.checkCanStand();
     standing.put(settings);
-    return standing.describe(call.name());
+    return standing.describe(call.name(), call.caller());
   }
 
   private JsonNode renew(Call call) throws HttpException, IOException {
     checkMayChange(call);
+    StandingQuestions.checkRight(call.caller(), standing.find(call.name()).settings().isLocal());
     standing.renew(call.name());
-    return standing.describe(call.name());
+    return standing.describe(call.name(), call.caller());
   }
 
   private JsonNode delete(Call call) throws HttpException, IOException {
@@ -110,6 +115,14 @@ public final class StandingCalls {
       throw new HttpException(
           403, "forbidden", "Only " + analyst + " or an administrator can change this question.");
     }
+  }
+
+  /** A local question spends no budget at other sites, so it need not expire. */
+  private static long lifetime(@Nullable Long chosen, boolean isLocal) throws HttpException {
+    if (chosen == null) {
+      return isLocal ? Settings.FOR_EVER : USUAL_LIFETIME_MILLIS;
+    }
+    return checked("The time until it expires", chosen);
   }
 
   private static long checked(String what, long millis) throws HttpException {

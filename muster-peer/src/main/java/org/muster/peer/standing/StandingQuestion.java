@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
@@ -29,8 +32,10 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
+import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
+import org.muster.sql.InvalidQueryException;
 import org.muster.sql.bind.GroupedColumns;
 import org.muster.sql.syntax.Lexeme;
 import org.slf4j.Logger;
@@ -77,6 +82,7 @@ final class StandingQuestion {
   record Services(
       Pact pact,
       SavedQuestions saved,
+      NamedLists lists,
       Permissions permissions,
       JsonFiles<Stored> records,
       Reserves reserves,
@@ -96,6 +102,9 @@ final class StandingQuestion {
 
   /** Even if the next tick is always due when one ends, a past one is asked between them. */
   private boolean hasJustRevisited;
+
+  /** The lists that have new entries since the latest present tick, and are yet to be swept. */
+  private final Deque<String> listsToSweep = new ArrayDeque<>();
 
   private long lastSaveMillis;
   private @Nullable String webhookProblem;
@@ -145,7 +154,10 @@ final class StandingQuestion {
   }
 
   private void extend(State extended, Settings chosen) {
-    extended.expiresAtMillis = now() + chosen.lifetimeMillis();
+    extended.expiresAtMillis =
+        chosen.lifetimeMillis() == Settings.FOR_EVER
+            ? Long.MAX_VALUE
+            : now() + chosen.lifetimeMillis();
     if (extended.hasExpired || extended.nextAsOfMillis == 0 || extended.nextAsOfMillis > now()) {
       extended.nextAsOfMillis = now();
     }
@@ -204,7 +216,7 @@ final class StandingQuestion {
 
   synchronized boolean isTickDue(double mostLoad) {
     allowedLoad = mostLoad;
-    return (isNewTickDue() || isRevisitDue()) && demand().isPresent();
+    return (isNewTickDue() || isRevisitDue() || !listsToSweep.isEmpty()) && demand().isPresent();
   }
 
   private boolean isRevisitDue() {
@@ -233,8 +245,11 @@ final class StandingQuestion {
   }
 
   private Optional<String> whyPaused() {
-    if (!services.permissions().mayAsk(settings.analyst())) {
-      return Optional.of(settings.analyst() + " no longer has a token that may ask.");
+    if (!services.permissions().mayAsk(settings.analyst(), settings.isLocal())) {
+      return Optional.of(
+          settings.analyst()
+              + " no longer has a token that may ask"
+              + (settings.isLocal() ? " locally." : "."));
     } else if (state.outbox.size() >= MOST_UNDELIVERED) {
       // Dropping an event would lose its news for good, while a later tick may still find it.
       return Optional.of("Too many events are waiting for the webhook.");
@@ -259,13 +274,15 @@ final class StandingQuestion {
         tick.readAhead = noteReadAhead(repeat, result);
       }
       endTick(tick, tick.ask());
+    } catch (InvalidQueryException problem) {
+      endTick(tick, new Pact.Result(new Verdict.Invalid(problem), 0, 0));
     } catch (NoRoomException full) {
       endTick(
           tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
     } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       String message = "The peer failed; its log says why.";
-      if (tick.kind == Kind.REVISIT) {
+      if (tick.kind == Kind.REVISIT || tick.kind == Kind.SWEEP) {
         endTick(tick, new Pact.Result(new Verdict.Unavailable(message), 0, 0));
       } else {
         fail(tick, events().unanswered("internal", message));
@@ -287,6 +304,11 @@ final class StandingQuestion {
   }
 
   private synchronized Tick beginTick() {
+    if (!listsToSweep.isEmpty()) {
+      Tick sweep = new Tick(now(), Kind.SWEEP);
+      sweep.sweptList = listsToSweep.removeFirst();
+      return sweep;
+    }
     hasJustRevisited = isRevisitDue() && !(hasJustRevisited && isNewTickDue());
     mayRevisit = false;
     if (hasJustRevisited) {
@@ -325,6 +347,7 @@ final class StandingQuestion {
     PRESENT,
     MADE_UP,
     REVISIT,
+    SWEEP,
 
     /** It is asked only for the sake of {@link ReadAhead}, and has no news. */
     BOUNDED_REPEAT
@@ -338,6 +361,15 @@ final class StandingQuestion {
     final Kind kind;
     final Questions.Tick asked;
     final long beganAtMillis = now();
+    final Sweeps sweeps = state.sweeps;
+    String sweptList = "";
+    NamedLists.@Nullable Additions additions;
+
+    /** The named lists whose new entries the question can look for in the past. */
+    Set<String> sweepable = Set.of();
+
+    Map<Long, ReportedRows.Group> foundAnyway = Map.of();
+    List<UsedList> lists = List.of();
     volatile ReadAhead readAhead = state.readAhead;
     volatile @Nullable Answer draft;
     volatile ReportedRows.@Nullable News news;
@@ -347,14 +379,59 @@ final class StandingQuestion {
     Tick(long asOf, Kind kind) {
       this.asOf = asOf;
       this.kind = kind;
-      boolean isRepeat = kind == Kind.REVISIT || kind == Kind.BOUNDED_REPEAT;
-      asked = new Questions.Tick(isRepeat ? 0 : state.past.earlierThan(asOf), kind != Kind.PRESENT);
+      asked =
+          switch (kind) {
+            case PRESENT, MADE_UP ->
+                new Questions.Tick(state.past.earlierThan(asOf), kind == Kind.MADE_UP);
+            case REVISIT, BOUNDED_REPEAT -> new Questions.Tick(0, true);
+            case SWEEP -> new Questions.Tick(0, false, true);
+          };
     }
 
     Pact.Result ask() throws HttpException, IOException, InterruptedException, ExecutionException {
       String asker = "%s (standing: %s)".formatted(terms.analyst(), terms.name());
       Question saved = services.saved().askedBy(asker, terms.name(), asOf);
-      Question question = usesNow(saved.sql()) ? saved.as(asked) : saved;
+      if (saved.isLocal() != terms.isLocal()) {
+        throw new InvalidQueryException(StandingQuestions.OTHER_SCOPE);
+      }
+      Question dated = usesNow(saved.sql()) ? saved.as(asked) : saved;
+      if (kind == Kind.SWEEP) {
+        return sweep(dated);
+      }
+      Question question = services.lists().attachTo(dated);
+      Pact.Result result = put(question);
+      if (kind == Kind.PRESENT && terms.isLocal() && news != null && usesNow(saved.sql())) {
+        sweepable = Sweeps.listsOf(saved, question);
+      }
+      return result;
+    }
+
+    /**
+     * It is asked first with none of the list's rows. What it finds even so, by another list or
+     * another test, would otherwise be reported at every sweep.
+     */
+    private Pact.Result sweep(Question question)
+        throws IOException, InterruptedException, ExecutionException {
+      NamedLists.Additions added =
+          services.lists().addedAfter(sweptList, sweeps.latest(sweptList).untilMillis());
+      additions = added;
+      Question patient =
+          question.under(
+              question.terms().toBuilder()
+                  .setDeadlineMillis(Questions.MAX_DEADLINE_MILLIS)
+                  .build());
+      Pact.Result without = put(services.lists().attachTo(patient.reading(added.none())));
+      if (news == null) {
+        return without;
+      }
+      foundAnyway = groups;
+      draft = null;
+      news = null;
+      return put(services.lists().attachTo(patient.reading(added.list())));
+    }
+
+    private Pact.Result put(Question question) throws InterruptedException, ExecutionException {
+      lists = question.lists().stream().map(list -> UsedList.of(list.reference())).toList();
       return services.pact().ask(question, json -> isWorthStoring(question, json));
     }
 
@@ -369,22 +446,28 @@ final class StandingQuestion {
         Answer answer =
             ReadingRoom.read(
                 ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
-        if (kind == Kind.REVISIT && !reported.isAbout(answer, terms)) {
+        if ((kind == Kind.REVISIT || kind == Kind.SWEEP) && !reported.isAbout(answer, terms)) {
           return false;
         }
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
         groups = ReportedRows.groupsOf(answer, grouped, terms, now());
+        foundAnyway.forEach(
+            (key, other) ->
+                groups.computeIfPresent(
+                    key,
+                    (_, own) -> own.values().digest() == other.values().digest() ? null : own));
         ReportedRows.News found =
             switch (kind) {
               case PRESENT -> reported.compare(answer, grouped, terms, now());
               case MADE_UP -> reported.compareMadeUp(answer, grouped, terms, asOf, readAhead);
+              case SWEEP -> state.past.compareSweep(asOf, groups, reported, terms.onlyNew());
               case BOUNDED_REPEAT -> new ReportedRows.News(List.of(), List.of(), reported);
               case REVISIT -> state.past.compare(asOf, answer, groups, reported, terms.onlyNew());
             };
         draft = answer;
         news = found;
-        if (!found.isEmpty() && kind != Kind.REVISIT) {
+        if (!found.isEmpty() && (kind == Kind.PRESENT || kind == Kind.MADE_UP)) {
           noteUnreported(asOf);
         }
         return !found.isEmpty();
@@ -406,7 +489,7 @@ final class StandingQuestion {
     ReportedRows.News news = tick.news;
     String id =
         verdict instanceof Verdict.Answered(ByteString json) ? AnswerSummary.of(json).id() : null;
-    if (draft != null && news != null && (id != null || news.isEmpty())) {
+    if (draft != null && news != null && (id != null || news.isEmpty() || draft.local())) {
       state.past.replace(tick.asOf, draft, tick.groups);
       report(tick, id, draft, news);
     } else if (verdict instanceof Verdict.Failed || !tick.objection.isEmpty()) {
@@ -424,7 +507,7 @@ final class StandingQuestion {
   private void report(Tick tick, @Nullable String id, Answer draft, ReportedRows.News news) {
     List<Answer.Warning> warnings =
         draft.warnings().stream().filter(each -> !each.code().equals("past_tick")).toList();
-    Set<String> codes = warnings.stream().map(Answer.Warning::code).collect(toSet());
+    Set<String> codes = codesOf(warnings);
     // A tick that is asked again cannot end a warning of the present.
     boolean hasOtherWarnings =
         tick.kind == Kind.REVISIT
@@ -433,6 +516,8 @@ final class StandingQuestion {
     if (id != null) {
       state.outbox.add(events().rows(id, draft, news));
       state.lastAnswer = id;
+    } else if (draft.local() && !news.isEmpty()) {
+      state.outbox.addAll(events().localRows(draft, news, tick.lists, null));
     } else if (hasOtherWarnings) {
       state.outbox.add(events().warnings(draft.asOf(), warnings));
     }
@@ -444,8 +529,47 @@ final class StandingQuestion {
     mayRevisit = state.unreportedAsOfMillis == 0;
   }
 
+  /** One without an answer is tried again after the next tick, unless it would fail again. */
+  private void endSweep(Tick tick, Verdict verdict) {
+    Answer draft = tick.draft;
+    ReportedRows.News news = tick.news;
+    NamedLists.Additions added = tick.additions;
+    String problem = verdict instanceof Verdict.Failed(String why) ? why : tick.objection;
+    if (added == null || (draft == null && problem.isEmpty())) {
+      return;
+    }
+    long entries = added.list().reference().getRows();
+    String asOf = Timestamps.format(tick.asOf);
+    Sweeps.Swept swept;
+    if (draft == null || news == null) {
+      state.outbox.add(events().sweepFailed(tick.sweptList, problem));
+      swept = new Sweeps.Swept(added.untilMillis(), asOf, entries, 0, List.of(), problem);
+    } else {
+      Set<String> told = codesOf(state.sweeps.latest(tick.sweptList).warnings());
+      if (!news.isEmpty()) {
+        state.outbox.addAll(events().localRows(draft, news, tick.lists, tick.sweptList));
+      } else if (!told.containsAll(codesOf(draft.warnings()))) {
+        state.outbox.add(events().sweepWarnings(tick.sweptList, draft));
+      }
+      state.reported = news.next();
+      state.past.credit(Maps.transformValues(tick.groups, ReportedRows.Group::values));
+      swept =
+          new Sweeps.Swept(
+              added.untilMillis(), asOf, entries, tick.groups.size(), draft.warnings(), null);
+    }
+    state.sweeps.note(tick.sweptList, swept);
+    save();
+  }
+
+  private static Set<String> codesOf(List<Answer.Warning> warnings) {
+    return warnings.stream().map(Answer.Warning::code).collect(toSet());
+  }
+
   private synchronized void endTick(Tick tick, Pact.Result result) {
-    if (tick.kind == Kind.REVISIT) {
+    if (tick.kind == Kind.SWEEP) {
+      endSweep(tick, result.verdict());
+      return;
+    } else if (tick.kind == Kind.REVISIT) {
       state.debtMillis += Pacing.costMillis(result);
       endRevisit(tick, result.verdict());
       return;
@@ -467,7 +591,7 @@ final class StandingQuestion {
     }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
-      case Verdict.Local _ -> throw new IllegalStateException("It was for the pact");
+      case Verdict.Local _ -> throw new IllegalStateException("The pact's seam reads it");
       case Verdict.Unstored _ -> answered(tick, null);
       case Verdict.Refused(Refusal refusal) -> {
         state.past.addRefused(tick.asOf);
@@ -481,8 +605,13 @@ final class StandingQuestion {
           fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));
       case Verdict.Unavailable(String message) ->
           fail(tick, events().unanswered("unavailable", message));
-      case Verdict.Failed(String message) ->
-          fail(tick, events().unanswered("query_failed", message));
+      case Verdict.Failed(String message) -> {
+        // A local question also fails by its deadline, which the pact would call a refusal.
+        if (tick.terms.isLocal()) {
+          state.past.addRefused(tick.asOf);
+        }
+        fail(tick, events().unanswered("query_failed", message));
+      }
       case Verdict.TurnedAway(var why) ->
           fail(tick, events().unanswered("too_expensive", why.reason() + " " + why.advice()));
       case Verdict.Overloaded(String message) ->
@@ -516,22 +645,25 @@ final class StandingQuestion {
         || !usesNow(draft.sql())) {
       state.past = new PastTicks();
     }
+    if (!state.reported.isAbout(draft, tick.terms)) {
+      state.sweeps = new Sweeps();
+    }
     report(tick, id, draft, news);
     state.hasReportedOutage = false;
     state.past.add(tick.asOf, draft, tick.groups, this::reportSkipped);
     if (tick.kind == Kind.MADE_UP) {
       state.readAhead = state.readAhead.after(tick.groups);
-      state.past.credit(
-          tick.asOf, Maps.filterKeys(state.reported.byKey(), state.readAhead.rows()::contains));
+      state.past.credit(Maps.filterKeys(state.reported.byKey(), state.readAhead.rows()::contains));
     } else {
       boolean mayHaveReadAhead = usesNow(draft.sql()) && !state.reported.byKey().isEmpty();
       state.readAhead = mayHaveReadAhead ? ReadAhead.unchecked(tick.asOf) : ReadAhead.NONE;
+      listsToSweep.addAll(state.sweeps.follow(tick.sweepable, services.lists()));
     }
     state.problem = null;
     state.lastTick =
         new State.Tick(
             draft.asOf(),
-            id == null ? "unchanged" : "reported",
+            news.isEmpty() ? "unchanged" : "reported",
             draft.rows().size(),
             draft.manifest().covered().size(),
             draft.manifest().members(),
@@ -598,6 +730,7 @@ final class StandingQuestion {
   /** The question's settings and state, as the HTTP calls show them. */
   synchronized ObjectNode describe(double mostLoad, boolean withEvents) {
     Optional<String> pause = whyPaused();
+    boolean expires = settings.lifetimeMillis() != Settings.FOR_EVER;
     ObjectNode status =
         JSON.createObjectNode()
             .put("name", settings.name())
@@ -608,8 +741,9 @@ final class StandingQuestion {
                 Optional.ofNullable(saving.outcome().problem).or(() -> pause).orElse(state.problem))
             .put("every_ms", settings.everyMillis())
             .put("paced_every_ms", intervalMillis(mostLoad))
-            .put("expires_in_ms", settings.lifetimeMillis())
-            .put("expires_at", Timestamps.format(state.expiresAtMillis))
+            .put("local", settings.isLocal())
+            .put("expires_in_ms", expires ? settings.lifetimeMillis() : null)
+            .put("expires_at", expires ? Timestamps.format(state.expiresAtMillis) : null)
             .put("webhook", settings.webhook() == null ? null : settings.webhook().origin())
             .put("only_new", settings.onlyNew())
             .put("last_answer", state.lastAnswer)
@@ -617,6 +751,7 @@ final class StandingQuestion {
             .put("webhook_problem", webhookProblem);
     settings.keyColumns().forEach(status.putArray("key_columns")::add);
     status.set("last_tick", JSON.valueToTree(state.lastTick));
+    status.set("sweeps", state.sweeps.describe());
     if (withEvents) {
       status.putArray("events").addAll(state.outbox.reversed()).addAll(state.delivered.reversed());
     }

@@ -17,8 +17,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
+import org.muster.peer.api.Caller;
 import org.muster.peer.http.HttpException;
+import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
+import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestionCalls.Dependants;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
@@ -33,7 +36,13 @@ public final class StandingQuestions implements Closeable, Dependants {
   private static final int MOST_QUESTIONS = 50;
   private static final long REVIEW_EVERY_MILLIS = 200;
 
-  /** This keeps a restart, after which all questions are due, from flooding the pact. */
+  static final String OTHER_SCOPE =
+      "A standing question cannot change between the site's own logs and the pact. Stop it first.";
+
+  /**
+   * This keeps a restart, after which all questions are due, from flooding the pact. Local
+   * questions have as many of their own, so that they never wait for a pact that is down.
+   */
   private static final int MOST_TICKS_AT_ONCE = 4;
 
   /**
@@ -59,13 +68,24 @@ public final class StandingQuestions implements Closeable, Dependants {
    * @param reserves the folder in which room is set aside for their events
    */
   public StandingQuestions(
-      Disk disk, Path reserves, Pact pact, SavedQuestions saved, Permissions permissions)
+      Disk disk,
+      Path reserves,
+      Pact pact,
+      SavedQuestions saved,
+      NamedLists lists,
+      Permissions permissions)
       throws IOException {
     JsonFiles<StandingQuestion.Stored> records =
         new JsonFiles<>(disk, StandingQuestion.Stored.class);
     services =
         new StandingQuestion.Services(
-            pact, saved, permissions, records, new Reserves(reserves), InstantSource.system());
+            pact,
+            saved,
+            lists,
+            permissions,
+            records,
+            new Reserves(reserves),
+            InstantSource.system());
     records.forEach(
         stored ->
             questions.put(stored.settings().name(), StandingQuestion.resume(services, stored)));
@@ -80,11 +100,11 @@ public final class StandingQuestions implements Closeable, Dependants {
   }
 
   /** The question's analyst, unless they may no longer ask, or may not have this webhook called. */
-  Optional<String> ownerWhoMay(String name, @Nullable Webhook webhook) {
+  Optional<String> ownerWhoMay(String name, @Nullable Webhook webhook, boolean isLocal) {
     Permissions permissions = services.permissions();
     return settingsOf(name)
         .map(Settings::analyst)
-        .filter(permissions::mayAsk)
+        .filter(owner -> permissions.mayAsk(owner, isLocal))
         .filter(owner -> webhook == null || permissions.objection(owner, webhook).isEmpty());
   }
 
@@ -97,9 +117,28 @@ public final class StandingQuestions implements Closeable, Dependants {
         throw new HttpException(403, "forbidden", objection.get());
       }
     }
+    checkScope(settings.name(), settings.isLocal());
     if (!questions.containsKey(settings.name()) && questions.size() >= MOST_QUESTIONS) {
       throw HttpException.badRequest(
           "A site may have %d standing questions. Stop one first.".formatted(MOST_QUESTIONS));
+    }
+  }
+
+  private void checkScope(String name, boolean isLocal) throws HttpException {
+    if (settingsOf(name).filter(present -> present.isLocal() != isLocal).isPresent()) {
+      throw HttpException.badRequest(OTHER_SCOPE);
+    }
+  }
+
+  @Override
+  public void checkReplacement(SavedQuestion entry, Caller caller) throws HttpException {
+    checkScope(entry.name(), entry.asksLocally());
+    checkRight(caller, entry.asksLocally());
+  }
+
+  static void checkRight(Caller caller, boolean isLocal) throws HttpException {
+    if (isLocal && !caller.rights().contains(Caller.Right.LOCAL)) {
+      throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
     }
   }
 
@@ -139,13 +178,19 @@ public final class StandingQuestions implements Closeable, Dependants {
     }
   }
 
-  synchronized ObjectNode describe(String name) throws HttpException {
-    return find(name).describe(mostLoad(), true);
+  synchronized ObjectNode describe(String name, Caller caller) throws HttpException {
+    StandingQuestion question = find(name);
+    checkRight(caller, question.settings().isLocal());
+    return question.describe(mostLoad(), true);
   }
 
-  synchronized List<ObjectNode> describeAll() {
+  /** Even a local question's problem may quote a real address, so not everyone is shown those. */
+  synchronized List<ObjectNode> describeAll(Caller caller) {
     double mostLoad = mostLoad();
-    return questions.values().stream().map(each -> each.describe(mostLoad, false)).toList();
+    return questions.values().stream()
+        .filter(each -> !each.settings().isLocal() || caller.rights().contains(Caller.Right.LOCAL))
+        .map(each -> each.describe(mostLoad, false))
+        .toList();
   }
 
   synchronized StandingQuestion find(String name) throws HttpException {
@@ -192,8 +237,10 @@ public final class StandingQuestions implements Closeable, Dependants {
     for (StandingQuestion question : inTurn) {
       question.expireIfDue();
       question.saveIfDue();
-      if (mayAsk
-          && ticking.size() < MOST_TICKS_AT_ONCE
+      boolean isLocal = question.settings().isLocal();
+      if ((mayAsk || isLocal)
+          && ticking.stream().filter(each -> each.settings().isLocal() == isLocal).count()
+              < MOST_TICKS_AT_ONCE
           && !ticking.contains(question)
           && question.isTickDue(mostLoad)) {
         ticking.add(question);

@@ -72,6 +72,8 @@ final class State {
   ReadAhead readAhead = ReadAhead.NONE;
   @Nullable String lastAnswer;
 
+  Sweeps sweeps = new Sweeps();
+
   /** The codes of the warnings that the webhook was last told of. */
   Set<String> reportedWarnings = Set.of();
 

@@ -918,13 +918,14 @@ paths:
               required: [every_ms]
               properties:
                 every_ms: {type: integer, minimum: 1000, maximum: 2592000000}
-                expires_in_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 604800000}
+                expires_in_ms: {type: integer, minimum: 1000, maximum: 2592000000, description: "By default a week, or for ever if the saved question is local."}
                 webhook: {type: string, description: A URL that the operator allows. Each event is posted to it.}
                 webhook_secret: {type: string, description: The key for the header Muster-Signature.}
                 key_columns: {type: array, items: {type: string}, description: What identifies a row.}
                 only_new: {type: boolean, default: false, description: Do not report changed values.}
                 keep_webhook: {type: boolean, default: false, description: "Keep the present webhook unless one is given, and likewise its secret."}
                 dry_run: {type: boolean, default: false, description: Only check the settings. The question need not be saved yet.}
+                local: {type: boolean, default: false, description: For a dry run. Whether the question that will be saved is local.}
       responses:
         "200":
           description: The standing question, or for a dry run, only that the settings would do.
@@ -943,6 +944,52 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Stop a standing question. It stays saved.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/named-lists:
+    get:
+      summary: The lists that this peer keeps fresh, and that its questions read as tables. See docs/watching.md.
+      responses:
+        "200":
+          description: Sorted by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [named_lists]
+                properties:
+                  named_lists: {type: array, items: {$ref: "#/components/schemas/NamedList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/named-lists/{name}:
+    get:
+      summary: One named list, without its rows.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/NamedList"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: For the operator. Add a named list, or change its source.
+      description: It is fetched before the reply. If that gives no usable list, the status is 400 and nothing changes.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                url: {type: string, description: Of a feed. Give this or `file`.}
+                file: {type: string, description: An absolute path on the peer's machine.}
+                refresh_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 3600000}
+                tlp: {enum: [clear, green, amber, red], description: "By default, as each version's text is marked."}
+      responses:
+        "200": {$ref: "#/components/responses/NamedList"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: For the operator. Remove a named list.
       parameters: [{$ref: "#/components/parameters/Name"}]
       responses:
         "200": {$ref: "#/components/responses/Deleted"}
@@ -1024,6 +1071,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
+    NamedList:
+      description: The named list.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/NamedList"}
     Deleted:
       description: It is gone.
       content:
@@ -1230,6 +1282,21 @@ components:
         saved_by: {type: string}
         saved_at: {type: string, format: date-time}
         question: {$ref: "#/components/schemas/Question"}
+    NamedList:
+      type: object
+      required: [name, source, refresh_ms, tlp, rows, columns, refreshed_at, newest_entry_at, stale, problem, notes]
+      properties:
+        name: {type: string}
+        source: {type: string, description: "The feed's host, or the file's path."}
+        refresh_ms: {type: integer}
+        tlp: {enum: [clear, green, amber, red]}
+        rows: {type: integer}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        refreshed_at: {type: string, format: date-time}
+        newest_entry_at: {type: string, format: date-time}
+        stale: {type: boolean, description: "A refresh has failed or is overdue, and the last good list is in force."}
+        problem: {type: [string, "null"]}
+        notes: {type: array, items: {type: string}, description: What was left out of it.}
     StandingQuestion:
       type: object
       required: [name, analyst, state, problem, every_ms, paced_every_ms, expires_at, webhook, key_columns,
@@ -1241,8 +1308,22 @@ components:
         problem: {type: [string, "null"], description: Why it is unanswered or paused.}
         every_ms: {type: integer}
         paced_every_ms: {type: integer, description: The interval that the site's budgets allow.}
-        expires_in_ms: {type: integer, description: How long it lasts from each renewal.}
-        expires_at: {type: string, format: date-time}
+        local: {type: boolean, description: Only tokens with the right `local` are shown such a question.}
+        sweeps:
+          type: array
+          description: The named lists whose new entries are sought in older logs, and the latest sweep of each.
+          items:
+            type: object
+            required: [list, as_of, entries, rows, problem, warnings]
+            properties:
+              list: {type: string}
+              as_of: {type: [string, "null"], format: date-time}
+              entries: {type: integer}
+              rows: {type: integer}
+              problem: {type: [string, "null"]}
+              warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+        expires_in_ms: {type: [integer, "null"], description: How long it lasts from each renewal. Null is for ever.}
+        expires_at: {type: [string, "null"], format: date-time}
         webhook: {type: [string, "null"], description: The URL without its path.}
         key_columns: {type: array, items: {type: string}}
         only_new: {type: boolean}
@@ -1283,12 +1364,17 @@ components:
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         appeared: {type: array, maxItems: 50, items: {type: array}}
         changed: {type: array, maxItems: 50, items: {type: array}}
+        part: {type: integer, description: "A local answer is not stored, so its rows are listed over as many events as they need."}
+        parts: {type: integer}
+        snapshot: {type: string, description: The one that a local question read.}
+        lists: {type: array, items: {type: object}, description: "The name, rows and sha256 of each list that a local question was given."}
+        sweep: {type: [string, "null"], description: The named list whose new entries were sought in older logs.}
         appeared_count: {type: integer}
         changed_count: {type: integer}
         covered: {type: integer}
         members: {type: integer}
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
-        code: {type: string, description: "The error that a client would have got, or `skipped`."}
+        code: {type: string, description: "The error that a client would have got, `skipped` or `sweep_failed`."}
         from: {type: string, format: date-time, description: The start of the time that was skipped.}
         until: {type: string, format: date-time}
         message: {type: string}

@@ -28,6 +28,7 @@ import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
+import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
@@ -100,12 +101,18 @@ class AlarmsTest implements Pact {
         new StandingQuestion.Services(
             this,
             new SavedQuestions(saved),
+            new NamedLists(
+                new SimulatedDisk(new Random(0)),
+                folder,
+                (_, _, _) -> () -> {},
+                () -> Instant.ofEpochMilli(now)),
             new Permissions(
                 name -> Optional.of(new Caller(name, Set.of(Caller.Right.ASK))), List.of()),
             new JsonFiles<>(new SimulatedDisk(random), StandingQuestion.Stored.class),
             new Reserves(folder),
             () -> Instant.ofEpochMilli(now));
-    Settings settings = new Settings("scans", "alice", EVERY, 1L << 30, null, List.of(), true);
+    Settings settings =
+        new Settings("scans", "alice", EVERY, 1L << 30, null, List.of(), true, false);
     question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     question.renew(settings);
   }

@@ -194,6 +194,6 @@ class ReportedRowsTest {
   }
 
   private static Settings settings(List<String> keyColumns, boolean onlyNew) {
-    return new Settings("scans", "alice", 60_000, 60_000, null, keyColumns, onlyNew);
+    return new Settings("scans", "alice", 60_000, 60_000, null, keyColumns, onlyNew, false);
   }
 }

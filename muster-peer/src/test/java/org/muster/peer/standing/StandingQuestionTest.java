@@ -44,6 +44,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
+import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
@@ -165,6 +166,11 @@ class StandingQuestionTest {
         new StandingQuestion.Services(
             pact,
             new SavedQuestions(savedDisk),
+            new NamedLists(
+                new FileDisk(folder.resolve("lists")),
+                folder,
+                (_, _, _) -> () -> {},
+                () -> Instant.ofEpochMilli(now)),
             new Permissions(name -> Optional.ofNullable(analysts.get(name)), List.of(url)),
             new JsonFiles<>(
                 new FileDisk(folder.resolve("standing")), StandingQuestion.Stored.class),
@@ -172,7 +178,7 @@ class StandingQuestionTest {
             () -> Instant.ofEpochMilli(now));
     Webhook hook = new Webhook(URI.create(url), "key");
     Settings settings =
-        new Settings("scans", "alice", MINUTE, 100 * MINUTE, hook, List.of(), false);
+        new Settings("scans", "alice", MINUTE, 100 * MINUTE, hook, List.of(), false, false);
     question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     question.renew(settings);
   }
@@ -477,7 +483,8 @@ class StandingQuestionTest {
 
   @Test
   void norIsOneThatIsOnlyListed() throws Exception {
-    question.renew(new Settings("scans", "alice", MINUTE, 100 * MINUTE, null, List.of(), false));
+    question.renew(
+        new Settings("scans", "alice", MINUTE, 100 * MINUTE, null, List.of(), false, false));
     Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
     pact.rows = SCAN;
     pass(1);

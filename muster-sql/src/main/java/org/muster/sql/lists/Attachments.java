@@ -23,13 +23,16 @@ public final class Attachments {
   private final List<AttachedList> given;
   private final NetworkDirectory directory;
   private final boolean logsEndNow;
+  private final boolean isSweep;
   private final Map<ListReference, ByteString> contents = new ConcurrentHashMap<>();
 
   public Attachments(List<AttachedList> given, NetworkDirectory directory) {
-    this(given, directory, false);
+    this(given, directory, false, false);
   }
 
-  public Attachments(List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow) {
+  public Attachments(
+      List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow, boolean isSweep) {
+    this.isSweep = isSweep;
     this.logsEndNow = logsEndNow;
     this.given = given;
     this.directory = directory;
@@ -45,16 +48,7 @@ public final class Attachments {
    * may go with one question.
    */
   public static void check(List<AttachedList> lists) {
-    for (AttachedList list : lists) {
-      checkArgument(
-          NAME.matcher(list.name()).matches(),
-          "\"%s\" cannot name a list. Use lower-case letters, digits and underscores.",
-          list.name());
-      checkArgument(
-          Schema.find(list.name()).isEmpty(),
-          "\"%s\" is one of the pact's tables. Give the list another name.",
-          list.name());
-    }
+    lists.forEach(list -> checkName(list.name()));
     checkArgument(
         lists.stream().mapToLong(list -> list.reference().getRows()).sum()
             <= ListEncoding.MOST_ROWS,
@@ -65,6 +59,18 @@ public final class Attachments {
         "Two lists have the same name.");
   }
 
+  /** Throws as {@link #check} does. */
+  public static void checkName(String name) {
+    checkArgument(
+        NAME.matcher(name).matches(),
+        "\"%s\" cannot name a list. Use lower-case letters, digits and underscores.",
+        name);
+    checkArgument(
+        Schema.find(name).isEmpty(),
+        "\"%s\" is one of the pact's tables. Give the list another name.",
+        name);
+  }
+
   public Optional<AttachedList> find(String name) {
     return given.stream().filter(list -> list.name().equals(name)).findFirst();
   }
@@ -72,6 +78,11 @@ public final class Attachments {
   /** Whether the question sees no record that is dated after {@code now()}. */
   public boolean logsEndNow() {
     return logsEndNow;
+  }
+
+  /** Whether the question reads all the logs, whatever window of time its text has. */
+  public boolean isSweep() {
+    return isSweep;
   }
 
   public List<String> names() {

@@ -116,6 +116,7 @@ final class PactQuestions {
     } catch (InvalidQueryException | IllegalArgumentException unusable) {
       throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
     }
+    all.addAll(questions.namedListsIn(sql));
     return new Attachments(all, NetworkDirectory.EMPTY);
   }
 

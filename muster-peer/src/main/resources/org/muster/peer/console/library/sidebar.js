@@ -4,6 +4,7 @@ import { byId, on, paragraph } from "../dom.js";
 import { tabs } from "../widgets.js";
 import { recipeItems } from "./cookbook.js";
 import { historyItems } from "./history.js";
+import { namedListItems } from "./named-lists.js";
 import { savedItems } from "./saved.js";
 import { schemaItems } from "./schema.js";
 import { standingItems } from "./standing.js";
@@ -20,6 +21,7 @@ const TABS = {
   },
   History: { items: historyItems, empty: "This site has had no answer yet." },
   Tables: { items: schemaItems },
+  Lists: { items: namedListItems },
 };
 
 let shown = "Recipes";

@@ -33,8 +33,10 @@ function openForm(question) {
     );
   const every = durations(INTERVALS, "watch-every");
   const lifetime = durations(LIFETIMES, "watch-lifetime");
+  const usualLifetime = question.local ? "" : 7 * DAY;
+  if (question.local) lifetime.append(element("option", { value: "" }, "never"));
   every.value = 5 * MINUTE;
-  lifetime.value = 7 * DAY;
+  lifetime.value = usualLifetime;
   const reports = select(
     [
       ["new", "new rows"],
@@ -62,7 +64,7 @@ function openForm(question) {
     const present = wanted ? await getIfAny(pathOf(wanted)) : null;
     if (wanted !== name.value.trim()) return showPresent();
     preset(every, present?.every_ms ?? 5 * MINUTE);
-    preset(lifetime, present?.expires_in_ms ?? 7 * DAY);
+    preset(lifetime, present?.expires_in_ms ?? usualLifetime);
     preset(reports, present?.only_new === false ? "changed" : "new");
     const former = question.origin?.name;
     const isSecond = former && former !== wanted && (await getIfAny(pathOf(former)));
@@ -78,18 +80,16 @@ function openForm(question) {
   preview();
 
   async function submit() {
-    if (question.local)
-      throw new Error("A question of our own logs cannot be watched, since its answers are not stored.");
     const present = await showPresent();
     const settings = {
       every_ms: Number(every.value),
-      expires_in_ms: Number(lifetime.value),
+      expires_in_ms: Number(lifetime.value) || undefined,
       only_new: reports.value === "new",
       key_columns: present?.key_columns,
       webhook: webhook.value || undefined,
       keep_webhook: keep.checked,
     };
-    await send("PUT", pathOf(name.value.trim()), { ...settings, dry_run: true });
+    await send("PUT", pathOf(name.value.trim()), { ...settings, local: question.local, dry_run: true });
     await send("PUT", pathOf(await save()), settings);
     emit("library", "Standing");
   }
@@ -99,7 +99,12 @@ function openForm(question) {
     dialogForm(
       "Save and watch",
       submit,
-      paragraph("", "This peer asks the question at an interval. It reports rows, and also when too few sites answer."),
+      paragraph(
+        "",
+        question.local
+          ? "This peer asks our own logs at an interval, and reports real addresses. A named list's new entries are also sought in all older logs."
+          : "This peer asks the question at an interval. It reports rows, and also when too few sites answer.",
+      ),
       isFixed ? paragraph("notice", "The question's time range is fixed, so it will never see newer traffic.") : "",
       ...fields,
       second,
@@ -150,12 +155,12 @@ function pace({ paced_every_ms }) {
   return duration(Math.round(paced_every_ms / unit) * unit);
 }
 
-function lastResult({ last_tick: tick }) {
+function lastResult({ last_tick: tick, local }) {
   if (!tick) return "Not asked yet";
   const outcome =
     tick.outcome === "unanswered"
       ? "no answer"
-      : `${plural(tick.rows, "row")} from ${share(tick.covered, tick.members)}`;
+      : `${plural(tick.rows, "row")} from ${local ? "our own logs" : share(tick.covered, tick.members)}`;
   return `${time(tick.as_of)}: ${outcome}`;
 }
 
@@ -173,10 +178,11 @@ async function details(name) {
     paragraph(
       "",
       `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. `,
-      `It expires at ${time(status.expires_at)}.`,
+      status.expires_at ? `It expires at ${time(status.expires_at)}.` : "It does not expire.",
     ),
     result,
     ...warningsOf(status).map(warningLine),
+    ...status.sweeps.map(sweepLine),
     status.webhook ? paragraph("", `Reports go to ${status.webhook}. Not yet delivered: ${status.undelivered}.`) : "",
     ...[status.problem, status.webhook_problem].filter(Boolean).map((problem) => paragraph("problem", problem)),
     element(
@@ -191,6 +197,13 @@ async function details(name) {
   ];
 }
 
+/** @param {{list: string, as_of: ?string, entries: number, rows: number, problem: ?string}} sweep */
+function sweepLine({ list, as_of, entries, rows, problem }) {
+  if (!as_of) return paragraph("", `Older logs are yet to be swept for ${list}.`);
+  const what = `Older logs were swept for ${plural(entries, "new row")} of ${list} at ${time(as_of)}`;
+  return problem ? paragraph("problem", `${what}, in vain. ${problem}`) : paragraph("", `${what}: ${plural(rows, "hit")}.`);
+}
+
 function confirmStopping(name) {
   const stop = () => send("DELETE", pathOf(name)).then(() => emit("library"));
   const consequence = paragraph("", "Its settings and its reports are deleted. The saved question and its answers stay.");
@@ -198,7 +211,8 @@ function confirmStopping(name) {
 }
 
 function report(name, { at, text, answer, columns, appeared = [], changed = [], warnings = [] }) {
-  const rows = [...appeared, ...changed].slice(0, ROWS_IN_EVENT);
+  // A local report's rows are in no stored answer.
+  const rows = [...appeared, ...changed].slice(0, answer ? ROWS_IN_EVENT : undefined);
   return element(
     "article",
     {},

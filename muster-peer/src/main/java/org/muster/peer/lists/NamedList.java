@@ -1,0 +1,80 @@
+package org.muster.peer.lists;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.muster.peer.saved.JsonFiles.JSON;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.ListTable;
+import org.muster.core.schema.Timestamps;
+import org.muster.ingest.sources.Download;
+import org.muster.sql.lists.AttachedList;
+
+/**
+ * What the peer keeps in memory of a list's version in force.
+ *
+ * @param newestMillis when its newest indicator came
+ * @param problem why the latest refresh failed, if it did
+ */
+record NamedList(
+    ListSource source,
+    AttachedList content,
+    List<ListTable.Column> columns,
+    Tlp tlp,
+    long fetchedAtMillis,
+    long newestMillis,
+    List<String> notes,
+    @Nullable String problem) {
+  /** A failing feed is tried this often, unless its own interval is shorter. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
+  static NamedList of(ListVersion version) throws IOException {
+    return new NamedList(
+        version.source(),
+        version.encode(_ -> true),
+        version.table().columns(),
+        requireNonNullElse(version.source().tlp(), version.marking()),
+        version.fetchedAtMillis(),
+        version.newestMillis(),
+        version.notes(),
+        null);
+  }
+
+  NamedList failing(String why) {
+    return new NamedList(source, content, columns, tlp, fetchedAtMillis, newestMillis, notes, why);
+  }
+
+  Duration pause() {
+    return Duration.ofMillis(Math.min(source.refreshMillis(), LONGEST_PAUSE.toMillis()));
+  }
+
+  /** A restart does not make it due: feeds ban eager clients. */
+  boolean isDue(long now) {
+    return Math.abs(now - fetchedAtMillis) >= source.refreshMillis();
+  }
+
+  /** Whether a refresh has failed, or should have ended by now. */
+  boolean isStale(long now) {
+    return problem != null
+        || now - fetchedAtMillis
+            > source.refreshMillis() + pause().plus(Download.PATIENCE).toMillis();
+  }
+
+  ObjectNode describe(long now) {
+    return JSON.createObjectNode()
+        .put("name", source.name())
+        .put("source", source.origin())
+        .put("refresh_ms", source.refreshMillis())
+        .put("tlp", tlp.label())
+        .put("rows", content.reference().getRows())
+        .putPOJO("columns", columns)
+        .put("refreshed_at", Timestamps.format(fetchedAtMillis))
+        .put("newest_entry_at", Timestamps.format(newestMillis))
+        .put("stale", isStale(now))
+        .put("problem", problem)
+        .putPOJO("notes", notes);
+  }
+}

@@ -1,0 +1,297 @@
+package org.muster.peer.lists;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
+import org.muster.core.memory.NoRoomException;
+import org.muster.core.query.Warnings;
+import org.muster.core.runtime.Disk;
+import org.muster.core.schema.Timestamps;
+import org.muster.ingest.sources.Download;
+import org.muster.ingest.sources.Polling;
+import org.muster.ingest.sources.RefusedListException;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.ReadingRoom;
+import org.muster.peer.http.HttpException;
+import org.muster.peer.saved.JsonFiles;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.lists.AttachedList;
+import org.muster.sql.syntax.Lexeme;
+import org.slf4j.LoggerFactory;
+
+/** A site's named lists. Thread-safe. Only the methods that throw {@link IOException} block. */
+public final class NamedLists implements Closeable {
+  private static final int MOST_LISTS = 20;
+  private static final long MOST_BYTES = HeapAccounts.OF_THIS_PROCESS.fitted(32 << 20);
+
+  /** A line of one address takes this many times its length as a row, in two versions. */
+  private static final long BYTES_OF_A_BYTE = 2 * ReadingRoom.BYTES_OF_A_BYTE;
+
+  private static final Set<String> BEFORE_A_TABLE = Set.of("from", "join", "table", ",", "(");
+
+  /**
+   * The rows that have come into a list after some time.
+   *
+   * @param none the same list without any rows
+   * @param untilMillis when the last of them came
+   */
+  public record Additions(AttachedList list, AttachedList none, long untilMillis) {}
+
+  private final JsonFiles<ListVersion> files;
+  private final Path scratch;
+  private final Polling polling;
+  private final InstantSource clock;
+  private final MemoryAccount account = HeapAccounts.OF_THIS_PROCESS.open(HeapUse.LISTS);
+  private final SortedMap<String, NamedList> lists = new ConcurrentSkipListMap<>();
+
+  private final Map<String, Closeable> refreshing = new ConcurrentHashMap<>();
+
+  /** Lets one list be added or removed at a time. No refresh takes it. */
+  private final Object changing = new Object();
+
+  /**
+   * Reads the lists from the disk. None is refreshed until {@link #start}.
+   *
+   * @param scratch a folder for downloads
+   */
+  public NamedLists(Disk disk, Path scratch, Polling polling, InstantSource clock)
+      throws IOException {
+    this.files = new JsonFiles<>(disk, ListVersion.class);
+    this.scratch = scratch;
+    this.polling = polling;
+    this.clock = clock;
+    files.forEach(
+        version -> {
+          try {
+            keep(NamedList.of(version));
+          } catch (IOException damaged) {
+            LoggerFactory.getLogger(NamedLists.class)
+                .warn("Cannot read the list {}: {}", version.source().name(), damaged.getMessage());
+          }
+        });
+  }
+
+  public void start() {
+    synchronized (changing) {
+      lists.keySet().forEach(this::startRefreshing);
+    }
+  }
+
+  /**
+   * Gives a question the named lists that it reads, unless it has its own of those names.
+   *
+   * @throws InvalidQueryException if it would show one to sites that may not see it
+   */
+  public Question attachTo(Question question) {
+    Question whole = question;
+    for (NamedList list : readBy(question.sql(), question.lists())) {
+      String name = list.source().name();
+      Optional<String> objection = list.tlp().objectionTo(question);
+      if (objection.isPresent()) {
+        throw new InvalidQueryException(
+            "The list %s is TLP:%s, and every site that is asked would see it. %s"
+                .formatted(name, list.tlp(), objection.get()));
+      }
+      whole = whole.reading(list.content());
+      if (list.isStale(clock.millis())) {
+        String message =
+            "The list %s may lack new entries. It was last refreshed at %s."
+                .formatted(name, Timestamps.format(list.fetchedAtMillis()));
+        whole = whole.warning(List.of(Warnings.of("stale_list", message)));
+      }
+    }
+    return whole;
+  }
+
+  /** It may also give one whose name is a column's. A plan takes only the lists that it reads. */
+  List<NamedList> readBy(String sql, List<AttachedList> given) {
+    if (lists.isEmpty()) {
+      return List.of();
+    }
+    List<NamedList> found = new ArrayList<>();
+    String previous = "";
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      if (lexeme.kind() == Lexeme.Kind.BLANK) {
+        continue;
+      }
+      String word =
+          Ascii.toLowerCase(
+              CharMatcher.is('"').trimFrom(sql.substring(lexeme.start(), lexeme.end())));
+      NamedList list = BEFORE_A_TABLE.contains(previous) ? lists.get(word) : null;
+      if (list != null
+          && found.stream().noneMatch(each -> each.source().name().equals(word))
+          && given.stream().noneMatch(each -> each.reference().getName().equals(word))) {
+        found.add(list);
+      }
+      // A table's name may have its schema's before it.
+      previous = word.equals("public") || word.equals(".") ? previous : word;
+    }
+    return found;
+  }
+
+  /** When the list's newest indicator came, or 0 if there is no such list. */
+  public long newestMillis(String name) {
+    NamedList list = lists.get(name);
+    return list == null ? 0 : list.newestMillis();
+  }
+
+  public Additions addedAfter(String name, long millis) throws IOException {
+    return ReadingRoom.read(
+        BYTES_OF_A_BYTE * files.size(name),
+        () -> {
+          ListVersion version = files.read(name);
+          return new Additions(
+              version.encode(added -> added > millis),
+              version.encode(_ -> false),
+              version.newestMillis());
+        });
+  }
+
+  List<ObjectNode> describeAll() {
+    return lists.values().stream().map(list -> list.describe(clock.millis())).toList();
+  }
+
+  ObjectNode describe(String name) throws HttpException {
+    NamedList list = lists.get(name);
+    if (list == null) {
+      throw new HttpException(404, "not_found", "There is no named list '" + name + "'.");
+    }
+    return list.describe(clock.millis());
+  }
+
+  /** Fetches the list at once. If that fails, nothing changes. */
+  void put(ListSource source) throws HttpException, IOException {
+    synchronized (changing) {
+      if (!lists.containsKey(source.name()) && lists.size() >= MOST_LISTS) {
+        throw HttpException.badRequest(
+            "A site may have %d named lists. Remove one first.".formatted(MOST_LISTS));
+      }
+      stopRefreshing(source.name());
+      try {
+        load(source, false);
+      } finally {
+        startRefreshing(source.name());
+      }
+    }
+  }
+
+  void delete(String name) throws IOException {
+    synchronized (changing) {
+      stopRefreshing(name);
+      try {
+        files.delete(name);
+        account.add(-bytesOf(lists.remove(name)));
+      } finally {
+        startRefreshing(name);
+      }
+    }
+  }
+
+  private void startRefreshing(String name) {
+    NamedList list = lists.get(name);
+    if (list != null) {
+      refreshing.computeIfAbsent(
+          name, _ -> polling.start("list " + name, list.pause(), () -> refreshIfDue(name)));
+    }
+  }
+
+  private void stopRefreshing(String name) throws IOException {
+    Closeable running = refreshing.remove(name);
+    if (running != null) {
+      running.close();
+    }
+  }
+
+  private void refreshIfDue(String name) throws IOException {
+    NamedList list = lists.get(name);
+    if (list == null || !list.isDue(clock.millis())) {
+      return;
+    }
+    try {
+      load(list.source(), true);
+    } catch (CancellationException stopped) {
+      throw stopped;
+    } catch (IOException | RuntimeException trouble) {
+      lists.put(name, list.failing(String.valueOf(trouble.getMessage())));
+      throw trouble;
+    }
+  }
+
+  private void load(ListSource source, boolean isRefresh) throws IOException {
+    Path reply = Files.createDirectories(scratch).resolve("list-" + source.name());
+    Files.deleteIfExists(reply);
+    try {
+      Download download = source.fetch(reply);
+      ReadingRoom.read(
+          BYTES_OF_A_BYTE * Files.size(download.file()),
+          () -> {
+            ListVersion last = lastVersion(source.name());
+            ListVersion next = ListVersion.of(source, download, last, clock.millis());
+            if (isRefresh && last != null) {
+              next.checkFollows(last, download);
+            }
+            putInForce(next, NamedList.of(next));
+            return true;
+          });
+    } catch (NoRoomException full) {
+      throw new RefusedListException("this peer has too little memory to read it just now");
+    } finally {
+      Files.deleteIfExists(reply);
+    }
+  }
+
+  /** A damaged file must not keep a good download out. Its indicators are then new again. */
+  private @Nullable ListVersion lastVersion(String name) {
+    try {
+      return lists.containsKey(name) ? files.read(name) : null;
+    } catch (IOException damaged) {
+      return null;
+    }
+  }
+
+  private synchronized void putInForce(ListVersion version, NamedList list) throws IOException {
+    String name = version.source().name();
+    long others =
+        lists.values().stream().mapToLong(NamedLists::bytesOf).sum() - bytesOf(lists.get(name));
+    if (others + bytesOf(list) > MOST_BYTES) {
+      throw new RefusedListException(
+          "this peer's named lists may take %d MB in all".formatted(MOST_BYTES >> 20));
+    }
+    files.write(name, version);
+    keep(list);
+  }
+
+  private void keep(NamedList list) {
+    account.add(bytesOf(list) - bytesOf(lists.put(list.source().name(), list)));
+  }
+
+  private static long bytesOf(@Nullable NamedList list) {
+    return list == null ? 0 : list.content().content().size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    // It does not wait for a list that is being added, whose feed may be slow.
+    for (String name : refreshing.keySet()) {
+      stopRefreshing(name);
+    }
+  }
+}

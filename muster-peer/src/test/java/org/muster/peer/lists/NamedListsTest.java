@@ -1,0 +1,173 @@
+package org.muster.peer.lists;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Audience;
+import org.muster.core.query.Terms;
+import org.muster.core.query.Warning;
+import org.muster.ingest.sources.Polling;
+import org.muster.ingest.sources.RefusedListException;
+import org.muster.peer.api.Questions.Question;
+import org.muster.runtime.files.FileDisk;
+import org.muster.sql.InvalidQueryException;
+
+class NamedListsTest {
+  private static final long MINUTE = 60_000;
+  private static final String TWO = "192.0.2.1\n192.0.2.2\n";
+  private static final Question ALL = asking("SELECT * FROM intel");
+
+  @TempDir Path folder;
+  private long now = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli();
+  private Polling.Step refresh = () -> {};
+  private NamedLists lists;
+
+  @BeforeEach
+  void restart() throws IOException {
+    Polling polling =
+        (_, _, step) -> {
+          refresh = step;
+          return () -> {};
+        };
+    lists =
+        new NamedLists(
+            new FileDisk(folder.resolve("lists")),
+            folder,
+            polling,
+            () -> Instant.ofEpochMilli(now));
+    lists.start();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "# nothing today\n",
+        "Forbidden\n",
+        "error,code\nrate limit,429\n",
+        "198.51.100.9 is not allowed\n",
+        "<html>\n<p>Your address:</p>\n198.51.100.9\n</html>\n",
+        "Too many requests from\n198.51.100.9\nTry again later\n",
+        "{\"type\": \"bundle\", \"objects\": [{\"type\": \"ipv4-addr\", \"value\": \"192.0.2.9\"},",
+        "0.0.0.0 a.example\n0.0.0.0 b.example\n"
+      })
+  void aBadDownloadKeepsTheLastGoodListAndSaysSo(String bad) throws Exception {
+    put(TWO, null);
+    assertThatThrownBy(() -> refreshTo(bad)).isInstanceOf(RefusedListException.class);
+
+    Question asked = lists.attachTo(ALL);
+    assertThat(asked.lists().getFirst().reference().getRows()).isEqualTo(2);
+    assertThat(asked.warnings()).map(Warning::getCode).containsExactly("stale_list");
+    assertThat(lists.describe("intel").path("problem").asText()).contains("stays in force");
+
+    refreshTo(TWO);
+    assertThat(lists.attachTo(ALL).warnings()).isEmpty();
+  }
+
+  @Test
+  void aListThatWasNotRefreshedWhileThePeerWasDownIsStale() throws Exception {
+    put(TWO, null);
+    now += 60 * MINUTE;
+    restart();
+
+    assertThat(lists.attachTo(ALL).warnings()).map(Warning::getCode).containsExactly("stale_list");
+  }
+
+  @Test
+  void anIndicatorIsNewOnceWhateverItsScoreAndTheClock() throws Exception {
+    put("ip,score\n192.0.2.1,5\n", null);
+    long first = lists.newestMillis("intel");
+    refreshTo("ip,score\n192.0.2.1,6\n");
+    assertThat(lists.newestMillis("intel")).isEqualTo(first);
+
+    now -= 60 * MINUTE;
+    restart();
+    refreshTo("ip,score\n192.0.2.2,1\n192.0.2.1,7\n");
+    NamedLists.Additions added = lists.addedAfter("intel", first);
+    assertThat(added.list().reference().getRows()).isOne();
+    assertThat(lists.addedAfter("intel", added.untilMillis()).list().reference().getRows())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'# TLP:GREEN', , true, true",
+    "'# tlp: amber', , false, true",
+    "'# TLP:AMBER+STRICT', , false, false",
+    "'# marking-definition--5e57c739-391a-4eb3-b6be-7d15ca92d5ed', , false, false",
+    "'#', RED, false, false",
+    "'# TLP:RED', GREEN, true, true"
+  })
+  void aRestrictedListGoesOnlyWhereItsLabelAllows(
+      String mark, @Nullable Tlp declared, boolean toAll, boolean toNamed) throws Exception {
+    put(TWO, declared);
+    refreshTo(mark + "\n" + TWO);
+    restart();
+
+    assertThat(mayAsk(ALL)).isEqualTo(toAll);
+    assertThat(mayAsk(to(List.of(), List.of("hospital")))).isEqualTo(toAll);
+    assertThat(mayAsk(to(List.of("clinic"), List.of()))).isEqualTo(toNamed);
+    assertThat(mayAsk(new Question("ada", ALL.sql(), now, ALL.terms(), List.of(), true))).isTrue();
+  }
+
+  @Test
+  void aQuestionGetsOnlyTheListsThatItReads() throws Exception {
+    put(TWO, null);
+    for (String from :
+        List.of("flows, intel", "flows JOIN /* ours */ \"intel\" i", "public.INTEL", "(intel)")) {
+      assertThat(lists.attachTo(asking("SELECT 1 FROM " + from)).lists()).as(from).hasSize(1);
+    }
+    assertThat(lists.attachTo(asking("SELECT 'from intel' AS intel -- from intel")).lists())
+        .isEmpty();
+    assertThat(lists.attachTo(lists.attachTo(ALL)).lists()).hasSize(1);
+  }
+
+  @Test
+  void aChangeThatFailsLeavesTheListAndItsRestriction() throws Exception {
+    put(TWO, Tlp.RED);
+    assertThatThrownBy(() -> put("", Tlp.CLEAR)).isInstanceOf(RefusedListException.class);
+    refreshTo(TWO + "192.0.2.3\n");
+
+    assertThat(lists.describe("intel").path("rows").asInt()).isEqualTo(3);
+    assertThat(mayAsk(ALL)).isFalse();
+  }
+
+  private boolean mayAsk(Question question) {
+    try {
+      return !lists.attachTo(question).lists().isEmpty();
+    } catch (InvalidQueryException restricted) {
+      return false;
+    }
+  }
+
+  private static Question to(List<String> names, List<String> kinds) {
+    return ALL.under(Audience.of(names, kinds, List.of()).address(ALL.terms()));
+  }
+
+  private static Question asking(String sql) {
+    return new Question("ada", sql, 0, Terms.getDefaultInstance());
+  }
+
+  private void put(String text, @Nullable Tlp tlp) throws Exception {
+    Path file = Files.writeString(folder.resolve("feed"), text);
+    lists.put(new ListSource("intel", file.toUri(), MINUTE, tlp));
+  }
+
+  private void refreshTo(String text) throws IOException {
+    Files.writeString(folder.resolve("feed"), text);
+    now += MINUTE;
+    refresh.run();
+  }
+}
