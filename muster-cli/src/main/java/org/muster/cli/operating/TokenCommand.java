@@ -2,16 +2,23 @@ package org.muster.cli.operating;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.muster.client.display.TextTable;
 import org.muster.peer.access.TokenFile;
+import org.muster.peer.access.TokenLimits;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.configuration.ConfigurationFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -42,20 +49,45 @@ public final class TokenCommand {
               defaultValue = "ask",
               paramLabel = "<right>",
               description = "Any of ask, local, ingest and administer. Default: ask.")
-          Set<Right> rights)
+          Set<Right> rights,
+      @Option(
+              names = "--expires-in",
+              paramLabel = "<time>",
+              description = "Such as 90d. Default: never.")
+          @Nullable Duration lifetime,
+      @Option(
+              names = "--share",
+              paramLabel = "<percent>",
+              description = "How much of the site's hourly budgets it may take, such as 25%%.")
+          @Nullable String share)
       throws IOException {
-    spec.commandLine().getOut().println(site.tokens().add(name, rights));
+    if (share != null && !share.matches("(100|[1-9][0-9]?)%")) {
+      throw new ParameterException(
+          spec.commandLine(), "Give --share from 1% to 100%, with the sign.");
+    }
+    TokenLimits limits =
+        new TokenLimits(
+            lifetime == null ? null : Instant.now().plus(lifetime).truncatedTo(ChronoUnit.SECONDS),
+            share == null ? null : Integer.valueOf(share.replace("%", "")));
+    spec.commandLine().getOut().println(site.tokens().add(name, rights, limits));
   }
 
   @Command(name = "list", description = "Show who has a token, and with which rights.")
   void list(@Mixin Site site) throws IOException {
-    List<List<String>> rows =
-        site.tokens().read().stream()
-            .map(entry -> List.of(entry.caller().name(), entry.rights(), entry.made().toString()))
-            .toList();
+    List<List<String>> rows = site.tokens().read().stream().map(TokenCommand::row).toList();
     spec.commandLine()
         .getOut()
-        .println(TextTable.of(List.of("name", "rights", "made"), rows).strip());
+        .println(TextTable.of(List.of("name", "rights", "made", "expires", "share"), rows).strip());
+  }
+
+  private static List<String> row(TokenFile.Entry entry) {
+    TokenLimits limits = entry.limits();
+    return List.of(
+        entry.caller().name(),
+        entry.rights(),
+        entry.made().toString(),
+        Objects.toString(limits.expires(), "never") + (limits.hasExpired() ? " (expired)" : ""),
+        limits.percent() == null ? "" : limits.percent() + "%");
   }
 
   @Command(name = "revoke", description = "End a token.")

@@ -1,8 +1,5 @@
 package org.muster.peer.api;
 
-import com.google.common.io.MoreFiles;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +9,13 @@ import static org.muster.lab.testpact.Launcher.muster;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Addressees;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
@@ -130,7 +130,8 @@ class OwnWatchIT {
   }
 
   @Test
-  void eachRowOfEachSweepIsReportedOnceThroughKillsAndARestore(@TempDir Path folder) throws Exception {
+  void eachRowOfEachSweepIsReportedOnceThroughKillsAndARestore(@TempDir Path folder)
+      throws Exception {
     List<String> hosts =
         IntStream.range(0, 360).mapToObj(n -> "10.1.%d.%d".formatted(n / 120, n % 120)).toList();
     store(

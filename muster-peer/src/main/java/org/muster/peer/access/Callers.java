@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.muster.peer.api.Caller;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +22,7 @@ public final class Callers implements Caller.Directory {
 
   private final String operatorSha256;
   private final TokenFile file;
-  private final Map<String, Caller> byHash = new HashMap<>();
+  private final Map<String, TokenFile.Entry> byHash = new HashMap<>();
   private List<?> versionSeen = List.of();
 
   /** False after a failure to read that version, which may pass without a change of the file. */
@@ -44,17 +43,28 @@ public final class Callers implements Caller.Directory {
     return hash.equals(operatorSha256) ? Optional.of(OPERATOR) : findInFile(hash);
   }
 
-  /** Returns the holder of a token by name, unless the token has been revoked. */
+  /** Returns the holder of a token by name, unless the token has been revoked or has expired. */
   public synchronized Optional<Caller> named(String name) {
+    return name.equals(OPERATOR.name()) ? Optional.of(OPERATOR) : holder(entryNamed(name));
+  }
+
+  /** How many percent of the site's hourly budgets a token may take, if it is limited. */
+  public synchronized Optional<Integer> percentOf(String name) {
+    return entryNamed(name).map(entry -> entry.limits().percent());
+  }
+
+  private Optional<TokenFile.Entry> entryNamed(String name) {
     refresh();
-    return Stream.concat(Stream.of(OPERATOR), byHash.values().stream())
-        .filter(caller -> caller.name().equals(name))
-        .findFirst();
+    return byHash.values().stream().filter(entry -> entry.caller().name().equals(name)).findFirst();
+  }
+
+  private static Optional<Caller> holder(Optional<TokenFile.Entry> token) {
+    return token.filter(entry -> !entry.limits().hasExpired()).map(TokenFile.Entry::caller);
   }
 
   private synchronized Optional<Caller> findInFile(String hash) {
     refresh();
-    return Optional.ofNullable(byHash.get(hash));
+    return holder(Optional.ofNullable(byHash.get(hash)));
   }
 
   private void refresh() {
@@ -62,7 +72,7 @@ public final class Callers implements Caller.Directory {
     if (!isRead || !version.equals(versionSeen)) {
       byHash.clear();
       try {
-        file.read().forEach(entry -> byHash.put(entry.sha256(), entry.caller()));
+        file.read().forEach(entry -> byHash.put(entry.sha256(), entry));
         isRead = true;
       } catch (IOException e) {
         isRead = false;

@@ -37,10 +37,10 @@ public record TokenFile(Path path) {
   private static final Pattern NAME = Pattern.compile("[\\p{Alnum}][\\p{Alnum}._@-]{0,63}");
 
   private static final String HEADING =
-      "# Written by `muster token`: name, rights, made, SHA-256.\n";
+      "# Written by `muster token`: name, rights, made, SHA-256, and any limits.\n";
 
   /** One token, without its secret. */
-  public record Entry(Caller caller, Instant made, String sha256) {
+  public record Entry(Caller caller, Instant made, String sha256, TokenLimits limits) {
     public String rights() {
       return caller.rights().stream()
           .sorted()
@@ -49,7 +49,9 @@ public record TokenFile(Path path) {
     }
 
     private String line() {
-      return String.join(" ", caller.name(), rights(), made.toString(), sha256) + "\n";
+      return String.join(" ", caller.name(), rights(), made.toString(), sha256)
+          + limits.words()
+          + "\n";
     }
   }
 
@@ -75,6 +77,10 @@ public record TokenFile(Path path) {
 
   /** Makes a token and returns it. Only its hash is stored. */
   public String add(String name, Set<Right> rights) throws IOException {
+    return add(name, rights, TokenLimits.NONE);
+  }
+
+  public String add(String name, Set<Right> rights, TokenLimits limits) throws IOException {
     if (!NAME.matcher(name).matches() || name.equals(OPERATOR) || rights.isEmpty()) {
       throw new IOException(
           "A token needs a right, and a name other than 'operator' of letters, digits and ._@-");
@@ -84,7 +90,7 @@ public record TokenFile(Path path) {
     }
     String token = Tokens.draw();
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token));
+    Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token), limits);
     if (!change(entries -> entries.stream().noneMatch(named(name)) && entries.add(entry))) {
       throw new IOException(name + " already has a token. Revoke it first.");
     }
@@ -121,13 +127,17 @@ public record TokenFile(Path path) {
 
   private static Entry parse(String line) {
     List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(line);
-    if (words.size() != 4) {
-      throw new IllegalArgumentException("A line has four words");
+    if (words.size() < 4) {
+      throw new IllegalArgumentException("A line has at least four words");
     }
     Set<Right> rights = EnumSet.noneOf(Right.class);
     for (String right : Splitter.on(',').split(words.get(1))) {
       rights.add(Right.valueOf(Ascii.toUpperCase(right)));
     }
-    return new Entry(new Caller(words.get(0), rights), Instant.parse(words.get(2)), words.get(3));
+    return new Entry(
+        new Caller(words.get(0), rights),
+        Instant.parse(words.get(2)),
+        words.get(3),
+        TokenLimits.parse(words.subList(4, words.size())));
   }
 }

@@ -148,7 +148,7 @@ public final class Routes implements RequestRouter {
                 new HttpException(
                     401,
                     "unauthorized",
-                    "The token is missing, or is not one of this site's."
+                    "The token is missing, has expired, or is not one of this site's."
                         + " Send it as 'Authorization: Bearer TOKEN'."));
   }
 

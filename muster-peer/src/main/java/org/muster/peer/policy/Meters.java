@@ -1,37 +1,45 @@
 package org.muster.peer.policy;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Query;
 
 /**
  * Measures what chosen analysts' questions take from the hourly budgets, so that this site can pace
- * its own standing questions. Use it on the loop.
+ * its own standing questions, and hold tokens to their shares. Use it on the loop.
  *
  * <p>Other sites are assumed to have this site's policy. But their logs may have more rows that
  * match, so disclosure is also estimated from the plan and the answer, and the larger figure
  * counts.
  */
 public final class Meters {
-  private record Analyst(String site, String name) {}
+  /** Tells a question's queries from those of others that are under way. */
+  public record Key(String site, String analyst, String sql, long asOfMillis) {}
 
   /** A question's queries, of which there is one for each pass, and what they were charged here. */
-  private record Meter(List<Query> queries, Map<Resource, Long> charged) {}
+  public static final class Meter {
+    private final Key key;
+    private final List<Query> queries = new ArrayList<>();
+    private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
+
+    public Meter(Key key) {
+      this.key = key;
+    }
+  }
 
   private volatile Policy policy;
-  private final Map<Analyst, Meter> meters = new HashMap<>();
+  private final ListMultimap<Key, Meter> meters = ArrayListMultimap.create();
 
   Meters(Policy policy) {
     this.policy = policy;
   }
 
-  public void start(String site, String analyst) {
-    meters.put(
-        new Analyst(site, analyst), new Meter(new ArrayList<>(), new EnumMap<>(Resource.class)));
+  public void start(Meter meter) {
+    meters.put(meter.key, meter);
   }
 
   /**
@@ -39,28 +47,24 @@ public final class Meters {
    *
    * @param answerRows how many rows its answer has
    */
-  public double stop(String site, String analyst, int answerRows) {
-    Meter meter = meters.remove(new Analyst(site, analyst));
-    if (meter == null) {
-      return 0;
-    }
+  public double stop(Meter meter, int answerRows) {
+    meters.remove(meter.key, meter);
     Map<Resource, Long> elsewhere = new EnumMap<>(Resource.class);
-    meter.queries().forEach(query -> add(elsewhere, mostDisclosed(query, answerRows)));
-    return Math.max(share(meter.charged()), share(elsewhere));
+    meter.queries.forEach(query -> add(elsewhere, mostDisclosed(query, answerRows)));
+    if (meter.queries.isEmpty()) {
+      // This site was not asked, so only the answer shows what the others gave.
+      long most = policy.allowance(Resource.DISCLOSED_ROWS).perQuery();
+      elsewhere.put(Resource.DISCLOSED_ROWS, Math.min(answerRows, most));
+    }
+    return Math.max(share(meter.charged), share(elsewhere));
   }
 
   void admitted(Query query) {
-    Meter meter = meterFor(query);
-    if (meter != null) {
-      meter.queries().add(query);
-    }
+    metersFor(query).forEach(meter -> meter.queries.add(query));
   }
 
   void charged(Query query, Map<Resource, Long> amounts) {
-    Meter meter = meterFor(query);
-    if (meter != null) {
-      add(meter.charged(), amounts);
-    }
+    metersFor(query).forEach(meter -> add(meter.charged, amounts));
   }
 
   /** What the query costs the site that has the most to say. */
@@ -79,10 +83,12 @@ public final class Meters {
     }
   }
 
-  private @Nullable Meter meterFor(Query query) {
+  private List<Meter> metersFor(Query query) {
     return meters.isEmpty()
-        ? null
-        : meters.get(new Analyst(query.getAskingSite(), query.getAnalyst()));
+        ? List.of()
+        : meters.get(
+            new Key(
+                query.getAskingSite(), query.getAnalyst(), query.getSql(), query.getAsOfMillis()));
   }
 
   private static void add(Map<Resource, Long> totals, Map<Resource, Long> amounts) {

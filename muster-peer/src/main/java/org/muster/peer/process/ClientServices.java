@@ -102,7 +102,8 @@ final class ClientServices {
             ownLogs(),
             questions,
             new EarlierAnswers(
-                questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads));
+                questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads),
+            new TokenShares(configuration.site(), parts.loop(), parts.ledger().meters(), callers));
     lists =
         closer.register(
             new NamedLists(

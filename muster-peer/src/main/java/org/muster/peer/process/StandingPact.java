@@ -29,7 +29,8 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
     if (question.isLocal()) {
       return askLocally(question, isWorthStoring);
     }
-    loop.execute(() -> meters.start(site, question.analyst()));
+    Meters.Meter meter = TokenShares.meterOf(site, question);
+    loop.execute(() -> meters.start(meter));
     AtomicInteger rows = new AtomicInteger();
     CompletableFuture<Verdict> verdict =
         questions.askAndStoreIf(
@@ -40,7 +41,7 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
             });
     try {
       return verdict
-          .thenApplyAsync(ending -> result(question, ending, rows.get()), loop::execute)
+          .thenApplyAsync(ending -> result(meter, ending, rows.get()), loop::execute)
           .get();
     } finally {
       verdict.cancel(false);
@@ -62,10 +63,7 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
     }
   }
 
-  private Result result(Question question, Verdict verdict, int rows) {
-    return new Result(
-        verdict,
-        meters.stop(site, question.analyst(), rows),
-        stack.overlay().roster().members().size());
+  private Result result(Meters.Meter meter, Verdict verdict, int rows) {
+    return new Result(verdict, meters.stop(meter, rows), stack.overlay().roster().members().size());
   }
 }

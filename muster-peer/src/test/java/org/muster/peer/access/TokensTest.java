@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,38 @@ class TokensTest {
     Files.writeString(file.path(), "half a line", APPEND);
     assertThat(callers.find(sensor)).isEmpty();
     assertThat(callers.find("secret").orElseThrow().rights()).contains(Right.ADMINISTER);
+  }
+
+  @Test
+  void limitsOutlastOtherChangesAndAnExpiredTokenIsAsIfRevoked() throws IOException {
+    TokenFile file = new TokenFile(folder.resolve("tokens"));
+    Callers callers = new Callers("", file);
+    String live =
+        file.add("live", Set.of(Right.ASK), new TokenLimits(Instant.now().plusSeconds(3_600), 25));
+    String old = file.add("old", Set.of(Right.ASK), new TokenLimits(Instant.now(), null));
+    file.add("plain", Set.of(Right.ASK));
+
+    assertThat(callers.find(live)).isPresent();
+    assertThat(callers.percentOf("live")).contains(25);
+    assertThat(callers.percentOf("plain")).isEmpty();
+    assertThat(callers.find(old)).isEmpty();
+    assertThat(callers.named("old")).isEmpty();
+  }
+
+  @Test
+  void aShareComesBackAfterAnHourAndCountsTheQuestionsUnderWay() {
+    long minute = 60_000;
+    Spending spending = new Spending();
+    assertThat(spending.begin(0.25, 0)).isEmpty();
+    spending.end(0.1, 0);
+    assertThat(spending.begin(0.25, 10 * minute)).isEmpty();
+    assertThat(spending.begin(0.25, 10 * minute)).isEmpty();
+    assertThat(spending.begin(0.25, 10 * minute)).hasValue(1);
+    spending.end(0.1, 10 * minute);
+    spending.end(0.1, 10 * minute);
+
+    assertThat(spending.begin(0.25, 20 * minute)).hasValue(41);
+    assertThat(spending.begin(0.25, 61 * minute)).isEmpty();
   }
 
   /** A change of a file's owner, for one, changes neither its size nor its time. */

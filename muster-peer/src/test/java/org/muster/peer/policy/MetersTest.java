@@ -11,6 +11,7 @@ class MetersTest {
       "SELECT src_ip, count(*) FROM flows WHERE dst_ip = '203.0.113.9' GROUP BY 1";
 
   private final Meters meters = new Meters(Policy.STANDARD);
+  private Meters.Meter meter = newMeter();
 
   @Test
   void aLookUpCostsWhatItsAnswerShowsThoughThisSiteSentNothing() {
@@ -26,19 +27,31 @@ class MetersTest {
   @Test
   void onlyTheMeteredAnalystAtTheMeteredSiteCounts() {
     Query query = query(CALLERS);
-    meters.start("here", "ada");
+    meters.start(meter);
     meters.charged(query, Map.of(Resource.WORK_MILLIS, 9_000L));
     meters.charged(query.toBuilder().setAnalyst("bob").build(), Map.of(Resource.WORK_MILLIS, 1L));
     meters.charged(query.toBuilder().setAskingSite("x").build(), Map.of(Resource.WORK_MILLIS, 1L));
-    assertThat(meters.stop("here", "ada", 0)).isEqualTo(0.01);
+    meters.charged(query.toBuilder().setSql("other").build(), Map.of(Resource.WORK_MILLIS, 1L));
+    assertThat(meters.stop(meter, 0)).isEqualTo(0.01);
+  }
+
+  @Test
+  void aQuestionForOtherSitesCostsItsRows() {
+    meters.start(meter);
+    assertThat(meters.stop(meter, 1_200)).isEqualTo(0.1);
   }
 
   /** The share that was taken, as that share of the budget for rows. */
   private double rowsTaken(String sql, int answerRows) {
-    meters.start("here", "ada");
+    meter = newMeter();
+    meters.start(meter);
     meters.admitted(query(sql));
-    return meters.stop("here", "ada", answerRows)
+    return meters.stop(meter, answerRows)
         * Policy.STANDARD.allowance(Resource.DISCLOSED_ROWS).perHour();
+  }
+
+  private static Meters.Meter newMeter() {
+    return new Meters.Meter(new Meters.Key("here", "ada", "", 0));
   }
 
   private static Query query(String sql) {
