@@ -51,9 +51,13 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
    * unusable.
    */
   public static IndicatorFile parse(String text) {
-    if (StixIndicators.isBundle(text)) {
-      return StixIndicators.parse(text);
-    }
+    IndicatorFile file =
+        StixIndicators.isBundle(text) ? StixIndicators.parse(text) : parseRecords(text);
+    ListTable marked = new ListTable(file.table.columns(), file.table.rows(), Tlp.markedIn(text));
+    return new IndicatorFile(marked, file.skipped, file.notes);
+  }
+
+  private static IndicatorFile parseRecords(String text) {
     HostsFile hosts = new HostsFile();
     text.lines().filter(IndicatorText::beginsWithAnAddress).forEach(hosts::add);
     checkArgument(!hosts.isLikely(), "The file %s.", HostsFile.FLAW);

@@ -1,10 +1,22 @@
 package org.muster.client.lists;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A list that a question can read as a table. Each value is given as its text. */
-public record ListTable(List<Column> columns, List<List<@Nullable String>> rows) {
+/**
+ * A list that a question can read as a table. Each value is given as its text.
+ *
+ * @param tlp its restriction, if it has one. The peer holds the question to it
+ */
+public record ListTable(
+    List<Column> columns,
+    List<List<@Nullable String>> rows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tlp tlp) {
+  public ListTable(List<Column> columns, List<List<@Nullable String>> rows) {
+    this(columns, rows, null);
+  }
+
   /** Its type is named as in PostgreSQL. */
   public record Column(String name, String type) {}
 }

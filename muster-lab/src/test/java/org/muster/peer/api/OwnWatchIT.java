@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Addressees;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
+import org.muster.client.lists.IndicatorFile;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -58,6 +60,7 @@ class OwnWatchIT {
 
   /** The tests share their logs, so none stores a flow to this first address. */
   private volatile String feed = "192.0.2.255\n";
+
   private HttpServer server;
   private DescribedApi api;
 
@@ -222,6 +225,23 @@ class OwnWatchIT {
     assertThatThrownBy(() -> home.client().ask(Question.of(sql + "2 -- restricted")))
         .hasMessageContaining("Only a local question");
     assertThat(LocalQuestionsIT.audited(pact.site(1), "-- restricted")).isEmpty();
+  }
+
+  @Test
+  void anAttachedFileKeepsToItsMarking(@TempDir Path folder) throws Exception {
+    PactSite home = pact.site(0);
+    Path file = Files.writeString(folder.resolve("iocs"), "# TLP:AMBER\n192.0.2.1\n");
+    Question question =
+        Question.of("SELECT count(*) FROM iocs")
+            .withTables(Map.of("iocs", IndicatorFile.read(file).table()));
+
+    assertThatThrownBy(() -> home.client().ask(question)).hasMessageContaining("TLP:AMBER");
+    assertThatThrownBy(() -> home.client().save("c2", "", question))
+        .hasMessageContaining("TLP:AMBER");
+    command("query", "--table=iocs=" + file, "--sites=site-0001", question.sql());
+    command("query", "--table=iocs=" + file, "SELECT 1");
+    assertThat(api.call("POST /v1/lists", Files.readString(file)).json().path("tlp").asText())
+        .isEqualTo("amber");
   }
 
   private static void watch(MusterClient client, String webhook) throws IOException {

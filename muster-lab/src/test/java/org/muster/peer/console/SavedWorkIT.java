@@ -274,6 +274,16 @@ class SavedWorkIT {
   }
 
   @Test
+  void aRestrictedListThatIsAttachedIsNotSentToThePact() throws IOException {
+    call("PUT", "saved", "{'question': {'sql': 'SELECT 1'}}");
+    browser.click("#attach");
+    browser.fill("#list-text", "# TLP:RED\n203.0.113.77\n");
+    browser.click("#confirm");
+
+    browser.see("#work", "Only a local question can read it");
+  }
+
+  @Test
   void ourOwnLogsAreWatchedAgainstANamedList(@TempDir Path folder) throws IOException {
     Path file =
         Files.writeString(folder.resolve("intel.txt"), "# TLP:RED\n203.0.113.77\n<b>x</b>\n");

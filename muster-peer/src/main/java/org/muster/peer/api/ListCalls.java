@@ -57,6 +57,9 @@ public final class ListCalls {
     }
     ObjectNode reply = Replies.JSON.createObjectNode();
     reply.putPOJO("columns", file.table().columns()).putPOJO("rows", file.table().rows());
+    if (file.table().tlp() != null) {
+      reply.putPOJO("tlp", file.table().tlp());
+    }
     file.notes().forEach(reply.put("skipped", file.skipped()).putArray("notes")::add);
     // As a String, the reply would take several times as much.
     ByteString.Output json = ByteString.newOutput();

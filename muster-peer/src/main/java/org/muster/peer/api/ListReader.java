@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.Tlp;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.runtime.Interruption;
@@ -37,23 +39,26 @@ final class ListReader {
 
   private record Key(String name, HashCode json) {}
 
-  private static final Cache<Key, AttachedList> RECENT =
+  /** A list, and who may see it. */
+  record Given(AttachedList list, Tlp tlp) {}
+
+  private static final Cache<Key, Given> RECENT =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .expireAfterAccess(Duration.ofMinutes(20))
           .maximumWeight(HeapAccounts.OF_THIS_PROCESS.fitted(ListEncoding.MOST_BYTES))
-          .<Key, AttachedList>weigher((_, list) -> Math.max(16 << 10, list.content().size()))
+          .<Key, Given>weigher((_, given) -> Math.max(16 << 10, given.list().content().size()))
           .build();
 
   private ListReader() {}
 
   /** The parser reads the body, and is at the start of the field's value. It is left at the end. */
-  static List<AttachedList> read(JsonParser parser, byte[] body) throws IOException {
+  static List<Given> read(JsonParser parser, byte[] body) throws IOException {
     if (parser.currentToken() == JsonToken.VALUE_NULL) {
       return List.of();
     }
     checkArgument(parser.currentToken() == JsonToken.START_OBJECT, SHAPE);
-    List<AttachedList> lists = new ArrayList<>();
+    List<Given> lists = new ArrayList<>();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       String name = parser.currentName();
       checkArgument(parser.nextToken() == JsonToken.START_OBJECT, SHAPE);
@@ -62,7 +67,7 @@ final class ListReader {
       parser.skipChildren();
       int length = (int) parser.currentLocation().getByteOffset() - start;
       Key key = new Key(name, Hashing.sha256().hashBytes(body, start, length));
-      AttachedList list = RECENT.getIfPresent(key);
+      Given list = RECENT.getIfPresent(key);
       if (list == null) {
         try (JsonParser table = Replies.JSON.createParser(body, start, length)) {
           list = readList(name, table);
@@ -70,17 +75,22 @@ final class ListReader {
         RECENT.put(key, list);
       }
       lists.add(list);
-      Attachments.check(lists);
+      Attachments.check(Lists.transform(lists, Given::list));
     }
     return List.copyOf(lists);
   }
 
-  private static AttachedList readList(String name, JsonParser parser) throws IOException {
+  private static Given readList(String name, JsonParser parser) throws IOException {
     List<AttachedList.Column> columns = null;
     List<List<@Nullable String>> rows = null;
+    Tlp tlp = Tlp.CLEAR;
     parser.nextToken();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       String field = parser.currentName();
+      if (field.equals("tlp")) {
+        tlp = Tlp.named(String.valueOf(parser.nextTextValue()));
+        continue;
+      }
       checkArgument(parser.nextToken() == JsonToken.START_ARRAY, SHAPE);
       switch (field) {
         case "columns" -> columns = readColumns(parser);
@@ -91,7 +101,7 @@ final class ListReader {
     if (columns == null || rows == null) {
       throw new IllegalArgumentException(SHAPE);
     }
-    return AttachedList.of(name, columns, rows);
+    return new Given(AttachedList.of(name, columns, rows), tlp);
   }
 
   private static List<AttachedList.Column> readColumns(JsonParser parser) throws IOException {

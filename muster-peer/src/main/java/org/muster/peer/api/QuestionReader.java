@@ -13,11 +13,13 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
@@ -76,7 +78,7 @@ public final class QuestionReader {
     try (JsonParser parser = Replies.JSON.createParser(bytes)) {
       checkSize(bytes);
       ObjectNode fields = Replies.JSON.createObjectNode();
-      List<AttachedList> lists = List.of();
+      List<ListReader.Given> lists = List.of();
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
         String field = parser.currentName();
@@ -94,11 +96,28 @@ public final class QuestionReader {
       if (isObject && parser.nextToken() != null) {
         throw invalid("The body must be one JSON object, with nothing after it.");
       }
-      return new QuestionReader(fields, lists).question(analyst);
+      Question question =
+          new QuestionReader(fields, lists.stream().map(ListReader.Given::list).toList())
+              .question(analyst);
+      for (ListReader.Given given : lists) {
+        checkMayShow(given, question);
+      }
+      return question;
     } catch (JacksonException malformed) {
       throw invalid("The body is not JSON: " + malformed.getOriginalMessage());
     } catch (IllegalArgumentException unusable) {
       throw invalid(String.valueOf(unusable.getMessage()));
+    }
+  }
+
+  /** A shell sends its lists with every question, but only those that are read leave this peer. */
+  private static void checkMayShow(ListReader.Given given, Question question) throws HttpException {
+    String name = given.list().reference().getName();
+    Optional<String> objection = given.tlp().objection(name, Audience.of(question.terms()));
+    if (objection.isPresent()
+        && !question.isLocal()
+        && Ascii.toLowerCase(question.sql()).contains(name)) {
+      throw invalid(objection.get());
     }
   }
 

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.Tlp;
 import org.muster.ingest.sources.Download;
 import org.muster.ingest.sources.RefusedListException;
 

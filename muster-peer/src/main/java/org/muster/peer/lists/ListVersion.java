@@ -26,7 +26,6 @@ import org.muster.sql.lists.AttachedList;
  *
  * @param addedAtMillis for each row, when its indicator came into the list. Each version's new rows
  *     are later than all others, even if the clock has been set back
- * @param marking the restriction that the text was marked with
  * @param skipped how many lines of the text gave no row
  */
 record ListVersion(
@@ -34,7 +33,6 @@ record ListVersion(
     long fetchedAtMillis,
     ListTable table,
     List<Long> addedAtMillis,
-    Tlp marking,
     int skipped,
     boolean endedInNewline,
     List<String> notes) {
@@ -57,7 +55,6 @@ record ListVersion(
             now,
             file.table(),
             ages(file.table(), last, now),
-            Tlp.markedIn(text),
             file.skipped(),
             text.endsWith("\n"),
             file.notes());

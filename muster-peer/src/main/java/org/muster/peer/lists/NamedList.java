@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.ListTable;
+import org.muster.client.lists.Tlp;
 import org.muster.core.schema.Timestamps;
 import org.muster.ingest.sources.Download;
 import org.muster.sql.lists.AttachedList;
@@ -36,7 +37,8 @@ record NamedList(
         version.source(),
         version.encode(_ -> true),
         version.table().columns(),
-        requireNonNullElse(version.source().tlp(), version.marking()),
+        requireNonNullElse(
+            version.source().tlp(), requireNonNullElse(version.table().tlp(), Tlp.CLEAR)),
         version.fetchedAtMillis(),
         version.newestMillis(),
         version.notes(),

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.Tlp;
 import org.muster.ingest.sources.RefusedListException;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.Routes;
@@ -53,8 +54,10 @@ public final class NamedListCalls {
 
   private JsonNode put(Call call) throws HttpException, IOException {
     Request request = JsonFiles.readRequest(call.exchange(), Request.class);
+    Tlp tlp;
     try {
       Attachments.checkName(call.name());
+      tlp = request.tlp() == null ? null : Tlp.named(request.tlp());
     } catch (IllegalArgumentException unusable) {
       throw HttpException.badRequest(String.valueOf(unusable.getMessage()));
     }
@@ -64,7 +67,7 @@ public final class NamedListCalls {
           "The time between refreshes must be from a second to 30 days.");
     }
     try {
-      lists.put(new ListSource(call.name(), urlOf(request), refreshMillis, tlpOf(request.tlp())));
+      lists.put(new ListSource(call.name(), urlOf(request), refreshMillis, tlp));
     } catch (RefusedListException refused) {
       throw HttpException.badRequest("Nothing was changed, because " + refused.reason() + ".");
     }
@@ -87,12 +90,5 @@ public final class NamedListCalls {
     }
     throw HttpException.badRequest(
         "Give either an http or https URL without a user's name or a password, or a file's absolute path on the peer's machine.");
-  }
-
-  private static @Nullable Tlp tlpOf(@Nullable String label) throws HttpException {
-    return label == null
-        ? null
-        : Tlp.named(label)
-            .orElseThrow(() -> HttpException.badRequest("tlp must be clear, green, amber or red."));
   }
 }

@@ -22,6 +22,7 @@ import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.memory.NoRoomException;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Warnings;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.Timestamps;
@@ -104,11 +105,9 @@ public final class NamedLists implements Closeable {
     Question whole = question;
     for (NamedList list : readBy(question.sql(), question.lists())) {
       String name = list.source().name();
-      Optional<String> objection = list.tlp().objectionTo(question);
-      if (objection.isPresent()) {
-        throw new InvalidQueryException(
-            "The list %s is TLP:%s, and every site that is asked would see it. %s"
-                .formatted(name, list.tlp(), objection.get()));
+      Optional<String> objection = list.tlp().objection(name, Audience.of(question.terms()));
+      if (objection.isPresent() && !question.isLocal()) {
+        throw new InvalidQueryException(objection.get());
       }
       whole = whole.reading(list.content());
       if (list.isStale(clock.millis())) {

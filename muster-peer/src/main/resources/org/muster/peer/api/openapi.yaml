@@ -699,6 +699,7 @@ paths:
                 properties:
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                   rows: {type: array, maxItems: 100000, items: {type: array}}
+                  tlp: {enum: [amber, red], description: Present if the file is marked with a restriction. Send it with the table.}
                   skipped: {type: integer, description: The records that had no address.}
                   notes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
@@ -1193,6 +1194,7 @@ components:
             properties:
               columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
               rows: {type: array, items: {type: array}}
+              tlp: {enum: [clear, green, amber, red], description: "An amber list needs a local question or the sites' names, and a red one a local question."}
     Answer:
       type: object
       required: [sql, as_of, columns, rows, manifest]

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.client.lists.Tlp;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;

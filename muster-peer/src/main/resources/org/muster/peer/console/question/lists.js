@@ -64,15 +64,15 @@ export function tablesFor(sql, candidates) {
 /**
  * Keeps each content once.
  *
- * @param {Record<string, {columns: object[], rows: unknown[][]}>} given
+ * @param {Record<string, {columns: object[], rows: unknown[][], tlp?: string}>} given
  * @returns {Lists}
  */
 export function keepLists(given) {
-  const keyOf = ({ columns, rows }) => {
+  const keyOf = ({ columns, rows, tlp }) => {
     const known = kept("lists") ?? [];
-    const json = JSON.stringify({ columns, rows });
+    const json = JSON.stringify({ columns, rows, tlp });
     const key = known.find((other) => JSON.stringify(kept(other)) === json) ?? newKey();
-    keep(key, { columns, rows });
+    keep(key, { columns, rows, tlp });
     keep("lists", [...new Set([...known, key])]);
     return key;
   };
