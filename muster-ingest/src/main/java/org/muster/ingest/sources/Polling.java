@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +20,8 @@ public interface Polling {
   Closeable start(String name, Duration pause, Step step);
 
   /**
+   * Runs each piece of work on a thread of its own.
+   *
    * @param shown the statuses of all the site's sources, in which the work keeps its own
    */
   static Polling among(List<SourceStatus> shown) {
@@ -40,7 +44,7 @@ public interface Polling {
               });
       return () -> {
         shown.remove(status);
-        poller.close(() -> work.get().request());
+        poller.close(() -> requireNonNull(work.get()).request());
       };
     };
   }

@@ -143,7 +143,7 @@ class OwnWatchIT {
     watch(pact.site(0).client(), url() + "/hook");
     Random random = new Random(1);
     for (int round = 0; round < 2; round++) {
-      feed += "198.51.100." + round + "\n";
+      feed = feedUpTo(round);
       Thread.sleep(500 + random.nextInt(2_000));
       pact.site(0).process().kill();
       pact.get().start(List.of(pact.site(0)));
@@ -156,7 +156,7 @@ class OwnWatchIT {
     pact.site(0).process().kill();
     MoreFiles.deleteRecursively(Path.of(pact.site(0).stateDir()));
     command("restore", configuration.toString(), archive);
-    feed += "198.51.100.2\n";
+    feed = feedUpTo(2);
     pact.get().start(List.of(pact.site(0)));
     awaitAlarms(hosts.size());
     awaitTicksFor(Duration.ofSeconds(3));
@@ -244,6 +244,12 @@ class OwnWatchIT {
         .isEqualTo("amber");
   }
 
+  private static String feedUpTo(int last) {
+    return IntStream.rangeClosed(0, last)
+        .mapToObj(n -> "198.51.100." + n + "\n")
+        .collect(joining());
+  }
+
   private static void watch(MusterClient client, String webhook) throws IOException {
     client.save("c2", "", Question.of(SQL).addressedTo(new Addressees.Local()));
     String body =
@@ -254,7 +260,7 @@ class OwnWatchIT {
     client.call("PUT", WATCH, BodyPublishers.ofString(body));
   }
 
-  private static String command(String... words) throws Exception {
+  private static String command(Object... words) throws Exception {
     PactSite home = pact.site(0);
     var run =
         muster(Map.of("MUSTER_URL", home.url().toString(), "MUSTER_TOKEN", home.token()), words);
