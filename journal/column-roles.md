@@ -28,7 +28,17 @@ Erasures were consulted in four places, each with its own order of skipping and 
 
 ## What it cost
 
-Snapshot IDs are unchanged: 1.5 million rows gave the same ID before and after.
+Snapshot IDs are unchanged: 1.5 million flows and a row of each other table gave the same ID before and after, and the new build opened the old one's store under that ID.
+
+No change in speed could be measured, on three cores of a machine that was busy with other work. Old and new ran alternately.
+
+| | old | new |
+| --- | --- | --- |
+| CSV batches of 50,000 flows: ns of the thread's CPU for a row, mean of 20 batches | 2,314; 2,198; 1,882 | 2,536; 2,004; 2,455 |
+| The same, best of 30 batches | 1,698; 1,891; 1,471; 1,624 | 1,479; 1,544; 1,546; 2,000 |
+| `FollowerBenchmark` without earlier hashes: seconds of CPU | 32.1; 28.7; 27.7 | 27.2; 27.4; 29.4 |
+
+The noise is about a sixth, so a smaller loss on CSV, whose values now pass through an array, cannot be ruled out.
 
 One behaviour changed, where the four orders differed. A shipped record that may have been erased is now held whole, as `possibly_erased` and with its own text, as a file's is. Before, its rows were held one by one, or as `repeated_records` if it was also a repeat.
 

@@ -35,6 +35,9 @@ The first history has the same bytes as one in which the writer was told in time
 
 `FileHandle` opens its descriptor through libc, because Java hides the number. With the number, finding a moved file is one `readlink`. Before, it was a search of all descriptors, which would have been quadratic with thousands open.
 
+On a real peer, the real logrotate compressed 600 logs of one pattern, and 60 of their writers went on in the deleted files. Before, 1,226 of 1,260 lines were stored; now all are. That was one run each, and took 77 and 83 s of CPU.
+Both runs had the gaps `unwatched` and `held`. Compression alone left none. The first remains needless: it came also without late lines, once the new files were written to. A round of 600 logs took over ten seconds there, which is how long an empty file may go unwatched.
+
 ## A dead writer
 
 A dead writer and a quiet network leave the same file, just as they send the same nothing to a listener. So a followed log gets the listeners' watch: three usual pauses, and a minute at least, are the gap `silent_sender`.
