@@ -330,8 +330,8 @@ public final class SiteStore implements Closeable {
   }
 
   /**
-   * Opens the snapshot that this method opened last, if it holds that batch and was the newest a
-   * moment ago, and otherwise the newest.
+   * Opens the oldest snapshot that holds that batch, is no older than the one that this method
+   * opened last, and was the newest a moment ago. After a pause, that is the newest.
    */
   public Snapshot pinAtLeast(long sequence) throws StoreException {
     return snapshot(unstored -> pins.pinAtLeast(sequence, !unstored.isEmpty(), System.nanoTime()));

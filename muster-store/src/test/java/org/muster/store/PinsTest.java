@@ -29,6 +29,27 @@ class PinsTest {
   }
 
   @Test
+  void aDemandedBatchDoesNotBringTheNextWithItUnlessReadersHavePaused() {
+    Head third = appended(SECOND, Table.FLOWS);
+    readAndThenPublish(SECOND);
+    pins.publish(third);
+
+    assertThat(pins.pinAtLeast(2, false, 1)).isEqualTo(SECOND);
+    assertThat(pins.pinAtLeast(2, false, Pins.LONGEST_REUSE.toNanos())).isEqualTo(third);
+  }
+
+  @Test
+  void aGapThatWasShownIsNotLeftOutByAHeadInBetween() {
+    Head withTheGap = appended(SECOND, Table.FLOWS);
+    pins.pinAtLeast(1, false, 0);
+    pins.pinAtLeast(1, true, 1);
+    pins.publish(SECOND);
+    pins.publish(withTheGap);
+
+    assertThat(pins.pinAtLeast(1, false, 2)).isEqualTo(withTheGap);
+  }
+
+  @Test
   void reuseDoesNotProlongItself() {
     readAndThenPublish(SECOND);
     long limit = Pins.LONGEST_REUSE.toNanos();

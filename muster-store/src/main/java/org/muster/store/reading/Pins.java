@@ -5,8 +5,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** The newest head, and the older ones that snapshots are still reading. Never blocks for long. */
 public final class Pins {
@@ -14,13 +15,21 @@ public final class Pins {
   private static final Duration LONGEST_SERIES = Duration.ofSeconds(20);
   private static final int MOST_SERIES = 512;
 
+  private static final int MOST_REUSABLE = 64;
+
+  /**
+   * @param readAtNanos when a reader last found no later head than this one
+   */
+  private record Reusable(Head head, long readAtNanos) {}
+
   private final Multiset<Head> pinned = HashMultiset.create();
   private Head newest;
 
-  /** What {@link #pinAtLeast} gave last, unless more than log records have changed since. */
-  private @Nullable Head reusable;
-
-  private long wasNewestAtNanos;
+  /**
+   * The heads that {@link #pinAtLeast} may still give, oldest first. The first is the one that it
+   * gave last, and only log records have changed since.
+   */
+  private final Deque<Reusable> reusable = new ArrayDeque<>();
 
   /** What each series of readers was given first, on the same condition. */
   private final Cache<String, Head> ofSeries =
@@ -41,8 +50,14 @@ public final class Pins {
   /** Only for a head that is on disk. */
   public synchronized void publish(Head head) {
     if (!head.onlyAddsRecordsTo(newest)) {
-      reusable = null;
+      reusable.clear();
       ofSeries.invalidateAll();
+    }
+    if (!reusable.isEmpty()) {
+      reusable.add(new Reusable(head, reusable.getLast().readAtNanos()));
+    }
+    if (reusable.size() > MOST_REUSABLE) {
+      reusable.removeFirst();
     }
     newest = head;
   }
@@ -53,22 +68,24 @@ public final class Pins {
   }
 
   /**
-   * Pins a head that has this batch, and may be one that was pinned a moment ago.
+   * Pins the oldest head that holds the batch and is at most a second behind. That is the one which
+   * the witnesses have noted, so the reader need not wait for them.
    *
    * @param hasUnstoredGaps those are forgotten once a later batch has them, so this head must not
    *     be used after that batch
    */
   public synchronized Head pinAtLeast(long sequence, boolean hasUnstoredGaps, long nowNanos) {
-    if (reusable != null
-        && !hasUnstoredGaps
-        && reusable.sequence() >= sequence
-        && reusable.sequence() < newest.sequence()
-        && nowNanos - wasNewestAtNanos < LONGEST_REUSE.toNanos()) {
-      return pin(reusable);
+    if (hasUnstoredGaps) {
+      reusable.clear();
+      return pin();
     }
-    reusable = hasUnstoredGaps ? null : newest;
-    wasNewestAtNanos = nowNanos;
-    return pin();
+    reusable.removeIf(
+        older ->
+            older.head().sequence() < sequence
+                || older.head().sequence() == newest.sequence()
+                || nowNanos - older.readAtNanos() >= LONGEST_REUSE.toNanos());
+    reusable.add(new Reusable(newest, nowNanos));
+    return pin(reusable.getFirst().head());
   }
 
   /** The same, but a series that has begun keeps its head, whatever batch is asked for. */
