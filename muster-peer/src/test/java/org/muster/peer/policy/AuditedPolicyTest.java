@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.files.Commit;
 import org.muster.core.files.Committer;
@@ -68,6 +69,8 @@ class AuditedPolicyTest {
   private long scanMillis = 5;
   private long lastKey;
   private int scans;
+  private int commits;
+  private long diskMillis = 1;
   private final Map<Query, SitePolicy.Permit> permits = new HashMap<>();
   private final Map<String, String> checkers = new HashMap<>();
 
@@ -582,15 +585,36 @@ class AuditedPolicyTest {
     assertThat(onDisk()).hasSize(2);
   }
 
-  /** The disk takes a millisecond, and does nothing more for a process that has crashed. */
+  /** One entry is synced before the question runs, and one before its rows leave. */
+  @ParameterizedTest
+  @CsvSource({"1, 40", "100, 13"})
+  void aQuestionTakesTwoSyncsAndFewerOnASlowerDisk(long diskMillis, int mostSyncs)
+      throws IOException {
+    this.diskMillis = diskMillis;
+    scanned = rows(1);
+    start();
+    List<Contribution> released = new ArrayList<>();
+    for (int asked = 0; asked < 20; asked++) {
+      contribute(question("isp"), List.of("aggregator"), released::add);
+      world.runFor(50);
+    }
+    world.runFor(1_000);
+
+    assertThat(released).hasSize(20).containsOnly(scanned);
+    assertThat(commits).isLessThanOrEqualTo(mostSyncs);
+  }
+
+  /** The disk does nothing more for a process that has crashed. */
   private Executor diskTasks() {
     Loop loop = host.loop();
-    return task -> loop.schedule(1, task);
+    return task -> loop.schedule(diskMillis, task);
   }
 
   private Committer committer() {
     Executor tasks = diskTasks();
-    return (first, done) -> tasks.execute(() -> done.accept(failureOf(first)));
+    return (first, done) -> {
+ commits++;
+ tasks.execute(() -> done.accept(failureOf(first)));};
   }
 
   private static Optional<IOException> failureOf(Commit.Step first) {

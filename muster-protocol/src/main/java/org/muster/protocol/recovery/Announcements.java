@@ -72,6 +72,7 @@ final class Announcements {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private long lastNumber;
   private long lastWithQuorum;
+  private Note lastNoted = Note.getDefaultInstance();
 
   /** Since when a note has been under way without any reaching a quorum. */
   private long stalledSince;
@@ -104,6 +105,11 @@ final class Announcements {
 
   @Nullable Announcement newest() {
     return recent.peekLast();
+  }
+
+  /** The last batch that has been announced, or -1. */
+  long newestSequence() {
+    return recent.isEmpty() ? -1 : recent.getLast().note.getSequence();
   }
 
   /** Returns the oldest recent announcement that passes the test. */
@@ -251,6 +257,7 @@ final class Announcements {
     if (!hasQuorum(announcement)
         && announcement.isQuorum.test(member -> has(member, announcement))) {
       lastWithQuorum = announcement.number;
+      lastNoted = announcement.note;
       stalledSince = loop.now();
       reachedQuorum.accept(announcement);
     }
@@ -270,7 +277,9 @@ final class Announcements {
   private void tellSpares(Announcement announcement) {
     announcement.isLate = true;
     Announcement newest = recent.getLast();
-    if (hasQuorum(announcement)) {
+    boolean isOnlyARepeat =
+        !announcement.isAwaited() && Notes.SUBSTANCE.compare(newest.note, lastNoted) == 0;
+    if (hasQuorum(announcement) || isOnlyARepeat) {
       return;
     }
     Predicate<String> isUntold =

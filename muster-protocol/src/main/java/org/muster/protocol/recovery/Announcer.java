@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
@@ -30,6 +31,14 @@ final class Announcer {
   static final long REPEAT_EVERY_MILLIS = 60_000;
 
   private static final long REVIEW_EVERY_MILLIS = 2_000;
+
+  /**
+   * A question may read a snapshot that is a second old. That second must hold the gap between two
+   * questions, the gathering, and the note's round trip.
+   */
+  private static final long GATHERING_MILLIS = 250;
+
+  private static final long LONGEST_GAP_AMID_QUESTIONS_MILLIS = 250;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Overlay overlay;
@@ -54,6 +63,8 @@ final class Announcer {
   private long revision;
   private Note lastSigned = Note.getDefaultInstance();
   private volatile Note lastNoted = Note.getDefaultInstance();
+  private long questionsEndAt = Long.MIN_VALUE;
+  private boolean isGathering;
   private long repeatAt = NEVER;
 
   /** When a review first found that the last note is out of date. */
@@ -131,6 +142,31 @@ final class Announcer {
     return announcements
         .first(each -> each.number >= first && each.note.getSequence() >= sequence)
         .orElseGet(this::announce);
+  }
+
+  /**
+   * Has the newest batch noted. A lone question reads it, and so waits for that. Amid others, it
+   * reads a snapshot that is noted already, and the batches of the next moment can share the note.
+   */
+  void announceForQuestion(LongSupplier newest) {
+    boolean isAmidOthers = loop.now() < questionsEndAt;
+    questionsEndAt = loop.now() + LONGEST_GAP_AMID_QUESTIONS_MILLIS;
+    if (isGathering || isNoted(newest.getAsLong(), List.of())) {
+      return;
+    }
+    if (!isAmidOthers || !isNoted(0, List.of())) {
+      var _ = announce(newest.getAsLong(), List.of());
+    } else if (newest.getAsLong() > announcements.newestSequence()) {
+      isGathering = true;
+      loop.schedule(
+          GATHERING_MILLIS,
+          () -> {
+            isGathering = false;
+            if (newest.getAsLong() > announcements.newestSequence()) {
+              announce();
+            }
+          });
+    }
   }
 
   /** Runs the task once a quorum has that note, or never. */

@@ -19,8 +19,7 @@ import org.muster.protocol.overlay.ReplyListener;
  * way to any newer one. So a slow member gets fewer notes, and never more.
  */
 final class NoteLines {
-  private static final Procedure<NoteRequest, NoteReply> TO_QUICK = note(RenewalPolicy.PATIENT);
-  private static final Procedure<NoteRequest, NoteReply> TO_SLOW = note(RenewalPolicy.RARE);
+  private static final Procedure<NoteRequest, NoteReply> TO_SLOW = Witness.note(RenewalPolicy.RARE);
 
   /** A frame that was lost is put again sooner, so a later reply shows a slow disk. */
   private static final long SLOW_MILLIS = 3_000;
@@ -35,10 +34,6 @@ final class NoteLines {
 
   NoteLines(Overlay overlay) {
     this.overlay = overlay;
-  }
-
-  private static Procedure<NoteRequest, NoteReply> note(RenewalPolicy renewal) {
-    return new Procedure<>(Witness.NOTE.name(), NoteRequest.parser(), NoteReply.parser(), renewal);
   }
 
   /** The listener hears nothing if a newer request takes this one's place before it has left. */
@@ -78,7 +73,7 @@ final class NoteLines {
 
     void call() {
       busy.put(member, this);
-      var procedure = slow.contains(member) ? TO_SLOW : TO_QUICK;
+      var procedure = slow.contains(member) ? TO_SLOW : Witness.NOTE_PATIENTLY;
       call = overlay.calls().call(member, procedure, sent.request(), Calls.URGENT, this);
     }
 

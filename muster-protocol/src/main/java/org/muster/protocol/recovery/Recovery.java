@@ -11,7 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -89,7 +90,7 @@ public final class Recovery {
   private final ListMultimap<Mark, Note> beingLookedUp = ArrayListMultimap.create();
 
   /** The marks of this run's latest notes, which need no look-up when witnesses give them back. */
-  private final Queue<Mark> ownMarks = EvictingQueue.create(REMEMBERED_MARKS);
+  private final SequencedSet<Mark> ownMarks = new LinkedHashSet<>();
 
   /** The members that have told this run all that they remembered of the site. */
   private final Set<String> heard = new HashSet<>();
@@ -386,14 +387,13 @@ public final class Recovery {
     }
   }
 
-  /** Begins to have the newest batch noted, unless it has been. Only an intact site may call it. */
+  /**
+   * Says that a question has come, and begins to have the newest batch noted unless it has been.
+   * Only an intact site may call it.
+   */
   public void announce() {
     watchClock();
-    Announcer started = requireNonNull(announcer);
-    long sequence = history.newest().sequence();
-    if (!started.isNoted(sequence, List.of())) {
-      var _ = started.announce(sequence, List.of());
-    }
+    requireNonNull(announcer).announceForQuestion(() -> history.newest().sequence());
   }
 
   /** Returns the last batch that a quorum has noted, or that may have been acknowledged. */
@@ -824,8 +824,8 @@ public final class Recovery {
 
   private Note.Builder present() {
     Mark newest = history.newest();
-    if (!ownMarks.contains(newest)) {
-      ownMarks.add(newest);
+    if (ownMarks.add(newest) && ownMarks.size() > REMEMBERED_MARKS) {
+      ownMarks.removeFirst();
     }
     // A later restore must still hear of a lost withdrawal, when this note has replaced the last.
     long lost = incarnation.get().getLostWithdrawals();

@@ -3,6 +3,8 @@ package org.muster.protocol.recovery;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,13 +28,18 @@ import org.muster.protocol.overlay.Responder;
  * sites that have departed too, since they may be admitted again.
  */
 final class Witness {
-  static final Procedure<NoteRequest, NoteReply> NOTE =
-      new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.NORMAL);
+  static final Procedure<NoteRequest, NoteReply> NOTE = note(RenewalPolicy.NORMAL);
+
+  /** The same procedure, for a reply that may wait for a disk or for news. */
+  static final Procedure<NoteRequest, NoteReply> NOTE_PATIENTLY = note(RenewalPolicy.PATIENT);
 
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 
   private static final int LARGEST_NOTE_BYTES = 384;
+
+  /** A site that has had a doubtful reply, and waits for another. */
+  private record Watcher(NoteReply known, Responder<NoteReply> responder) {}
 
   private final Overlay overlay;
   private final NotebookFile file;
@@ -50,6 +57,7 @@ final class Witness {
   /** The sites that have sent a note since the last reboot or lost disk. It is saved lazily. */
   private final Set<String> firstHand = new TreeSet<>();
 
+  private final Map<String, Watcher> watchers = new LinkedHashMap<>();
   private boolean incomplete;
 
   /** Whether the notebook may be an older copy, for all that this peer has heard since it began. */
@@ -85,6 +93,10 @@ final class Witness {
     soleNotes.bySite().forEach(this::recall);
   }
 
+  static Procedure<NoteRequest, NoteReply> note(RenewalPolicy renewal) {
+    return new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), renewal);
+  }
+
   /** A note that the notebook has lost may not be the last, so it serves as a provisional one. */
   private void recall(String site, Note note) {
     if (Notes.SUBSTANCE.compare(note, notes.getOrDefault(site, Note.getDefaultInstance())) > 0) {
@@ -103,6 +115,7 @@ final class Witness {
     if (rosterAtStart == null) {
       rosterAtStart = overlay.roster();
       recordSitesKnownAtLoss();
+      tellNews();
     }
   }
 
@@ -133,6 +146,7 @@ final class Witness {
       file.saveNewState();
     }
     unchecked = false;
+    tellNews();
   }
 
   /** This peer's disk has gone back in time, and the notebook with it. */
@@ -143,6 +157,7 @@ final class Witness {
     knownAtLoss.clear();
     recordSitesKnownAtLoss();
     file.saveNewState();
+    tellNews();
   }
 
   /** The machine may have been set back together with its memory. */
@@ -166,8 +181,7 @@ final class Witness {
     return mayHaveLostNoteOf(site) || dubious.contains(site);
   }
 
-  private void handle(NoteRequest request, Responder<NoteReply> responder) {
-    String site = responder.caller();
+  private NoteReply.Builder replyTo(String site) {
     NoteReply.Builder reply =
         NoteReply.newBuilder().setDoubtful(!vouchesFor(site)).setForgetful(isForgetfulOf(site));
     Optional.ofNullable(notes.get(site)).ifPresent(reply::setEarlier);
@@ -177,6 +191,34 @@ final class Witness {
             && !reply.getDoubtful()
             && !reply.getForgetful());
     Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
+    return reply;
+  }
+
+  private void awaitNews(NoteReply known, Responder<NoteReply> responder) {
+    Watcher watcher = new Watcher(known, responder);
+    watchers.put(responder.caller(), watcher);
+    responder.onAbandoned(() -> watchers.remove(responder.caller(), watcher));
+    tellNews();
+  }
+
+  private void tellNews() {
+    for (Watcher watcher : List.copyOf(watchers.values())) {
+      String site = watcher.responder().caller();
+      NoteReply reply = replyTo(site).build();
+      if (!reply.equals(watcher.known())) {
+        watchers.remove(site);
+        watcher.responder().reply(reply);
+      }
+    }
+  }
+
+  private void handle(NoteRequest request, Responder<NoteReply> responder) {
+    if (request.hasKnown()) {
+      awaitNews(request.getKnown(), responder);
+      return;
+    }
+    String site = responder.caller();
+    NoteReply.Builder reply = replyTo(site);
     if (request.hasNote()) {
       keep(site, request.getNote());
       handOver.heardNoteOf(site);
@@ -196,6 +238,7 @@ final class Witness {
       starts.accept(site, request.getWentBack());
       handOver.heardStartOf(site);
     }
+    tellNews();
     Consumer<Boolean> replyOnceSaved = saved -> responder.reply(reply.setUnsaved(!saved).build());
     if (request.getSpare()) {
       file.saveSpare(site, replyOnceSaved);
@@ -274,6 +317,7 @@ final class Witness {
         setDubious(site, passed.getDubious());
       }
     }
+    tellNews();
     file.save(site, _ -> responder.reply(Empty.getDefaultInstance()));
   }
 

@@ -25,6 +25,8 @@ final class WitnessInquiry {
   private static final long ASK_AGAIN_MILLIS = 250;
   private static final long LATECOMERS_EVERY_MILLIS = 10_000;
 
+  private record Doubt(NoteReply reply, long heardAt) {}
+
   private final Overlay overlay;
   private final Predicate<Note> isCredible;
   private final BiConsumer<String, NoteReply> replies;
@@ -35,8 +37,11 @@ final class WitnessInquiry {
   /** Those in {@link #heard} that have lost no note of this site. */
   private final Set<String> vouching = new HashSet<>();
 
-  /** When each member said that it could not vouch, unless it has been asked again since. */
-  private final Map<String, Long> doubtedAt = new LinkedHashMap<>();
+  /**
+   * The replies in which members said that they could not vouch, unless they have been asked again
+   * since.
+   */
+  private final Map<String, Doubt> doubts = new LinkedHashMap<>();
 
   /** Those in {@link #heard} that know that they may have lost one. */
   private final Set<String> forgetful = new HashSet<>();
@@ -144,14 +149,17 @@ final class WitnessInquiry {
   }
 
   /**
-   * Ends the open calls. From now on a silent member is asked only when it seems to be back, since
-   * it may have the one note of a batch that missed its quorum.
+   * From now on a silent member is asked only while it seems to be back, since it may have the one
+   * note of a batch that missed its quorum.
    */
   void awaitLatecomers() {
-    asked.values().forEach(Cancellable::cancel);
-    asked.clear();
-    for (String site : silent()) {
-      if (!overlay.detector().suspects(site)) {
+    List<String> wanted =
+        silent().stream().filter(site -> !overlay.detector().suspects(site)).toList();
+    Map<String, Cancellable> unwanted = Maps.filterKeys(asked, site -> !wanted.contains(site));
+    unwanted.values().forEach(Cancellable::cancel);
+    unwanted.clear();
+    for (String site : wanted) {
+      if (!asked.containsKey(site)) {
         ask(site, NoteRequest.getDefaultInstance());
       }
     }
@@ -170,11 +178,12 @@ final class WitnessInquiry {
   }
 
   private void ask(String site, NoteRequest question) {
+    var procedure = question.getStarting() ? Witness.NOTE : Witness.NOTE_PATIENTLY;
     asked.put(
         site,
         overlay
             .calls()
-            .call(site, Witness.NOTE, question, Calls.URGENT, reply -> replied(site, reply)));
+            .call(site, procedure, question, Calls.URGENT, reply -> replied(site, reply)));
   }
 
   private void replied(String site, NoteReply reply) {
@@ -185,7 +194,7 @@ final class WitnessInquiry {
       forgetful.remove(site);
     }
     if (reply.getDoubtful()) {
-      doubtedAt.put(site, overlay.loop().now());
+      doubts.put(site, new Doubt(reply, overlay.loop().now()));
     } else {
       vouching.add(site);
     }
@@ -220,16 +229,17 @@ final class WitnessInquiry {
 
   /**
    * A witness that has just started is doubtful only until it has checked its own disk. It stays
-   * due while enough has been heard, since a newer roster or note may change what is enough.
+   * due while enough has been heard, since a newer roster or note may change what is enough. It
+   * replies once it has news, except that a witness of 0.3.0 replies at once.
    */
   void askDoubtersAgain() {
     long latest = overlay.loop().now() - ASK_AGAIN_MILLIS;
-    List<String> due = List.copyOf(Maps.filterValues(doubtedAt, at -> at <= latest).keySet());
+    Map<String, Doubt> due =
+        new LinkedHashMap<>(Maps.filterValues(doubts, doubt -> doubt.heardAt() <= latest));
     if (!due.isEmpty() && !hasHeardEnough()) {
-      for (String site : due) {
-        doubtedAt.remove(site);
-        ask(site, NoteRequest.getDefaultInstance());
-      }
+      doubts.keySet().removeAll(due.keySet());
+      due.forEach(
+          (site, doubt) -> ask(site, NoteRequest.newBuilder().setKnown(doubt.reply()).build()));
     }
   }
 }

@@ -275,6 +275,24 @@ class RecoveryTest {
   }
 
   @Test
+  void amidQuestionsACollectorsBatchesShareANoteThatIsWrittenWithinTheSecond() {
+    Site site = startPact();
+    world.runFor(20_000);
+    Multiset<String> told = notesFrom(site);
+    for (int second = 1; second <= 10; second++) {
+      for (int question = 0; question < 20; question++) {
+        if (question >= 1 && question <= 3) {
+          site.batches.add(++contents);
+        }
+        site.recovery.announce();
+        world.runFor(50);
+      }
+      assertThat(site.recovery.confirmedSequence()).isEqualTo(3 * second);
+    }
+    assertThat(told).hasSize(10 * Witnesses.COUNT);
+  }
+
+  @Test
   void aNewConnectionDelaysOnlyTheRowsThatWouldLeaveByIt() {
     Site site = startPact();
     site.ingest();
@@ -306,6 +324,25 @@ class RecoveryTest {
     world.runFor(5_000);
     // It asks its vicinity, and tells its own witnesses.
     assertThat((long) requests.count("note")).isEqualTo(5 * Witnesses.COUNT + witnessed);
+  }
+
+  @Test
+  void aWitnessThatCannotVouchYetIsAskedOnceMoreAndRepliesWhenItCan() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    witnesses.forEach(witness -> witness.isRosterCaughtUp = false);
+    witnesses.forEach(Site::boot);
+    witnesses.getLast().host.crash();
+    site.boot();
+    Multiset<String> told = notesFrom(site);
+    world.runFor(60_000);
+    assertThat(told.count(witnesses.getFirst().name)).isEqualTo(2);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+
+    witnesses.forEach(witness -> witness.isRosterCaughtUp = true);
+    witnesses.getLast().boot();
+    assertThat(world.runUntil(2_000, () -> site.standing() == INTACT)).isTrue();
   }
 
   private Multiset<String> notesFrom(Site site) {
