@@ -27,6 +27,10 @@ final class GroupCommitter implements Committer {
 
   private record Written(Commit commit, Consumer<Optional<IOException>> done) {}
 
+  private static final long TICK_NANOS =
+      1_000_000 * Long.parseLong(System.getenv().getOrDefault("MUSTER_COMMIT_TICK_MILLIS", "0"));
+
+  private long nextTickNanos = System.nanoTime();
   private final Executor thread;
   private final Syncer syncer;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
@@ -48,6 +52,7 @@ final class GroupCommitter implements Committer {
   private void commitAll() {
     List<Written> group = new ArrayList<>();
     while (!group.isEmpty() || !arrivals.isEmpty()) {
+      awaitTick();
       // Those that arrive during these writes must wait, or the sync might never begin.
       for (int left = arrivals.size(); left > 0; left--) {
         Arrival arrival = arrivals.remove();
@@ -55,6 +60,11 @@ final class GroupCommitter implements Committer {
       }
       group = syncAndGoOn(group);
     }
+  }
+
+  private void awaitTick() {
+    java.util.concurrent.locks.LockSupport.parkNanos(nextTickNanos - System.nanoTime());
+    nextTickNanos = System.nanoTime() + TICK_NANOS;
   }
 
   /** Returns the changes that have written more. */

@@ -25,7 +25,8 @@ import org.muster.core.files.Syncer;
  */
 public final class Volumes implements AutoCloseable {
   /** Measured in journal/commit-log.md. */
-  private static final int MOST_ONE_BY_ONE = 4;
+  private static final int MOST_ONE_BY_ONE =
+      Integer.parseInt(System.getenv().getOrDefault("MUSTER_MOST_ONE_BY_ONE", "4"));
 
   private static final Duration FINISHING_TIME = Duration.ofSeconds(2);
 
