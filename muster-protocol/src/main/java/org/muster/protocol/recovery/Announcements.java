@@ -143,10 +143,17 @@ final class Announcements {
     members.forEach(member -> lines.send(member, request, reply -> replies.accept(member, reply)));
   }
 
-  /** Gives the newest note to a member that may have lost it. */
-  void repeatFor(String member) {
+  /**
+   * Gives the newest note to a member that may have lost it.
+   *
+   * @param note the newest announcement's, or one with a later edition
+   */
+  void repeatFor(String member, Note note) {
     if (!recent.isEmpty()) {
-      tell(member, recent.getLast());
+      tell(
+          member,
+          recent.getLast(),
+          NoteRequest.newBuilder().setNote(note).setDurable(true).build());
     }
   }
 
@@ -195,10 +202,14 @@ final class Announcements {
   }
 
   private void tell(String member, Announcement announcement) {
+    tell(member, announcement, request(announcement, member));
+  }
+
+  private void tell(String member, Announcement announcement, NoteRequest request) {
     long toldAt = loop.now();
     lines.send(
         member,
-        request(announcement, member),
+        request,
         new ReplyListener<>() {
           @Override
           public void replied(NoteReply reply) {

@@ -104,11 +104,15 @@ final class Announcer {
   void heardStartOf(String site, boolean wentBack) {
     if (named.sites().contains(site)) {
       if (wentBack && !hasNothingToProtect() && renewedSinceReview.add(site)) {
-        announcements.repeatFor(site);
+        repeatFor(site);
       } else {
         started.add(site);
       }
     }
+  }
+
+  private void repeatFor(String witness) {
+    announcements.repeatFor(witness, lastSigned);
   }
 
   /** Asks the witnesses what they hold. Until they have said so, every contribution waits. */
@@ -132,8 +136,11 @@ final class Announcer {
 
   /** Whether these members may be sent rows of the batches up to this one without a wait. */
   boolean isNoted(long sequence, Collection<String> readers) {
-    return sequence <= lastNoted.getSequence()
-        && announcements.hasQuorumSince(overtaking.firstTrustedFor(readers));
+    return sequence <= lastNoted.getSequence() && !mayBeOvertakenFor(readers);
+  }
+
+  boolean mayBeOvertakenFor(Collection<String> readers) {
+    return !announcements.hasQuorumSince(overtaking.firstTrustedFor(readers));
   }
 
   /** Returns the note that {@link #isNoted} depends on, and sends it unless it is under way. */
@@ -154,7 +161,7 @@ final class Announcer {
     if (isGathering || isNoted(newest.getAsLong(), List.of())) {
       return;
     }
-    if (!isAmidOthers || !isNoted(0, List.of())) {
+    if (!isAmidOthers || mayBeOvertakenFor(List.of())) {
       var _ = announce(newest.getAsLong(), List.of());
     } else if (newest.getAsLong() > announcements.newestSequence()) {
       isGathering = true;
@@ -202,7 +209,7 @@ final class Announcer {
     if (hasNothingToProtect()) {
       return;
     }
-    started.forEach(announcements::repeatFor);
+    started.forEach(this::repeatFor);
     started.clear();
     Note note = unsigned();
     if (isLastSigned(note)) {

@@ -363,7 +363,7 @@ public final class Recovery {
       Announcement announcement = started.announce(sequence, readers);
       once.waits.add(started.whenQuorumHas(announcement, () -> afterLookUps(once)));
       // An earlier answer or acknowledgement that gave up has confirmed these batches already.
-      if (beingLookedUp.isEmpty()) {
+      if (beingLookedUp.isEmpty() && !started.mayBeOvertakenFor(readers)) {
         deadline = Math.min(announcement.awaitedSince, loop.now()) + ACKNOWLEDGE_WITHIN_MILLIS;
       }
     }

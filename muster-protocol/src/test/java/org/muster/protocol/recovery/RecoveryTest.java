@@ -275,6 +275,17 @@ class RecoveryTest {
   }
 
   @Test
+  void aDisplacedPeerGivesSlowWitnessesAWholeSecondForEachContribution() {
+    Site site = startPact();
+    site.ingest();
+    site.witnesses().forEach(witness -> witness.host.pause());
+    site.recovery.wasDisplaced();
+    world.runFor(1_000);
+
+    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+  }
+
+  @Test
   void amidQuestionsACollectorsBatchesShareANoteThatIsWrittenWithinTheSecond() {
     Site site = startPact();
     world.runFor(20_000);
