@@ -12,4 +12,9 @@ public interface Committer {
    * @param done hears why the change failed, or nothing once it is on the disk. It must not block
    */
   void commit(Commit.Step first, Consumer<Optional<IOException>> done);
+
+  /** The same, for a change that may wait a moment for others to share its sync. */
+  default void commitSoon(Commit.Step first, Consumer<Optional<IOException>> done) {
+    commit(first, done);
+  }
 }

@@ -613,8 +613,9 @@ class AuditedPolicyTest {
   private Committer committer() {
     Executor tasks = diskTasks();
     return (first, done) -> {
- commits++;
- tasks.execute(() -> done.accept(failureOf(first)));};
+      commits++;
+      tasks.execute(() -> done.accept(failureOf(first)));
+    };
   }
 
   private static Optional<IOException> failureOf(Commit.Step first) {

@@ -95,7 +95,7 @@ public final class FileDisk implements Disk {
     SlotFiles files = saving.files();
     saving
         .committer()
-        .commit(
+        .commitSoon(
             () -> {
               beforeWrite(file, content);
               return files.save(file, newDraft(), content, () -> afterWrite(file, content));

@@ -1,7 +1,9 @@
 package org.muster.runtime.files;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.muster.core.files.Commit;
 import org.muster.core.files.Committer;
@@ -27,24 +30,35 @@ final class GroupCommitter implements Committer {
 
   private record Written(Commit commit, Consumer<Optional<IOException>> done) {}
 
-  private static final long TICK_NANOS =
-      1_000_000 * Long.parseLong(System.getenv().getOrDefault("MUSTER_COMMIT_TICK_MILLIS", "0"));
-
-  private long nextTickNanos = System.nanoTime();
   private final Executor thread;
   private final Syncer syncer;
+  private final Duration gap;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+
+  /** Has a permit while a change is waiting that must not wait for the gap. */
+  private final Semaphore urgent = new Semaphore(0);
+
+  private long gapEndsAtNanos = System.nanoTime();
 
   /**
    * @param thread runs one task at a time
+   * @param gap how long after one group has begun the next may wait, if none in it is urgent
    */
-  GroupCommitter(Executor thread, Syncer syncer) {
+  GroupCommitter(Executor thread, Syncer syncer, Duration gap) {
     this.thread = thread;
     this.syncer = syncer;
+    this.gap = gap;
   }
 
   @Override
   public void commit(Commit.Step first, Consumer<Optional<IOException>> done) {
+    arrivals.add(new Arrival(first, done));
+    urgent.release();
+    thread.execute(this::commitAll);
+  }
+
+  @Override
+  public void commitSoon(Commit.Step first, Consumer<Optional<IOException>> done) {
     arrivals.add(new Arrival(first, done));
     thread.execute(this::commitAll);
   }
@@ -52,7 +66,9 @@ final class GroupCommitter implements Committer {
   private void commitAll() {
     List<Written> group = new ArrayList<>();
     while (!group.isEmpty() || !arrivals.isEmpty()) {
-      awaitTick();
+      if (group.isEmpty()) {
+        awaitEndOfGap();
+      }
       // Those that arrive during these writes must wait, or the sync might never begin.
       for (int left = arrivals.size(); left > 0; left--) {
         Arrival arrival = arrivals.remove();
@@ -62,9 +78,11 @@ final class GroupCommitter implements Committer {
     }
   }
 
-  private void awaitTick() {
-    java.util.concurrent.locks.LockSupport.parkNanos(nextTickNanos - System.nanoTime());
-    nextTickNanos = System.nanoTime() + TICK_NANOS;
+  private void awaitEndOfGap() {
+    Duration rest = Duration.ofNanos(gapEndsAtNanos - System.nanoTime());
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(urgent, rest);
+    urgent.drainPermits();
+    gapEndsAtNanos = System.nanoTime() + gap.toNanos();
   }
 
   /** Returns the changes that have written more. */

@@ -24,9 +24,26 @@ import org.muster.core.files.Syncer;
  * holds up only the sites that use it. Thread-safe.
  */
 public final class Volumes implements AutoCloseable {
-  /** Measured in journal/commit-log.md. */
-  private static final int MOST_ONE_BY_ONE =
-      Integer.parseInt(System.getenv().getOrDefault("MUSTER_MOST_ONE_BY_ONE", "4"));
+  /**
+   * How a process groups its syncs. journal/commit-log.md has the measurements.
+   *
+   * @param mostOneByOne a larger group takes one {@code syncfs}
+   * @param gap the least time between two groups, unless the audit log waits
+   */
+  private record Grouping(int mostOneByOne, Duration gap) {
+    static Grouping of(int sites) {
+      if (sites == 1) {
+        // A lone site has few files, so it never waits for what other programs have written.
+        return new Grouping(Integer.MAX_VALUE, Duration.ZERO);
+      }
+      return sites < MANY_SITES
+          ? new Grouping(4, Duration.ZERO)
+          : new Grouping(2, Duration.ofMillis(50));
+    }
+  }
+
+  /** Fewer sites save too seldom for a short gap to gather a group. */
+  private static final int MANY_SITES = 20;
 
   private static final Duration FINISHING_TIME = Duration.ofSeconds(2);
 
@@ -38,7 +55,7 @@ public final class Volumes implements AutoCloseable {
    */
   public record Volume(Committer committer, Syncer syncer, Executor renewals, Executor chores) {}
 
-  private final int mostOneByOne;
+  private final Grouping grouping;
   private final Map<Object, Volume> byDevice = new HashMap<>();
 
   /** In the order of stopping. The commits come first, because renewals follow them. */
@@ -46,9 +63,8 @@ public final class Volumes implements AutoCloseable {
 
   private final List<FileSystemSync> syncers = new ArrayList<>();
 
-  /** A lone site has few files, so its commits never wait for what other programs have written. */
   public Volumes(int sites) {
-    mostOneByOne = sites == 1 ? Integer.MAX_VALUE : MOST_ONE_BY_ONE;
+    grouping = Grouping.of(sites);
   }
 
   /** Returns the file system that holds a folder, which it makes if need be. It blocks. */
@@ -58,14 +74,15 @@ public final class Volumes implements AutoCloseable {
     synchronized (this) {
       Volume volume = byDevice.get(device);
       if (volume == null) {
-        FileSystemSync syncer = new FileSystemSync(folder, mostOneByOne);
+        FileSystemSync syncer = new FileSystemSync(folder, grouping.mostOneByOne());
         syncers.add(syncer);
         ExecutorService commits = newThread("commit");
         ExecutorService renewals = newThread("tripwire");
         ExecutorService chores = newThread("chores");
         threads.addFirst(commits);
         threads.addAll(List.of(renewals, chores));
-        volume = new Volume(new GroupCommitter(commits, syncer), syncer, renewals, chores);
+        Committer committer = new GroupCommitter(commits, syncer, grouping.gap());
+        volume = new Volume(committer, syncer, renewals, chores);
         byDevice.put(device, volume);
       }
       return volume;

@@ -1,17 +1,22 @@
 package org.muster.runtime.files;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +26,7 @@ import org.muster.core.files.Commit;
 class GroupCommitterTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final CountedSyncs disk = new CountedSyncs(1);
-  private final GroupCommitter committer = new GroupCommitter(tasks::add, disk);
+  private final GroupCommitter committer = new GroupCommitter(tasks::add, disk, Duration.ZERO);
   private final List<String> saved = new ArrayList<>();
   private final List<String> failed = new ArrayList<>();
   private int begun;
@@ -135,6 +140,26 @@ class GroupCommitterTest {
       assertThat(neighbour.get(60, SECONDS)).isEmpty();
       hanging.complete(Commit.DONE);
     }
+  }
+
+  @Test
+  void withinTheGapSavesWaitForOneAnotherAndAnUrgentChangeTakesThemAlong() throws Exception {
+    BlockingQueue<String> ended = new LinkedBlockingQueue<>();
+    GroupCommitter gapped =
+        new GroupCommitter(
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory()),
+            disk,
+            Duration.ofDays(1));
+    gapped.commitSoon(() -> syncOf("first"), _ -> ended.add("first"));
+    assertThat(ended.poll(60, SECONDS)).isEqualTo("first");
+
+    gapped.commitSoon(() -> syncOf("note"), _ -> ended.add("note"));
+    assertThat(ended.poll(100, MILLISECONDS)).isNull();
+    gapped.commit(() -> syncOf("audit"), _ -> ended.add("audit"));
+
+    assertThat(ended.poll(60, SECONDS)).isEqualTo("note");
+    assertThat(ended.poll(60, SECONDS)).isEqualTo("audit");
+    assertThat(disk.syncs).hasSize(2);
   }
 
   private static Commit syncOf(String file) {

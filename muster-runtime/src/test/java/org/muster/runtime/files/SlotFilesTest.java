@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -247,7 +248,8 @@ class SlotFilesTest {
   }
 
   private Volume volumeOn(Syncer syncer) {
-    return new Volume(new GroupCommitter(tasks::add, syncer), syncer, _ -> {}, _ -> {});
+    return new Volume(
+        new GroupCommitter(tasks::add, syncer, Duration.ZERO), syncer, _ -> {}, _ -> {});
   }
 
   private void save(FileDisk disk, String content) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -156,7 +157,11 @@ class TripwireTest {
 
   private static FileDisk saving(FileDisk disk) {
     return disk.savingOn(
-        new Volume(new GroupCommitter(Runnable::run, NO_SYNCS), NO_SYNCS, _ -> {}, _ -> {}));
+        new Volume(
+            new GroupCommitter(Runnable::run, NO_SYNCS, Duration.ZERO),
+            NO_SYNCS,
+            _ -> {},
+            _ -> {}));
   }
 
   private void save(FileDisk disk, String content) {

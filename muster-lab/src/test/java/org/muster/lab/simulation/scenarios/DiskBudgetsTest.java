@@ -39,7 +39,9 @@ class DiskBudgetsTest {
     }
   }
 
-  /** Eight calls and replies, eight notebooks and a mark, and a share of the editions and quotas. */
+  /**
+   * Eight calls and replies, eight notebooks and a mark, and a share of the editions and quotas.
+   */
   @Test
   void aBatchTakesSixteenFramesAndTenSavesAndAFifthMoreAtMostOnSlowDisks() {
     int batches = SITES * SPAN_MILLIS / 1_000;
@@ -51,7 +53,9 @@ class DiskBudgetsTest {
     assertCostsAFifthMoreAtMost(slow, quick);
   }
 
-  /** Editions and quotas are saved at a fixed rate, so they take less as questions grow frequent. */
+  /**
+   * Editions and quotas are saved at a fixed rate, so they take less as questions grow frequent.
+   */
   @Test
   void aQuestionTakesNoNoteOfItsOwnAndAFifthMoreAtMostOnSlowDisks() {
     double contributions = SITES * QUESTIONS;
@@ -81,10 +85,7 @@ class DiskBudgetsTest {
                 4,
                 pact ->
                     pact.sites()
-                        .forEach(
-                            site ->
-                                site.model()
-                                    .actAsInTheBenchmark(builtIn, commitMillis)));
+                        .forEach(site -> site.model().actAsInTheBenchmark(builtIn, commitMillis)));
     trial.world.runFor(20_000);
     trial.pact.sites().forEach(site -> site.host().loop().slowDisk(diskMillis));
 
