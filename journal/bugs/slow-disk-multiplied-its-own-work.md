@@ -13,6 +13,8 @@
 **Fix.** `NotebookWriter` writes for a request only if that site's entry is neither on the disk nor on its way. The 24 are told as before, and one whose disk is quick writes at once.
 One whose last write took over 0.3 s lets the note wait for its next write, or for five seconds. An edition is not raised again while it is being written. `SavedFile` has threads of its own.
 
+Later, [each witness got one note outstanding](../notes-at-a-fixed-cost.md), and `NotebookFile` took over those rules. `DiskBudgetsTest` counts the result.
+
 **Measured.** 50 real sites in one process had two analysts for a minute, without faults. A preloaded library made all syncs take turns, at 100 a second. One run each:
 
 | | answers | median wait | syncs in `recovery` |

@@ -3,14 +3,12 @@ package org.muster.lab.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.lab.simulation.costs.CostTable;
 import org.muster.lab.simulation.model.Catalogue;
 import org.muster.lab.simulation.model.Shape;
-import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 
@@ -29,11 +27,6 @@ class DiskBudgetsTest {
 
   /** What the whole pact did during a span of questions. */
   private record Cost(Multiset<String> purposes, long saves) {
-    /** The calls' renewals still grow with their waits. */
-    long besideProbes() {
-      return purposes.size() - purposes.count("probe");
-    }
-
     long noteFrames() {
       return purposes.stream().filter(purpose -> purpose.startsWith("note")).count();
     }
@@ -69,9 +62,9 @@ class DiskBudgetsTest {
 
   private static void assertCostsAFifthMoreAtMost(Cost slow, Cost quick) {
     assertThat((double) slow.noteFrames()).as("%s", slow).isLessThan(1.2 * quick.noteFrames());
-    assertThat((double) slow.besideProbes())
+    assertThat((double) slow.purposes().size())
         .as("%s against %s", slow, quick)
-        .isLessThan(1.2 * quick.besideProbes());
+        .isLessThan(1.2 * quick.purposes().size());
     assertThat((double) slow.saves()).isLessThan(1.2 * quick.saves());
   }
 
@@ -89,15 +82,18 @@ class DiskBudgetsTest {
     trial.world.runFor(20_000);
     trial.pact.sites().forEach(site -> site.host().loop().slowDisk(diskMillis));
 
-    Multiset<String> purposes = TreeMultiset.create();
-    trial.world.network().observe(new FramePurposes((_, _, purpose, _) -> purposes.add(purpose)));
     long savesBefore = saves(trial);
     List<Reply> replies = new ArrayList<>();
-    for (int question = 0; question < QUESTIONS; question++) {
-      trial.clients.ask(trial.anyServing(), Shape.FLAGSHIP, Trial.TERMS, replies::add);
-      trial.world.runFor(SPAN_MILLIS / QUESTIONS);
-    }
-    Cost cost = new Cost(TreeMultiset.create(purposes), saves(trial) - savesBefore);
+    FrameCount frames =
+        FrameCount.during(
+            trial,
+            () -> {
+              for (int question = 0; question < QUESTIONS; question++) {
+                trial.clients.ask(trial.anyServing(), Shape.FLAGSHIP, Trial.TERMS, replies::add);
+                trial.world.runFor(SPAN_MILLIS / QUESTIONS);
+              }
+            });
+    Cost cost = new Cost(frames.purposes(), saves(trial) - savesBefore);
     trial.awaitReplies();
     assertThat(replies).hasSize(QUESTIONS).allMatch(Reply.Answered.class::isInstance);
     return cost;
