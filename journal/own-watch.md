@@ -42,6 +42,7 @@ Two peers and the client shared two cores of a busy machine. The site had a mill
 | from a record to its event | 0.7 to 0.8 | 0.6 to 1.0 |
 | from sending a list with one more entry to its sweep's event | 1.2 | 3.2 to 3.3 |
 
+A list of 100,000 rows with 15 MB of notes took 9 to 10 s to add. One with 31 MB was taken at first, though no question can read over 16 MB, and so broke every watch on it. It is now refused.
 A sweep of many gigabytes was not timed.
 
 ## A token's share

@@ -10,8 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.ListTable;
 import org.muster.client.lists.Tlp;
+import org.muster.core.plan.ListEncoding;
 import org.muster.core.schema.Timestamps;
 import org.muster.ingest.sources.Download;
+import org.muster.ingest.sources.RefusedListException;
 import org.muster.sql.lists.AttachedList;
 
 /**
@@ -33,9 +35,14 @@ record NamedList(
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   static NamedList of(ListVersion version) throws IOException {
+    AttachedList content = version.encode(_ -> true);
+    if (content.content().size() > ListEncoding.MOST_BYTES) {
+      throw new RefusedListException(
+          "its values take more than the 16 MB that a question can read");
+    }
     return new NamedList(
         version.source(),
-        version.encode(_ -> true),
+        content,
         version.table().columns(),
         requireNonNullElse(
             version.source().tlp(), requireNonNullElse(version.table().tlp(), Tlp.CLEAR)),

@@ -78,6 +78,18 @@ class NamedListsTest {
   }
 
   @Test
+  void aListThatNoQuestionCouldReadReplacesNone() throws Exception {
+    put(TWO, null);
+    StringBuilder wide = new StringBuilder("ip,note\n");
+    for (int row = 0; row < 4_400; row++) {
+      wide.append("192.0.2.1,").append(row).append("x".repeat(4_000)).append('\n');
+    }
+
+    assertThatThrownBy(() -> refreshTo(wide.toString())).hasMessageContaining("16 MB");
+    assertThat(lists.describe("intel").path("rows").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void aListThatWasNotRefreshedWhileThePeerWasDownIsStale() throws Exception {
     put(TWO, null);
     now += 60 * MINUTE;
