@@ -5,8 +5,10 @@
 **How it shows.** A fifth of all frames are delayed by up to 2 s, a link breaks at every 17th, and chunks have 256 bytes. One or two questions of 600 are then refused after 20 s, where none was. The median wait rose from 6.1 to 8.1 s.
 
 **Cause.** The root's last step must reach its checker, and the verdict must come back. Each frame that a broken link loses waits for its call's renewal.
+The checks also double the chunks on links that break by the frame. Of three refusals that were traced later, two still lacked a site's contribution, so the last check is not the only cause.
 
 **What was tried.** Four changes took the refusals from 11 to 1 or 2, and [the entry on checks](../checking-steps.md#wrong-guesses-and-what-each-change-gained) has each one's gain.
+[Enclosing small inputs in the exhibit](../a-cheaper-shuffle.md) did not move the slowest waits. Three or four questions were refused with it.
 
 **Test.** `BreakingLinksTest.theyCostTimeButNoAnswer` is expected to fail, with its limits and seeds unchanged. Any change of timing draws the losses anew, so one pass does not show that this is mended: the slowest waits must fall too.
 
