@@ -99,10 +99,25 @@ Some shapes cost far more a row, for reasons outside the merge. Decimals and quo
 ## What would give several times
 
 - **Fewer rows.** All that is above is paid for each row that a site sends.
-- **Checking a sample.** MEASURED
-  It was not built, since it lets one liar change an answer again.
-  The simplest sound form has the root draw lots once a holder has signed, and always check its own steps. A root with one accomplice could then skip a check. To prevent that the asker must draw, which is one more round trip.
+- **Checking a sample**, which the next section measures.
 - **A cheaper check of seals.** Sums can be checked by a random linear fingerprint, with no sorting or packing. We estimate 17% of this path's CPU, and no bytes. It does not work for `DISTINCT`, `min` or `max`.
+
+## What a sample would gain
+
+This is the simulated surge of 30 s at 376 sites, with leases and the earlier admission. All of a peer's costs were multiplied by 0.4, to stand for the target's cost. The machines' tunnels kept their price, which weighs bytes heavily.
+The sample was a patch that checks the root and a sixteenth of the other holders, drawn beforehand. So it is a bound, and not a safe design. Each cell has seeds 1 and 2.
+
+| checked | answers a second, before the draining | missed | CPU ms for a site and answer | MB an answer |
+| --- | --- | --- | --- | --- |
+| every step | 15.3, 18.0 | 33%, 45% | 9.6, 9.1 | 78, 66 |
+| a sample | 18.0, 20.2 | 0.1%, 0.4% | 7.8, 7.8 | 45, 42 |
+| none | 20.1, 23.0 | 0.1%, 0.2% | 7.4, 7.3 | 40, 36 |
+
+**So checks cost a fifth to a quarter of the rate there, and could decide whether the target is met.**
+Sampling was not built. It lets one liar change an answer again, and these costs are assumed, so it should wait for real peers to show the same.
+The simplest sound form has the root draw lots once a holder has signed, and always have its own steps checked. A root with one accomplice could then skip a check. To prevent that the asker must draw, which is one more round trip.
+
+## Still open
 
 [The last check still misses a deadline](bugs/last-check-misses-the-deadline.md) on links that keep breaking. Enclosing moved the median there from 8.26 to 8.12 s, and p99 from 17.8 to 17.7.
 Four questions of 600 were refused, and one before. Steps that peers of unequal memory compute differently are disputed as before.
