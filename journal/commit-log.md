@@ -94,7 +94,7 @@ Last, a checkpoint must sync some 200 files for 50 sites, so it needs `syncfs` o
 
 ## How it works
 
-- A change is a chain of `Commit`s: write, name what must be synced, and go on once it is. `GroupCommitter` runs the writes of all who are waiting, syncs, and runs their next steps. It has no timer. `Volumes` gives each file system its own, so one that hangs stops no other.
+- A change is a chain of `Commit`s: write, name what must be synced, and go on once it is. `GroupCommitter` runs the writes of all who are waiting, syncs, and runs their next steps. It waits for nothing, unless the process has 20 sites or more ([below](#a-gap-for-many-sites)). `Volumes` gives each file system its own, so one that hangs stops no other.
 - The protocol's seam is `Disk.save` and `Disk.load`. By default they offload a plain write, so the simulator runs as it did.
 - `Slots` is the format: two halves, each with a number and a checksum. `SlotFiles` overwrites the older half only if it knows that the newer is on the disk. Otherwise it replaces the file, in two groups. That happens when the file is new, outgrows its slots, has the format of 0.3.0, has failed, or has a second hard link, which is somebody's snapshot.
 - Loading a file syncs it. A run that was killed may have left its newer half in memory alone, and the next save would overwrite the only durable one.
@@ -141,6 +141,28 @@ Then the disk was made slow for 20 s, with those batches and two analysts. All s
 The saves' gain shows in the batches' row, and the audit's in its own. Their shares of the waits were not measured apart.
 Of the 83 syncs a second, the stores now take 44 and the answers 24. So those are the next limit.
 
+## A gap for many sites
+
+On a quick disk a commit that clocks itself groups little. That is right for a lone site, but 60 processes on one disk then ask it for a sync for nearly every save. So gaps between groups were tried.
+
+100 real sites, 50 to a process, on three cores and the real disk of a busy machine. Every sync is counted, `syncfs` too. A batch came every 10 s at each site for the first column. For the others it came every 5 s, beside two empty questions a second.
+
+| least gap between groups, and files synced one by one | syncs for a batch | CPU ms and wakings of the commits, for a site and question | a question's p50, s | a batch's p50, s |
+| --- | --- | --- | --- | --- |
+| none, 4 (two runs) | 11.5, 11.6 | 0.46 and 4.3; 0.49 and 4.2 | 0.11, 0.12 | 0.02 |
+| 50 ms for all, 1 (two runs) | 6.3, 6.2 | 0.29 and 1.4; 0.33 and 1.6 | 0.26, 0.27 | 0.06 |
+| 50 ms for saves alone, 2 (two runs, the first beside other work) | 6.3 | 0.39 and 2.5 | 0.23, 0.16 | 0.08, 0.06 |
+| **50 ms for saves and 8 ms for the audit log, 2** (one run) | not run, as above | not recorded | 0.17 | 0.06 |
+
+The last two rows had other changes of that day in them too. The audit's own gap took the syncs of a question without batches, at each site, from 0.53 to 0.34, counting the audit's, every `syncfs` and those outside the main folders. It took that question from 0.11 to 0.13 s.
+
+**The last row is kept, for processes of 20 sites or more.** It halves the syncs, saves about 3% of the CPU, and costs a question about 55 ms. A lone question waits for the note of its newest batch, so the saves' gap shows there too, which was not foreseen.
+The gap for all is in the commit "Try a tick for the group commit of many sites". It saves most, but a question passes several audit entries in a row.
+
+**`syncfs` beside other programs.** A site that has its own process never commits through it, however many peers share the disk, so it never waits for what they or other programs have written. Its only `syncfs` closes an audit hour, on a thread that no question awaits. Many sites in one process are a test pact, and there the wait is the price of one sync for many files. So a redo log was not built.
+
+A second reading found that an error thrown by a shared sync left its group without an outcome, and those files unsaved for ever. Each change now fails through its fallback.
+
 ## What is built, tested and left
 
 **Built.** The group commit, with notebooks, editions, incarnations, marked and sole notes, quotas and the audit log on it. `offloadRoutine`, its resting threads, and the pools for the audit and the tripwires are gone.
@@ -157,8 +179,8 @@ Of the 83 syncs a second, the stores now take 44 and the answers 24. So those ar
 
 - No run had more than 100 real sites, and none was repeated. So it is not shown that the collapse at 3,000 has ended. XFS and Btrfs were not tried, nor a disk that really fails or fills.
 - The simulator still prices each save as a replacement, and knows no groups. It can count a budget of syncs once `SimulatedDisk` implements `Disk.save`.
-- A quick disk still makes 10.7 syncs for a batch. Eight witnesses write each note, and fewer syncs need fewer notes or a timer.
+- A site that has its own process still makes 11 syncs for a batch: eight notes, a mark and two in the store. Fewer need [fewer notes](notes-at-a-fixed-cost.md).
 - The store's two syncs for a batch, the answers' copies and the roster are not in the groups. `Commit` can carry the last two.
 - The tripwire's new inode after each write is the largest cost of a save in CPU.
-- `NotebookWriter` still rests after a slow write, and the edition is still a file with a timer.
+- The edition is still a file with a timer.
 - All processes still close their audit hours at the same time.

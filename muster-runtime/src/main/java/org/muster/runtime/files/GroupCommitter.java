@@ -26,28 +26,37 @@ import org.muster.core.files.Syncer;
  * change that fails does not fail the rest of its group. Thread-safe.
  */
 final class GroupCommitter implements Committer {
+  /**
+   * How long after one group has begun the next waits for more changes.
+   *
+   * @param urgent if any of them came through {@link #commit}
+   */
+  record Gaps(Duration urgent, Duration patient) {
+    static final Gaps NONE = new Gaps(Duration.ZERO, Duration.ZERO);
+  }
+
   private record Arrival(Commit.Step step, Consumer<Optional<IOException>> done) {}
 
   private record Written(Commit commit, Consumer<Optional<IOException>> done) {}
 
   private final Executor thread;
   private final Syncer syncer;
-  private final Duration gap;
+  private final Gaps gaps;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
-  /** Has a permit while a change is waiting that must not wait for the gap. */
+  /** Has a permit while a change is waiting that came through {@link #commit}. */
   private final Semaphore urgent = new Semaphore(0);
 
-  private long gapEndsAtNanos = System.nanoTime();
+  private long lastGroupAtNanos;
 
   /**
    * @param thread runs one task at a time
-   * @param gap how long after one group has begun the next may wait, if none in it is urgent
    */
-  GroupCommitter(Executor thread, Syncer syncer, Duration gap) {
+  GroupCommitter(Executor thread, Syncer syncer, Gaps gaps) {
     this.thread = thread;
     this.syncer = syncer;
-    this.gap = gap;
+    this.gaps = gaps;
+    lastGroupAtNanos = System.nanoTime() - gaps.patient().toNanos();
   }
 
   @Override
@@ -79,10 +88,14 @@ final class GroupCommitter implements Committer {
   }
 
   private void awaitEndOfGap() {
-    Duration rest = Duration.ofNanos(gapEndsAtNanos - System.nanoTime());
-    var _ = Uninterruptibles.tryAcquireUninterruptibly(urgent, rest);
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(urgent, restOf(gaps.patient()));
+    Uninterruptibles.sleepUninterruptibly(restOf(gaps.urgent()));
     urgent.drainPermits();
-    gapEndsAtNanos = System.nanoTime() + gap.toNanos();
+    lastGroupAtNanos = System.nanoTime();
+  }
+
+  private Duration restOf(Duration gap) {
+    return gap.minusNanos(System.nanoTime() - lastGroupAtNanos);
   }
 
   /** Returns the changes that have written more. */

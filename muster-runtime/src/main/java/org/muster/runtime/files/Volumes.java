@@ -18,6 +18,7 @@ import org.muster.core.files.Committer;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.FileSystemSync;
 import org.muster.core.files.Syncer;
+import org.muster.runtime.files.GroupCommitter.Gaps;
 
 /**
  * The file systems to which a process's sites write. Each has its own threads, so one that hangs
@@ -28,17 +29,16 @@ public final class Volumes implements AutoCloseable {
    * How a process groups its syncs. journal/commit-log.md has the measurements.
    *
    * @param mostOneByOne a larger group takes one {@code syncfs}
-   * @param gap the least time between two groups, unless the audit log waits
    */
-  private record Grouping(int mostOneByOne, Duration gap) {
+  private record Grouping(int mostOneByOne, Gaps gaps) {
     static Grouping of(int sites) {
       if (sites == 1) {
         // A lone site has few files, so it never waits for what other programs have written.
-        return new Grouping(Integer.MAX_VALUE, Duration.ZERO);
+        return new Grouping(Integer.MAX_VALUE, Gaps.NONE);
       }
       return sites < MANY_SITES
-          ? new Grouping(4, Duration.ZERO)
-          : new Grouping(2, Duration.ofMillis(50));
+          ? new Grouping(4, Gaps.NONE)
+          : new Grouping(2, new Gaps(Duration.ofMillis(8), Duration.ofMillis(50)));
     }
   }
 
@@ -81,7 +81,7 @@ public final class Volumes implements AutoCloseable {
         ExecutorService chores = newThread("chores");
         threads.addFirst(commits);
         threads.addAll(List.of(renewals, chores));
-        Committer committer = new GroupCommitter(commits, syncer, grouping.gap());
+        Committer committer = new GroupCommitter(commits, syncer, grouping.gaps());
         volume = new Volume(committer, syncer, renewals, chores);
         byDevice.put(device, volume);
       }

@@ -26,7 +26,8 @@ import org.muster.core.files.Commit;
 class GroupCommitterTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final CountedSyncs disk = new CountedSyncs(1);
-  private final GroupCommitter committer = new GroupCommitter(tasks::add, disk, Duration.ZERO);
+  private final GroupCommitter committer =
+      new GroupCommitter(tasks::add, disk, GroupCommitter.Gaps.NONE);
   private final List<String> saved = new ArrayList<>();
   private final List<String> failed = new ArrayList<>();
   private int begun;
@@ -149,7 +150,7 @@ class GroupCommitterTest {
         new GroupCommitter(
             Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory()),
             disk,
-            Duration.ofDays(1));
+            new GroupCommitter.Gaps(Duration.ZERO, Duration.ofDays(1)));
     gapped.commitSoon(() -> syncOf("first"), _ -> ended.add("first"));
     assertThat(ended.poll(60, SECONDS)).isEqualTo("first");
 

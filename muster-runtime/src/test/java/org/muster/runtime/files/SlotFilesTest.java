@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -249,7 +248,7 @@ class SlotFilesTest {
 
   private Volume volumeOn(Syncer syncer) {
     return new Volume(
-        new GroupCommitter(tasks::add, syncer, Duration.ZERO), syncer, _ -> {}, _ -> {});
+        new GroupCommitter(tasks::add, syncer, GroupCommitter.Gaps.NONE), syncer, _ -> {}, _ -> {});
   }
 
   private void save(FileDisk disk, String content) {

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -158,7 +157,7 @@ class TripwireTest {
   private static FileDisk saving(FileDisk disk) {
     return disk.savingOn(
         new Volume(
-            new GroupCommitter(Runnable::run, NO_SYNCS, Duration.ZERO),
+            new GroupCommitter(Runnable::run, NO_SYNCS, GroupCommitter.Gaps.NONE),
             NO_SYNCS,
             _ -> {},
             _ -> {}));
