@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.muster.store.segments.Period.HOUR_MICROS;
 
 import com.google.common.cache.Cache;
@@ -65,10 +66,12 @@ final class SilentHours {
 
   private boolean hasRecord(Snapshot snapshot, Hours hours) throws SQLException {
     Finding known = findings.getIfPresent(hours);
-    boolean found =
-        (known != null && stillHolds(known, snapshot, hours.table()))
-            ? known.hasRecord()
-            : search(snapshot, hours);
+    boolean holds = known != null && stillHolds(known, snapshot, hours.table());
+    if (holds && requireNonNull(known).hasRecord()) {
+      // Dating the finding anew would make it useless to a question that reads an earlier snapshot.
+      return true;
+    }
+    boolean found = !holds && search(snapshot, hours);
     note(hours, found, snapshot.head());
     return found;
   }

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Plan;
@@ -35,7 +36,7 @@ public final class ScanPeriods {
             relation ->
                 collect(
                     relation,
-                    false,
+                    () -> false,
                     (table, period, _) -> periods.merge(table, period, Period::span)));
     return periods;
   }
@@ -49,19 +50,21 @@ public final class ScanPeriods {
     Visitor visitor =
         (table, period, hasOtherBounds) -> {
           if (table != Table.BLOCKLIST
-              && (hasOtherBounds || period.fromMicros() > Period.ALWAYS.fromMicros())) {
+              && (period.fromMicros() > Period.ALWAYS.fromMicros()
+                  || hasOtherBounds.getAsBoolean())) {
             windows.add(period);
           }
         };
-    RelationTrees.roots(plan).forEach(relation -> collect(relation, false, visitor));
+    RelationTrees.roots(plan).forEach(relation -> collect(relation, () -> false, visitor));
     return windows.stream().reduce(Period::span);
   }
 
   private interface Visitor {
-    void visit(Table table, Period period, boolean hasOtherBounds);
+    /** Finding other bounds takes reflection, so it is done only if the visitor asks. */
+    void visit(Table table, Period period, BooleanSupplier hasOtherBounds);
   }
 
-  private static void collect(Relation relation, boolean isBoundedAbove, Visitor visitor) {
+  private static void collect(Relation relation, BooleanSupplier isBoundedAbove, Visitor visitor) {
     List<Expression> filters = new ArrayList<>();
     Relation input = relation;
     for (; input.hasFilter(); input = input.getFilter().getInput()) {
@@ -72,15 +75,20 @@ public final class ScanPeriods {
       visitor.visit(
           scan.getTable(),
           passedByAll(filters, scan),
-          isBoundedAbove || filters.stream().anyMatch(test -> isOtherBound(test, scan)));
+          () ->
+              isBoundedAbove.getAsBoolean()
+                  || filters.stream().anyMatch(test -> isOtherBound(test, scan)));
     }
     List<Relation> inputs = RelationTrees.inputs(input);
     // A bound may come from a table of constants, such as a WITH query.
-    boolean bounds =
-        input.hasJoin()
-            && inputs.stream().anyMatch(ScanPeriods::isConstant)
-            && (testsTime(input.getJoin()) || testsTime(filters));
-    inputs.forEach(below -> collect(below, isBoundedAbove || bounds, visitor));
+    Relation top = input;
+    BooleanSupplier isBounded =
+        () ->
+            isBoundedAbove.getAsBoolean()
+                || (top.hasJoin()
+                    && inputs.stream().anyMatch(ScanPeriods::isConstant)
+                    && (testsTime(top.getJoin()) || testsTime(filters)));
+    inputs.forEach(below -> collect(below, isBounded, visitor));
   }
 
   private static boolean isOtherBound(Expression condition, Scan scan) {
