@@ -14,6 +14,7 @@ import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.enrolment.HomeMachine;
 import org.muster.peer.process.PeerHooks;
 import org.muster.peer.process.PeerProcess;
+import org.muster.runtime.loop.BatchScheduling;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,6 +64,7 @@ public class PeerCommand implements Callable<Integer> {
     }
     started.complete(process);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
+    BatchScheduling.begin();
     System.err.println(process.awaitFailure());
     return RUNS_ELSEWHERE;
   }
