@@ -57,7 +57,7 @@ final class SiteRules {
             policy.with(
                 resource, new Allowance(usual.perQuery(), limit.getValue(), usual.perBlocklist()));
       }
-      return policy;
+      return Boolean.FALSE.equals(rules.gateways()) ? policy.withoutGateways() : policy;
     } catch (IllegalArgumentException mistake) {
       throw inPolicy(site, mistake);
     }

@@ -16,7 +16,17 @@ public final class FramePurposes implements Network.Observer {
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
       ImmutableSet.of(
-          "run", "aggregate", "contribute", "reduce", "check", "exhibit", "chunk", "place", "keep");
+          "run",
+          "aggregate",
+          "contribute",
+          "reduce",
+          "check",
+          "exhibit",
+          "chunk",
+          "gateway",
+          "carried",
+          "place",
+          "keep");
 
   private final Listener listener;
   private final Map<Long, String> proceduresByCall = new HashMap<>();

@@ -3,6 +3,7 @@ package org.muster.protocol.query.contributor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.muster.core.execution.BatchCodec;
 import org.muster.core.execution.Computed;
 import org.muster.core.query.Batch;
@@ -19,9 +20,15 @@ import org.muster.protocol.query.wire.Procedures;
  * all but the first are encoded as deltas, because questions about the same minutes send mostly the
  * same rows. The further a link is behind, the more it saves, so it catches up. On a link that is
  * free, nothing waits and nothing is encoded.
+ *
+ * <p>In a large cell few of them have the same aggregator. So once the link is well behind, they
+ * leave together whatever their aggregators, by the {@link GatewayRoute}.
  */
 final class DeltaQueue {
-  private static final int MOST_IN_A_GROUP = 16;
+  static final int MOST_IN_A_GROUP = 16;
+
+  /** A gateway adds a hop and a reader, which a short queue is not worth. */
+  private static final long BEHIND_MILLIS = 300;
 
   /** A smaller contribution goes at once. */
   private static final long LEAST_ROWS = 5_000;
@@ -31,6 +38,7 @@ final class DeltaQueue {
 
   private final Context context;
   private final BatchCodec codec;
+  private final GatewayRoute route;
 
   /** Oldest first. */
   private final List<Delivery> waiting = new ArrayList<>();
@@ -46,6 +54,7 @@ final class DeltaQueue {
   DeltaQueue(Context context, BatchCodec codec) {
     this.context = context;
     this.codec = codec;
+    this.route = new GatewayRoute(context);
   }
 
   /** Has the delivery reply, now or later, unless it is cancelled first. */
@@ -82,28 +91,50 @@ final class DeltaQueue {
         waiting.stream()
             .sorted(Comparator.comparingLong(each -> Precedence.of(each.query())))
             .toList();
-    List<Delivery> group =
+    List<Delivery> direct =
         inOrder.stream()
             .filter(each -> each.aggregator().equals(inOrder.getFirst().aggregator()))
             .limit(MOST_IN_A_GROUP)
             .toList();
-    precedenceOnLink = Precedence.of(group.getFirst().query());
-    if (group.size() == 1) {
-      send(group, List.of());
-      return;
+    Delivery first = inOrder.getFirst();
+    precedenceOnLink = Precedence.of(first.query());
+    Optional<String> gateway =
+        backlogMillis() < BEHIND_MILLIS || first.mustGoDirectly()
+            ? Optional.empty()
+            : route.gatewayFor(first.query());
+    List<Delivery> carried = gateway.map(site -> carriedBy(site, inOrder)).orElse(List.of());
+    if (carried.size() > direct.size()) {
+      encode(carried, gateway);
+    } else if (direct.size() > 1) {
+      encode(direct, Optional.empty());
+    } else {
+      send(direct, List.of(), Optional.empty());
     }
+  }
+
+  private List<Delivery> carriedBy(String gateway, List<Delivery> inOrder) {
+    return inOrder.stream()
+        .filter(each -> !each.mustGoDirectly() && route.mayCarry(gateway, each.query()))
+        .limit(MOST_IN_A_GROUP)
+        .toList();
+  }
+
+  private void encode(List<Delivery> group, Optional<String> gateway) {
     long startedAt = context.loop().now();
     var _ =
         codec.encodeDeltas(
             group.stream().flatMap(each -> each.typedBatches().stream()).toList(),
             result -> {
               lastEncodingMillis = context.loop().now() - startedAt;
-              send(group, result instanceof Computed.Value(var encoded) ? encoded : List.of());
+              send(
+                  group,
+                  result instanceof Computed.Value(var encoded) ? encoded : List.of(),
+                  gateway);
             });
   }
 
   /** Sends as many of the group as have been encoded, or else the first by itself. */
-  private void send(List<Delivery> group, List<TypedBatch> encoded) {
+  private void send(List<Delivery> group, List<TypedBatch> encoded, Optional<String> gateway) {
     DeltaGroup.Builder message = DeltaGroup.newBuilder();
     for (Delivery delivery : group) {
       int from = message.getBatchesCount();
@@ -122,10 +153,19 @@ final class DeltaQueue {
     waiting.removeAll(sent);
     if (sent.size() == 1) {
       sent.getFirst().replyWithRows();
+      awaitLink();
+    } else if (gateway.isPresent()) {
+      route.send(gateway.get(), sent, message.build(), this::awaitLink, this::sendDirectly);
     } else {
       call(sent, message.build());
+      awaitLink();
     }
-    awaitLink();
+  }
+
+  private void sendDirectly(List<Delivery> undelivered) {
+    undelivered.forEach(Delivery::goDirectly);
+    waiting.addAll(0, undelivered);
+    sendNext();
   }
 
   /** Makes the call, which lasts until it is answered or none of its queries needs it. */
