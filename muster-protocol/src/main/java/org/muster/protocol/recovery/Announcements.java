@@ -357,10 +357,12 @@ final class Announcements {
   }
 
   private boolean has(String member, Announcement announcement) {
-    return written.get(member) instanceof Announcement last && last.number >= announcement.number;
+    Announcement last = written.get(member);
+    return last != null && last.number >= announcement.number;
   }
 
   private boolean hasAnswered(String member, Announcement announcement) {
-    return answered.get(member) instanceof Announcement last && last.number >= announcement.number;
+    Announcement last = answered.get(member);
+    return last != null && last.number >= announcement.number;
   }
 }

@@ -340,7 +340,8 @@ public final class Recovery {
 
   /** Whether a quorum has noted this batch in this run. It may be called from any thread. */
   public boolean isNoted(long sequence) {
-    return announcer instanceof Announcer started && sequence <= started.notedSequence();
+    Announcer started = announcer;
+    return started != null && sequence <= started.notedSequence();
   }
 
   /**

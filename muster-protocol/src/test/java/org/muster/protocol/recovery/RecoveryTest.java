@@ -298,7 +298,7 @@ class RecoveryTest {
         site.recovery.announce();
         world.runFor(50);
       }
-      assertThat(site.recovery.confirmedSequence()).isEqualTo(3 * second);
+      assertThat(site.recovery.confirmedSequence()).isEqualTo(3L * second);
     }
     assertThat(told).hasSize(10 * Witnesses.COUNT);
   }
