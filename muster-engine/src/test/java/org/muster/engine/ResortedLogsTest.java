@@ -69,7 +69,7 @@ class ResortedLogsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "LEFT", "FULL"})
-  void groupsAreMadeAgainInTheOrderThatAJoinWants(String kind) {
+  void groupsAreJoinedToTheirReplies(String kind) {
     check(
         """
         WITH g AS (SELECT site, src_port, src_ip, dst_ip, ts, min(direction) AS side, sum(bytes) AS n FROM %s GROUP BY 1, 2, 3, 4, 5)

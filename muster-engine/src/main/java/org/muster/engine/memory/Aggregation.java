@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -81,8 +80,6 @@ final class Aggregation {
     }
   }
 
-  private final Pipeline pipeline;
-  private final Grouping grouping;
   private final Resources resources;
   private final Pipeline.Source source;
   private final Pages pages;
@@ -118,26 +115,15 @@ final class Aggregation {
   private boolean hasSplitBySource;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
-    this(pipeline, grouping, Optional.empty(), resources);
-  }
 
-  /** Given the keys in the order of their parts, it prefers ranges of the first. */
-  private Aggregation(
-      Pipeline pipeline, Grouping grouping, Optional<List<Expression>> order, Resources resources) {
-    this.pipeline = pipeline;
-    this.grouping = grouping;
     this.resources = resources;
     source = pipeline.source();
     Pipeline input = pipeline.project(grouping.columns());
     List<Type> sourceTypes = input.source().types();
     List<Expression> keyColumns = input.outputs().subList(0, grouping.keyCount());
-    List<Expression> leaders = order.map(all -> all.subList(0, 1)).orElse(keyColumns);
-    // Making groups again in another order would cost more than hashing them does.
-    pages =
-        Pages.of(
-            input, groupsBelow().isEmpty() ? wantedOrders(leaders, input) : List.of(), resources);
+    pages = Pages.of(input, wantedOrders(input, grouping), resources);
     Interpreter interpreter = pages.interpreter(input, resources);
-    keys = new GroupKeys(source, order.orElse(keyColumns), pages, interpreter, resources);
+    keys = new GroupKeys(source, keyColumns, pages, interpreter, resources);
 
     for (GroupKeys.Part part : keys.parts()) {
       part.dictionary().ifPresent(dictionary -> dictionaries.put(types.size(), dictionary));
@@ -185,13 +171,16 @@ final class Aggregation {
   }
 
   /**
-   * A flood's victim has a million distinct sources. In their order, few need be remembered at a
-   * time.
+   * The addresses among the keys. But a flood's victim has a million distinct sources, and in their
+   * order few need be remembered at a time.
    */
-  private List<Integer> wantedOrders(List<Expression> leaders, Pipeline input) {
-    List<Integer> wanted = Subnets.columnsAmong(leaders, source);
+  private static List<Integer> wantedOrders(Pipeline input, Grouping grouping) {
+    List<Integer> wanted =
+        Subnets.columnsAmong(input.outputs().subList(0, grouping.keyCount()), input.source());
     for (Measure measure : grouping.aggregate().getMeasuresList()) {
-      if (measure.getDistinct() && source instanceof Pipeline.Stored log && !wanted.isEmpty()) {
+      if (measure.getDistinct()
+          && input.source() instanceof Pipeline.Stored log
+          && !wanted.isEmpty()) {
         Expression counted = input.outputs().get(measure.getArguments(0));
         log.source()
             .filter(column -> counted.equals(Expressions.column(column)))
@@ -210,30 +199,6 @@ final class Aggregation {
             ? grouped.heldIfWhole()
             : Pipeline.Encoded.of(types, grouped, dictionaries);
     return new Pipeline(made, List.of(), outputs);
-  }
-
-  /**
-   * The same aggregation, in which a part has changed places with the first, and leads. Empty
-   * unless both are columns of addresses, and the logs can be read in that order without one
-   * address having too many rows for a range, as the victim of a flood does.
-   */
-  Optional<Aggregation> ledBy(int part) {
-    return keys.withFirst(part)
-        .filter(_ -> readsLogs())
-        .map(order -> new Aggregation(pipeline, grouping, Optional.of(order), resources))
-        .filter(other -> other.hasRanges() && other.hasPartsOf(this, part))
-        .filter(
-            other -> ((StoredPages) other.pages).mostRowsOfARange() <= MOST_GROUPS_OF_ALL_SOURCES);
-  }
-
-  /** A batch may have come meanwhile, and given the addresses other codes. */
-  private boolean hasPartsOf(Aggregation other, int swapped) {
-    Map<Integer, AddressDictionary> expected = new HashMap<>(other.dictionaries);
-    expected.put(0, Objects.requireNonNull(other.dictionaries.get(swapped)));
-    expected.put(swapped, Objects.requireNonNull(other.dictionaries.get(0)));
-    return dictionaries.equals(expected)
-        && types.equals(other.types)
-        && !pages.sortedBy().equals(other.pages.sortedBy());
   }
 
   List<Type> heldTypes() {
@@ -373,7 +338,7 @@ final class Aggregation {
     return keys.leader().map(leader -> leader.roundUp(leadingCodes(), code)).orElse(code);
   }
 
-  int fieldOf(int part) {
+  private int fieldOf(int part) {
     return Field.of(heldTypes().subList(0, part)).size();
   }
 
@@ -383,14 +348,10 @@ final class Aggregation {
 
   /** Each partition reads all the input again, so the input's own partitions multiply them. */
   private int partitionBitsBelow() {
-    return groupsBelow().map(below -> below.partitionBits + below.partitionBitsBelow()).orElse(0);
-  }
-
-  private Optional<Aggregation> groupsBelow() {
     return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source)
             instanceof Grouped below
-        ? Optional.of(below.aggregation())
-        : Optional.empty();
+        ? below.aggregation().partitionBits + below.aggregation().partitionBitsBelow()
+        : 0;
   }
 
   /** The arrays are counted only while a range is made, and a job may have many aggregations. */

@@ -2,10 +2,8 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,9 +55,6 @@ final class GroupKeys {
   private final Map<Integer, List<String>> texts = new HashMap<>();
   private final Optional<Subnets> leader;
 
-  /** The keys in the order in which they were given parts. */
-  private final List<Expression> ordered;
-
   private Optional<Scalar> sourceIsNull = Optional.empty();
   private Optional<EitherAddress> eitherLeader = Optional.empty();
   private int fromCode;
@@ -101,32 +96,13 @@ final class GroupKeys {
         columnsFirst.addFirst(columnsFirst.remove(key));
       }
     }
-    ordered = List.copyOf(new LinkedHashSet<>(HashJoin.concat(columnsFirst, keys)));
-    for (Expression key : ordered) {
+    for (Expression key : HashJoin.concat(columnsFirst, keys)) {
       add(key);
     }
   }
 
   List<Part> parts() {
     return parts;
-  }
-
-  /**
-   * The keys in an order that gives the same parts, but that one has changed places with the first.
-   * Empty unless both are columns of addresses.
-   */
-  Optional<List<Expression>> withFirst(int part) {
-    // Columns come first, and each has one part.
-    if (part == 0
-        || part >= ordered.size()
-        || !ordered.subList(0, part + 1).stream().allMatch(Expression::hasColumn)
-        || parts.getFirst().dictionary().isEmpty()
-        || parts.get(part).dictionary().isEmpty()) {
-      return Optional.empty();
-    }
-    List<Expression> swapped = new ArrayList<>(ordered);
-    Collections.swap(swapped, 0, part);
-    return Optional.of(swapped);
   }
 
   /** What the first part is, if the groups can be made one range of codes at a time. */

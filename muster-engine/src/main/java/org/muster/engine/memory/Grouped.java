@@ -26,9 +26,6 @@ final class Grouped implements Pipeline.Computed {
   /** The groups of an ordinary range take less. */
   private static final long UNCOUNTED_BYTES = 4 << 20;
 
-  private static final int FEW_GROUPS = 1 << 15;
-  private static final int FEW_KEPT_GROUPS = 1 << 18;
-
   private final Aggregation aggregation;
   private final Resources heap;
   private final List<Type> types;
@@ -144,17 +141,6 @@ final class Grouped implements Pipeline.Computed {
     return aggregation.hasRanges()
         ? Optional.of(new Reader(true, Optional.empty()))
         : Optional.empty();
-  }
-
-  /** Grouping the logs again costs less than sorting many groups, or hashing them all at once. */
-  @Override
-  public Optional<Pipeline.Computed> inOrderOf(int column) {
-    if (count() <= (isCounted() ? FEW_KEPT_GROUPS : FEW_GROUPS)) {
-      return Optional.empty();
-    }
-    return aggregation
-        .ledBy(column)
-        .map(other -> new Swapped(new Grouped(other, heap), column, other.fieldOf(column)));
   }
 
   private final class Reader implements RunPages.Ranges {

@@ -132,7 +132,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   /** Rows that an operator gives. */
-  sealed interface Computed extends Source permits Held, Produced, Grouped, Swapped {
+  sealed interface Computed extends Source permits Held, Produced, Grouped {
     /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 

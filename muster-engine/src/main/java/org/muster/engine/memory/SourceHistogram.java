@@ -41,12 +41,4 @@ final class SourceHistogram {
     }
     return end << shift;
   }
-
-  long mostRowsOfABucket() {
-    int most = 0;
-    for (int bucket = 1; bucket < before.length; bucket++) {
-      most = Math.max(most, before[bucket] - before[bucket - 1]);
-    }
-    return (long) most * ROWS_PER_SAMPLE;
-  }
 }

@@ -99,11 +99,6 @@ final class StoredPages implements Pages {
     return landmark > fromCode && end < sources.size() ? landmark : end;
   }
 
-  /** About how many rows, before any is tested, the fullest of the shortest ranges has. */
-  long mostRowsOfARange() {
-    return histogram().mostRowsOfABucket();
-  }
-
   private SourceHistogram histogram() {
     if (histogram == null) {
       histogram =
