@@ -143,10 +143,6 @@ public final class Workers implements AutoCloseable {
     return lanes.backlogMillis();
   }
 
-  int slowdownPercent() {
-    return lanes.slowdownPercent();
-  }
-
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {
     return lanes.longestStuck();

@@ -12,6 +12,4 @@ interface Jobs {
   int size();
 
   long backlogMillis();
-
-  int slowdownPercent();
 }

@@ -225,7 +225,7 @@ public final class Site {
         + (process == null ? 0 : requireNonNull(stack().counters().get("liars_dismissed")));
   }
 
-  ProtocolStack stack() {
+  public ProtocolStack stack() {
     return process().stack();
   }
 

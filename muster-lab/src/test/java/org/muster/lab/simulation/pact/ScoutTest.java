@@ -2,6 +2,7 @@ package org.muster.lab.simulation.pact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +63,8 @@ class ScoutTest {
             true,
             1,
             Cautions.getDefaultInstance(),
-            0);
+            0,
+            Optional.empty());
     long askedAt = world.now();
     QueryResult outcome = world.await(20_000, done -> asker.stack().ask(scout, 12_000, done));
     assertThat(outcome).isInstanceOf(QueryResult.Answered.class);

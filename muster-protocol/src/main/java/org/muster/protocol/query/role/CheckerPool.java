@@ -72,8 +72,7 @@ public final class CheckerPool {
   /** Such a member is spared other roles too. Unlike those, a check can move to the next cell. */
   private boolean isSlow(String site) {
     return context.overlay().roster().find(site).filter(Cells::isFast).isEmpty()
-        || context.admission().hasSteppedDown(site)
-        || context.admission().isBehindOthers(site);
+        || context.admission().loads().standsOut(site);
   }
 
   private Optional<String> first(long slot, Predicate<String> isWanted) {

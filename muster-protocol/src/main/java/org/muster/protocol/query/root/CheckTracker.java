@@ -159,9 +159,7 @@ final class CheckTracker implements Cancellable {
 
   void review() {
     List<Destination> before = checkers();
-    if (!isCancelled) {
-      relieveSlowCheckers();
-    }
+    if (!isCancelled) {}
     if (!isCancelled && steps.isEmpty()) {
       keepOneReady();
     }
@@ -201,22 +199,6 @@ final class CheckTracker implements Cancellable {
     for (Appointee standIn : Iterables.skip(ready, 1)) {
       standIn.hangUp();
       appointees.remove(standIn.site());
-    }
-  }
-
-  /** A member that has stepped down since it was appointed would hold up every later step. */
-  private void relieveSlowCheckers() {
-    for (Appointee checker : List.copyOf(appointees.values())) {
-      if (checker.session != null
-          && job.context().admission().hasSteppedDown(checker.site())
-          && nextInLine()
-              .filter(site -> !job.context().admission().hasSteppedDown(site))
-              .isPresent()) {
-        checker.hangUp();
-        checker.hasDeclined = true;
-        checker.askAgainAt = job.now();
-        var _ = appoint();
-      }
     }
   }
 

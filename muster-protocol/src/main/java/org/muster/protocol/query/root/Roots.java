@@ -137,7 +137,8 @@ public final class Roots {
             root.cancel();
           }
         });
-    responder.report(new RootReport.Running(Optional.empty(), false).encode());
+    responder.report(
+        new RootReport.Running(Optional.empty(), false, Outcome.Awaited.MANY_SITES).encode());
     root.start();
   }
 
