@@ -227,7 +227,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | heir | successor: the next owner of a role's key |
 | understudy | backup, or speculative attempt, for an aggregator |
 | deputy | backup, or speculative attempt, for a reducer |
-| keeper, `Keepers` | replica of an answer, `Placement` |
+| keeper of an answer, `Keepers` | replica, `Placement`. A keeper now is that of a line |
 | shelf, `Shelves` | range of answers, `ReplicaStore` |
 | stand-in, for a keeper | substitute replica (hinted handoff) |
 | `Liveness` | `FailureDetector` |
@@ -258,3 +258,4 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `testing/…`, `cli/testing` | `lab/…` and `lab/cli`, in `muster-lab` |
 | `dataflow/custodian`, `dataflow/seams` | `dataflow/aggregator`, `dataflow/engine` |
 | `dataflow/context`, `dataflow/rules` | divided among the other packages of `protocol/dataflow`, mostly `role`, `trust` and `wire` |
+| `protocol/dataflow`, `dataflow/admission`, `dataflow/transfer` | `protocol/query`, `protocol/scheduling`, `query/exchange` |
