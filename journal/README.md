@@ -32,6 +32,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
 - [the-corner.md](the-corner.md): the hunt's slowest machine, on one machine
 - [earlier-runs.md](earlier-runs.md): every benchmark's runs up to the first release
+- [committing-as-collectors-do.md](committing-as-collectors-do.md): the benchmark commits as often as collectors do
 
 **The protocol**
 - [pushed-dataflow.md](pushed-dataflow.md): the present dataflow, what it gained over the first, and what was lost
@@ -97,6 +98,13 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [scopes.md](scopes.md): local questions, and questions for some sites
 - [checking-steps.md](checking-steps.md): checking every step
 - [seams-of-the-query-path.md](seams-of-the-query-path.md): seams of the query path
+- [commit-log.md](commit-log.md): a group commit for each process, and no redo log
+- [notes-at-a-fixed-cost.md](notes-at-a-fixed-cost.md): notes at a fixed cost
+- [one-lease.md](one-lease.md): one lease, and liveness at a constant rate
+- [one-queue.md](one-queue.md): one queue at a site
+- [a-window-for-each-line.md](a-window-for-each-line.md): a window for each line
+- [gateway.md](gateway.md): a gateway for thin links
+- [optimising-everything.md](optimising-everything.md): the optimising compiler for all the code
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
@@ -127,6 +135,11 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [leaving-duckdb.md](leaving-duckdb.md): sorts, windows, doubles and texts without DuckDB
 - [optimising-the-kernels.md](optimising-the-kernels.md): the optimising compiler, for the kernels alone
 - [listed-optimizers.md](listed-optimizers.md): only listed optimizers of DuckDB run
+- [a-cheaper-shuffle.md](a-cheaper-shuffle.md): a cheaper shuffle, with every step checked
+- [a-second-order.md](a-second-order.md): the logs in a second order
+- [shapes-and-loops.md](shapes-and-loops.md): cheaper stages for shapes that nobody tuned for
+- [column-roles.md](column-roles.md): a table is a definition, and its columns have roles
+- [store-packages.md](store-packages.md): the store is split into layers
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
@@ -183,6 +196,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [repeating-an-instant.md](repeating-an-instant.md): a question that repeats an earlier instant reads no later record
 - [follow-ups-keep-to-the-form.md](follow-ups-keep-to-the-form.md): the console's follow-ups, saved scopes and sign-outs
 - [shared-listings.md](shared-listings.md): a pattern's logs share one listing
+- [own-watch.md](own-watch.md): a site watches its own network
+- [unseen-writers.md](unseen-writers.md): files that are deleted unseen, and writers that die
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)

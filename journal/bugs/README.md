@@ -142,6 +142,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Withdrawing a shipped batch left its rows behind](shipped-batch-took-several-numbers.md)
+- [A webhook heard of warnings only with rows](webhook-heard-no-warnings.md)
+- [A record that was dated ahead raised its alarm twice](record-dated-ahead-alarmed-twice.md)
 - [A standing question posted one alarm as new in two events](standing-alarm-was-posted-twice.md)
 - [An `OR` with `IS NOT TRUE` lost rows, and a null-safe equality gave false for NULL](or-with-a-test-for-null-lost-rows.md)
 - [A waiver of lost withdrawals covered a backup that turned up later](waiver-covered-a-later-backup.md)
