@@ -34,7 +34,7 @@ import org.muster.protocol.overlay.Contact.State;
  */
 public final class FailureDetector {
   /** Marks a probe whose reply would say nothing about the round trip. */
-  private static final long UNTIMED = Long.MIN_VALUE;
+  static final long UNTIMED = Long.MIN_VALUE;
 
   /** A timer that is this late shows that this peer was not running, so it could not have heard. */
   private static final long OWN_STALL_MILLIS = 100;

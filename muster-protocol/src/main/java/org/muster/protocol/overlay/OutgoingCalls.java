@@ -107,23 +107,29 @@ final class OutgoingCalls {
         post.receive(Frame.Reply.getDefaultInstance());
       }
     }
-    boolean lost = false;
     for (long number : reply.getUnknownCallsList()) {
       Call<?, ?> call = calls.get(number);
-      if (call != null && call.probed) {
-        boolean isUnexplained = call.sentAt > disturbedAt;
-        lost |= call.putAgainIfLost(reply) && isUnexplained;
+      if (call != null && call.isJudgedBy(reply) && call.confirmsLoss(reply)) {
+        noteLoss(call, reply);
+        call.putAgain();
       }
     }
     for (Frame.SessionState state : reply.getSessionsList()) {
       Call<?, ?> call = calls.get(state.getCall());
-      if (call != null && call.probed && call.isBehind(state) && call.confirmsLoss(reply)) {
-        lost |= call.openedAt > disturbedAt;
+      if (call != null
+          && call.isJudgedBy(reply)
+          && call.isBehind(state)
+          && call.confirmsLoss(reply)) {
+        noteLoss(call, reply);
         call.catchUpWith(state);
       }
     }
-    if (lost) {
-      watch.noteLoss();
+  }
+
+  /** Only a loss that no known event explains is a reason to expect more. */
+  private void noteLoss(Call<?, ?> call, Frame.ProbeReply reply) {
+    if (call.openedAt > disturbedAt && reply.getProbeSentAt() > call.sentAt) {
+      watch.noteLoss(site);
     }
   }
 
@@ -318,7 +324,7 @@ final class OutgoingCalls {
       if (owesProbe) {
         return loop.now();
       }
-      if (watch.isLosingFrames() && !links.isSelf(site)) {
+      if (watch.isLosingFramesTo(site) && !links.isSelf(site)) {
         return probedAt + GAP_AMID_LOSSES_MILLIS;
       }
       long renewAt = renewedAt + policy().renewalGapMillis(renewedAt - sentAt);
@@ -347,12 +353,10 @@ final class OutgoingCalls {
       return session != null && !request.getOpens();
     }
 
-    boolean putAgainIfLost(Frame.ProbeReply reply) {
-      if (!confirmsLoss(reply)) {
-        return false;
-      }
-      putAgain();
-      return true;
+    /** A late reply to an earlier probe knows nothing of the newest sending. */
+    boolean isJudgedBy(Frame.ProbeReply reply) {
+      long stamp = reply.getProbeSentAt();
+      return probed && (stamp == FailureDetector.UNTIMED || stamp >= sentAt);
     }
 
     void putAgainSoon() {
@@ -363,7 +367,7 @@ final class OutgoingCalls {
       queued = loop.schedule(delay, this::putAgain);
     }
 
-    private void putAgain() {
+    void putAgain() {
       if (!isOpen()) {
         return;
       }

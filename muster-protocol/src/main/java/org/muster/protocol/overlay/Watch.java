@@ -39,7 +39,15 @@ final class Watch {
   private Cancellable timer = Cancellable.NOTHING;
   private long timerAt = Long.MAX_VALUE;
   private long turnAt = Contact.NEVER;
+
+  /** The site whose link has lost a frame last, and when. */
+  private String lossySite = "";
+
   private long lossAt = Contact.NEVER;
+
+  /** When any other link last did. */
+  private long otherLossAt = Contact.NEVER;
+
   private boolean probesAll;
 
   /**
@@ -67,13 +75,18 @@ final class Watch {
   }
 
   /** A frame was lost on a link that has not broken. */
-  void noteLoss() {
+  void noteLoss(String site) {
+    if (!site.equals(lossySite)) {
+      otherLossAt = lossAt;
+      lossySite = site;
+    }
     lossAt = loop.now();
     lookAt(loop.now());
   }
 
-  boolean isLosingFrames() {
-    return loop.now() - lossAt < LOSS_MEMORY_MILLIS;
+  /** One site's word counts only for its own link. Losses on two are a fault of the network. */
+  boolean isLosingFramesTo(String site) {
+    return loop.now() - (site.equals(lossySite) ? lossAt : otherLossAt) < LOSS_MEMORY_MILLIS;
   }
 
   private void takeTurn() {

@@ -121,6 +121,33 @@ class CallsTest {
   }
 
   @Test
+  void aSiteThatClaimsToLoseCallsHasNoOtherSiteProbedMore() {
+    workMillis = 8_000;
+    List<Frame> toBystander = new ArrayList<>();
+    String liar = callee;
+    world
+        .network()
+        .observe(
+            (from, to, frame) -> {
+              if (from.equals(caller) && to.equals(bystander)) {
+                toBystander.add(frame);
+              } else if (to.equals(liar) && frame.getProbe().getCallsCount() > 0) {
+                Frame.Builder lie = Frame.newBuilder();
+                lie.getProbeReplyBuilder()
+                    .setProbeSentAt(frame.getProbe().getSentAt())
+                    .addAllUnknownCalls(frame.getProbe().getCallsList());
+                host(liar).transport().send(caller, lie.build(), Calls.URGENT, () -> {});
+              }
+            });
+    call(10);
+    callee = bystander;
+    call(10);
+    world.runFor(8_000);
+
+    assertThat(toBystander).filteredOn(Frame::hasProbe).hasSizeLessThan(12);
+  }
+
+  @Test
   void aPostTakesOneFrame() {
     List<Frame> frames = new ArrayList<>();
     world.network().observe((_, _, frame) -> frames.add(frame));
@@ -173,6 +200,34 @@ class CallsTest {
     start(callee);
     world.runFor(5_000);
     assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  /** No reset tells of a loss of power, and the callee's own frames leave no silence to probe. */
+  @Test
+  void aNewConnectionHasLostCallsPutAgainAtOnce() {
+    workMillis = 100_000;
+    call(10);
+    world.runFor(60_000);
+    host(callee).losePower();
+    host(callee).restart();
+    start(callee);
+    world.runFor(1_500);
+
+    assertThat(handled).isEqualTo(2);
+  }
+
+  @Test
+  void wordOfADroppedReplyHasTheCallsCheckedAtOnce() {
+    workMillis = 100_000;
+    call(10);
+    world.runFor(60_000);
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+
+    host(callee).transport().send(caller, Frame.newBuilder().setPutOff(0).build(), 0, () -> {});
+    world.runFor(300);
+
+    assertThat(frames).anyMatch(frame -> frame.getProbe().getCallsCount() > 0);
   }
 
   @Test
