@@ -24,8 +24,19 @@ Relays at once failed `HealingTest`: a relay replied before the dial, so nobody 
 
 **Cost.** A relay that one end took needlessly carries the other's frames for a round trip.
 
-**Still open.** With round trips of up to 250 ms, a relayed one takes up to 500. After the first timeout, 3 s are then too few for the query's own steps: `ScopedAnswersTest.evenWithAShortDeadlineAcrossTheWorld`.
+**Still open.** With round trips of up to 250 ms, a relayed one takes up to 500. After the first timeout, 3 s are then too few for the query's own steps: `ScopedAnswersTest.evenIfTheCutIsNewsToBothEnds`.
 Waiting for the other root until nine tenths of the time covered no more seeds, when it was tried with the second row. The cut would have to be found before the question, by probing idle links more often.
+
+Seven seconds after the cut, all of 100 seeds now cover the site, with or without [the watch on links](../one-lease.md). We think that the witnesses' calls find the cut first, but did not trace it.
+Half a second after the cut, the question must find it:
+
+| seeds of 100 that cover the site | 80 ms, 3 s | 250 ms, 3 s | 250 ms, 4 s |
+| --- | --- | --- | --- |
+| a role's first probe after 150 ms | 83 | 20 | 78 |
+| **at once, if its link has been silent** | 97 | 19 | 72 |
+| and three relays at the timeout, if TCP is backing off | 97 | 26 | 84 |
+
+The last row was not worth a further rule.
 
 The tester's case ran twice with the fix, on cores that other checks filled. While the machine's disk stalled, 11 of 18 questions failed, with `late` sites or unstored answers. With the state in memory, 2 of 18 lacked the site.
 One of those was answered in 0.24 s. We guess that the asker already suspected the site, and took its own answer during the second look. The simulator did not bear that out, so nothing was changed for it.

@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.pact;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -76,6 +77,12 @@ class ScopedAnswersTest {
   @Test
   void evenWithAShortDeadlineAcrossTheWorld() {
     assertCoveredBehindACut(7_000, 250, 3_000);
+  }
+
+  @Test
+  @ExpectedFailure("both-ends-had-to-find-a-cut")
+  void evenIfTheCutIsNewsToBothEnds() {
+    assertCoveredBehindACut(500, 250, 3_000);
   }
 
   private static void assertCoveredBehindACut(
