@@ -42,6 +42,7 @@ public final class Overlay {
   private boolean listening;
   private boolean settled;
   private boolean started;
+  private boolean keepsRelaysAlive;
 
   public Overlay(
       String self, Loop loop, Transport transport, Supplier<Roster> roster, Notary notary) {
@@ -145,6 +146,10 @@ public final class Overlay {
           current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
       if (started) {
         neighbours.stream().filter(site -> !before.contains(site)).forEach(this::dialSoon);
+        if (!keepsRelaysAlive && relays.isOutboundOnly(self)) {
+          keepsRelaysAlive = true;
+          loop.execute(this::keepRelaysAlive);
+        }
       }
     }
     return neighbours;
@@ -193,8 +198,12 @@ public final class Overlay {
     loop.schedule(delay, () -> detector().check(site, Long.MAX_VALUE));
   }
 
+  /** A site that can be dialled needs no relays, and so is not woken for them. */
   private void keepRelaysAlive() {
-    loop.schedule(RELAY_KEEP_ALIVE_MILLIS, this::keepRelaysAlive);
+    keepsRelaysAlive = relays.isOutboundOnly(self);
+    if (keepsRelaysAlive) {
+      loop.schedule(RELAY_KEEP_ALIVE_MILLIS, this::keepRelaysAlive);
+    }
     relays.of(self).forEach(relay -> detector().check(relay, RELAY_KEEP_ALIVE_MILLIS));
   }
 

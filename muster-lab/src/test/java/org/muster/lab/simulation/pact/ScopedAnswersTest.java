@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.pact;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.testkit.world.World;
 

@@ -1,20 +1,19 @@
 package org.muster.lab.simulation.scenarios;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import org.muster.lab.simulation.pact.Pact;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 
@@ -58,7 +57,8 @@ class FrameBudgetsTest {
   void aSiteThatIsAwayForTwentySecondsCostsAFewFramesForEachLink(Outage outage, int frames) {
     SetMultimap<String, String> linked = HashMultimap.create();
     Trial trial =
-        settledPact(1, pact -> pact.world().network().observe((from, to, _) -> linked.put(from, to)));
+        settledPact(
+            1, pact -> pact.world().network().observe((from, to, _) -> linked.put(from, to)));
     Site site = trial.anyServing();
     int links = linked.get(site.name()).size();
     long idle = liveness(idle(trial));
