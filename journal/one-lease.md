@@ -20,13 +20,19 @@ A frame costs 0.2 to 0.5 ms, and the number of probes grew with the wait. So a l
 Only evidence of a fault lifts an allowance. A timeout has all silent links probed once. A frame that is provably lost has its link probed every 200 ms for 10 s, and losses on two links have all links probed so.
 Lateness is neither. What a role's holder gets is 64 probes a second for all of a root's links, after 0.4 to 2 s of silence. An aggregator's sites share 2 a second, since only the last of them matters.
 
-Only its aggregator can send a lost block again. So if that one is gone, and some reducer has not read the seals 2 s later, the root takes its successor's (`lost-blocks-and-aggregator.txt`).
+Only its aggregator can send a lost block again. So if that one is gone, and a reducer then says that it still awaits the block, as it does every 2 s, the root takes its successor's (`lost-blocks-and-aggregator.txt`).
 
 ## What each change gains
 
 All is simulated, on one seed. A lone flagship at 3,000 sites is counted over 4.2 s, less what an idle pact sends in that time, and without the witnesses' notes.
 
-FLAGSHIP_TABLE
+| | frames | probes among them | an idle site's frames a second, without notes |
+| --- | --- | --- | --- |
+| before | 33,300 | 14,800 to 17,000 | 1.45 to 1.95 |
+| the watch, the leases and the idle probes | 17,900 | 600 | 0.49 |
+| and posts | 14,200 | 600 | 0.49 |
+
+The idle figure before moved with the keep-alive's waves. Admission's load reports are 2,100, 1,000 and 1,400 of those frames, and the last row has 12,800 without them.
 
 `simulate hunt --sites 600 --seconds 60 --surge-seconds 30 --seed 3` has all the changes together, against the commit before them. That pact is near its capacity, so it shows the loop more than the frames' own cost.
 
@@ -46,7 +52,7 @@ The census's look, the timer for relays and the allowance of retries were not me
 `FrameBudgetsTest` counts at 256 sites.
 
 - **A site that is away for 20 s** costs, for each link and with its return: 4.3 frames if it pauses, 2.6 if it crashes, and 9.7 if it loses power. The aim for the last was 5. It looks like a cut, so relays are tried, and its return is told as a healing.
-- **Half the processor** adds 17% to a question's frames where the wait goes from 2.6 to 3.6 s. From 3.6 to 6.9 s it adds 46%, or 27% without admission's load reports.
+- **Half the processor** adds 10% to a question's frames where the wait goes from 2.6 to 3.6 s, or 17 to 22% with admission's load reports, which the test leaves out. From 3.6 to 6.9 s it adds 46%, or 27% without admission's load reports.
   A root that is to notice a stall within about 2 s must hear from each holder that often, so this part grows with the wait. The allowance caps it only beyond 128 links.
 
 ## What failed, and what was left
@@ -55,6 +61,8 @@ The census's look, the timer for relays and the allowance of retries were not me
 - **No word of starvation at all**, with only the mark on frames, lost an answer in `OwedAnswersTest`: in an idle pact no frame carries the mark. Saying it once, together with probing a new holder at once, mended that.
 - **Looking for TCP's acknowledgement after the usual reply time** lost 13 answers of 200 among starved peers. That time grows with their lateness, so aggregators seemed to lag, and got backups.
   The path's own round trip still made 101 backups and failovers. A look every 50 ms makes none.
+- **The simulator called a block acknowledged while it still travelled**, which the real transport does only for a single segment. A cell that lost power just after "delivered" then lost its sites (`LostAggregatorTest`). `Wire` now waits for the round trip.
+  We first blamed a rule that gave up a lost aggregator's seals after 2 s. It was not the cause, but would have dropped good seals under slow reducers, so it now asks for their word.
 - **A flag for "losses are expected"** was cleared by the reply to an unrelated probe, so a call to a restarted site was not put again. `RecoveryTest` found it.
 - **Doubts that ride on other frames** were not built. A root seldom hears from the holder that found the stall, so each root would pay for it again. Doubts got a far smaller allowance instead.
 - **Numbered frames** were not built. A block is the last frame on its link, so no later number would show its loss, and an acknowledgement is the very frame that was to be saved.

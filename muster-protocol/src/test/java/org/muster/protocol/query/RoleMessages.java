@@ -126,6 +126,10 @@ final class RoleMessages {
   }
 
   private static String report(ReduceReport report) {
+    if (report.getAwaitedCount() > 0) {
+      return "round %d awaits %s"
+          .formatted(report.getRound(), String.join(", ", report.getAwaitedList()));
+    }
     Step last = report.getStepsList().getLast();
     return "stage %d of round %d is %s"
         .formatted(

@@ -10,6 +10,7 @@ import org.muster.core.transport.Frame;
  */
 final class Wire {
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final int SEGMENT_BYTES = 1_460;
   private static final int FIRST_RETRY_MILLIS = 200;
   private static final int GIVE_UP_MILLIS = 60_000;
   private static final int LONGEST_REORDERING_MILLIS = 2000;
@@ -24,6 +25,10 @@ final class Wire {
   private final ArrayDeque<Chunk> stuck = new ArrayDeque<>(0);
   private Wire reverse = this;
   private long lastArrival;
+
+  /** As in the real transport, only a single segment passes for acknowledged while it travels. */
+  private long acknowledgedAt;
+
   private long firstRetryAt;
   private long unreadBytes;
   private boolean severed;
@@ -50,7 +55,7 @@ final class Wire {
   }
 
   boolean isAcknowledged() {
-    return stuck.isEmpty() && hasRoom() && reverse.passes();
+    return stuck.isEmpty() && hasRoom() && reverse.passes() && network.events.now() >= acknowledgedAt;
   }
 
   boolean isBackingOff() {
@@ -59,6 +64,9 @@ final class Wire {
 
   void carry(long leavesAt, long size, @Nullable Frame frame, Trail cause) {
     lastArrival = leavesAt + delayMillis;
+    if (size > SEGMENT_BYTES) {
+      acknowledgedAt = lastArrival + reverse.delayMillis;
+    }
     Chunk chunk =
         new Chunk(
             size,

@@ -82,7 +82,7 @@ class FrameBudgetsTest {
 
   private static double framesForEachQuestion(double cores) {
     Trial trial = settledPact(cores);
-    long idle = idle(trial).besideNotes();
+    long idle = besideLoadReports(idle(trial));
     List<Reply> replies = new ArrayList<>();
     FrameCount count =
         FrameCount.during(
@@ -95,7 +95,12 @@ class FrameBudgetsTest {
               trial.awaitReplies();
             });
     assertThat(replies).allMatch(Reply.Answered.class::isInstance);
-    return (count.besideNotes() - idle) / (double) QUESTIONS;
+    return (besideLoadReports(count) - idle) / (double) QUESTIONS;
+  }
+
+  /** Admission sends its load in frames of no kind, whose number is not bounded here. */
+  private static long besideLoadReports(FrameCount count) {
+    return count.besideNotes() - count.of("kind_not_set"::equals);
   }
 
   private static FrameCount idle(Trial trial) {

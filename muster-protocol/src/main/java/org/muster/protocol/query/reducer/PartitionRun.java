@@ -110,6 +110,15 @@ final class PartitionRun implements Cancellable {
         stage, !outputs.stream().allMatch(output -> output.isDeliveredTo(round.getReducersList())));
   }
 
+  /** The producers of the blocks that its next stage lacks. */
+  List<String> awaited() {
+    return inputs.stream()
+        .filter(input -> state == State.AWAITING_BLOCKS && !store.has(input.sender(), input.name()))
+        .map(input -> input.sender())
+        .distinct()
+        .toList();
+  }
+
   void advance() {
     outputs.forEach(output -> output.pushTo(round.getReducersList()));
     if (state != State.AWAITING_BLOCKS

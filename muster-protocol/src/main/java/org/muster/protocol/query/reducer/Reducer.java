@@ -1,5 +1,6 @@
 package org.muster.protocol.query.reducer;
 
+import org.muster.protocol.scheduling.Patience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class Reducer implements BlockStore.Listener {
   private final SharedStages shared = new SharedStages();
   private final List<PartitionRun> runs = new ArrayList<>();
   private @Nullable PartitionRun withLargeRows;
+  private long tellAwaitedAt;
   private ReduceReport lastReport = ReduceReport.getDefaultInstance();
 
   private Reducer(
@@ -101,6 +103,7 @@ public final class Reducer implements BlockStore.Listener {
     if (round.getReducersCount() == layout.getPartitions()
         && (runs.isEmpty() || round.getNumber() > runs.getLast().number())) {
       context.counters().add(Counter.PARTITIONS_REDUCED, 1);
+      tellAwaitedAt = job.now() + Patience.leastLagMillis(job.query());
       runs.add(
           new PartitionRun(
               job,
@@ -134,7 +137,14 @@ public final class Reducer implements BlockStore.Listener {
   private void review() {
     runs.forEach(PartitionRun::advance);
     exhibits.advance(store.names());
-    if (runs.stream().allMatch(run -> run.steps().isEmpty())) {
+    // Blocks are not acknowledged, so only this peer can tell the root that some have not come.
+    List<String> awaited = List.of();
+    if (!runs.isEmpty() && job.hasReached(tellAwaitedAt)) {
+      awaited = runs.getLast().awaited();
+      tellAwaitedAt = job.now() + Patience.leastLagMillis(job.query());
+      job.reviewAt(tellAwaitedAt);
+    }
+    if (awaited.isEmpty() && runs.stream().allMatch(run -> run.steps().isEmpty())) {
       return;
     }
     ReduceReport.Builder report =
@@ -145,9 +155,9 @@ public final class Reducer implements BlockStore.Listener {
       report.addAllSteps(run.steps());
       run.rows().ifPresent(rows -> report.putRows(run.number(), rows));
     }
-    if (!report.build().equals(lastReport)) {
+    if (!awaited.isEmpty() || !report.build().equals(lastReport)) {
       lastReport = report.build();
-      root.report(lastReport);
+      root.report(report.addAllAwaited(awaited).build());
     }
   }
 

@@ -36,7 +36,7 @@ final class AggregatorAttempt {
   /** The reducers that have signed for other blocks than it has. */
   final Set<String> contradictedBy = new HashSet<>();
 
-  /** Whether it is gone, and a reducer seems to lack a block that it took for delivered. */
+  /** Whether it is gone, and a reducer lacks a block that it took for delivered. */
   boolean hasLostBlocks;
 
   AggregatorAttempt(Holder holder, CheckTracker checks) {

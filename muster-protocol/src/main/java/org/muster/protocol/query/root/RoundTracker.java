@@ -24,7 +24,6 @@ import org.muster.protocol.query.wire.Round;
 import org.muster.protocol.query.wire.Seal;
 import org.muster.protocol.query.wire.Step;
 import org.muster.protocol.query.wire.Topology;
-import org.muster.protocol.scheduling.Patience;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -86,30 +85,31 @@ final class RoundTracker {
 
   /**
    * Blocks are not acknowledged, and only their aggregator can repair their loss. So the seals of
-   * one that is gone are given up unless every reducer soon shows that it has read them.
+   * one that is gone are given up if a reducer says afterwards that it still awaits them.
    */
   void doubtLostAggregators(Job job) {
     for (Choice.Offer offer : choice.offers()) {
       AggregatorAttempt attempt = offer.attempt();
       if (attempt.holder.isLive()) {
         lostAt.remove(attempt);
-      } else if (!haveAllReadTheSeals()) {
+      } else {
         long since = lostAt.computeIfAbsent(attempt, _ -> job.now());
-        attempt.hasLostBlocks |= job.hasReached(since + Patience.leastLagMillis(job.query()));
+        attempt.hasLostBlocks |= isAwaitedSince(attempt.holder.site(), since);
       }
     }
   }
 
-  private boolean haveAllReadTheSeals() {
-    for (int stage = 1; stage <= topology.lastStage(); stage++) {
-      for (int partition = 0; partition < topology.width(stage); partition++) {
-        if (topology.newProducers(stage, partition).contains(0)
-            && stepOf(stage, partition).isEmpty()) {
-          return false;
-        }
+  private boolean isAwaitedSince(String producer, long moment) {
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      PartitionTracker tracker = partitions.get(partition);
+      var report = tracker.reportOf(reducers.get(partition));
+      if (tracker.reportedAt() > moment
+          && report.getRound() == round.getNumber()
+          && report.getAwaitedList().contains(producer)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   /** Whether one of its peers has been lost or has needed a backup. It may finish all the same. */
