@@ -24,15 +24,16 @@ Only its aggregator can send a lost block again. So if that one is gone, and a r
 
 ## What each change gains
 
-All is simulated, on one seed. A lone flagship at 3,000 sites is counted over 4.2 s, less what an idle pact sends in that time, and without the witnesses' notes.
+All is simulated, on one seed. A pact of 3,000 sites is asked one flagship every 4.2 s. The witnesses' notes are left out.
 
-| | frames | probes among them | an idle site's frames a second, without notes |
-| --- | --- | --- | --- |
-| before | 33,300 | 14,800 to 17,000 | 1.45 to 1.95 |
-| the watch, the leases and the idle probes | 17,900 | 600 | 0.49 |
-| and posts | 14,200 | 600 | 0.49 |
+| | all frames in 4.2 s | probes | replies to blocks | load reports | an idle pact's frames in 4.2 s |
+| --- | --- | --- | --- | --- | --- |
+| before | 43,150 | 22,100 | 4,300 | 2,100 | 24,600 |
+| the watch, the leases and the idle probes | 24,100 | 4,200 | 4,200 | 1,000 | 6,200 |
+| and posts | 20,400 | 4,300 | 0 | 1,400 | 6,200 |
 
-The idle figure before moved with the keep-alive's waves. Admission's load reports are 2,100, 1,000 and 1,400 of those frames, and the last row has 12,800 without them.
+So the flagship itself now takes 14,300 frames, of which 600 are probes, or 12,800 without admission's load reports. An idle site sends 0.49 a second, for 1.95.
+The first row cannot be subtracted in that way, since a question's probes then took the place of idle ones.
 
 `simulate hunt --sites 600 --seconds 60 --surge-seconds 30 --seed 3` has all the changes together, against the commit before them. That pact is near its capacity, so it shows the loop more than the frames' own cost.
 

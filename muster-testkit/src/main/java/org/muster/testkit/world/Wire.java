@@ -55,7 +55,10 @@ final class Wire {
   }
 
   boolean isAcknowledged() {
-    return stuck.isEmpty() && hasRoom() && reverse.passes() && network.events.now() >= acknowledgedAt;
+    return stuck.isEmpty()
+        && hasRoom()
+        && reverse.passes()
+        && network.events.now() >= acknowledgedAt;
   }
 
   boolean isBackingOff() {

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.reducer;
 
-import org.muster.protocol.scheduling.Patience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import org.muster.protocol.query.wire.ReduceReport;
 import org.muster.protocol.query.wire.ReduceRequest;
 import org.muster.protocol.query.wire.Round;
 import org.muster.protocol.query.wire.Topology;
+import org.muster.protocol.scheduling.Patience;
 
 /**
  * The reducer of one partition. Blocks are pushed to it from the moment that it exists, and it
