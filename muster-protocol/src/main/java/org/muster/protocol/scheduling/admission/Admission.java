@@ -120,6 +120,10 @@ public final class Admission {
     }
   }
 
+  boolean hasFewUnderWay() {
+    return ownUnderWay < OWN_DESPITE_KEEPER;
+  }
+
   Cancellable countUnderWay() {
     ownUnderWay++;
     return once(() -> ownUnderWay--);
@@ -127,7 +131,7 @@ public final class Admission {
 
   /** Whether anything but its own keeper's word tells this peer that a question must wait. */
   boolean hasOwnEvidenceOfAQueue() {
-    return ownUnderWay >= OWN_DESPITE_KEEPER || queue.haveOthersWaited();
+    return !hasFewUnderWay() || queue.haveOthersWaited();
   }
 
   private boolean isUnfit(String keeper) {

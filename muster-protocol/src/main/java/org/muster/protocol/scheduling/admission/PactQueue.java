@@ -109,8 +109,10 @@ final class PactQueue {
 
   /** The same for a keeper, which knows better how its own line stands. */
   boolean isFullWith(Line own, long allowedMillis) {
-    return sum(Stream.concat(Stream.of(own), current(isOther())).toList(), Line::getOpen)
-        >= mostOpen(allowedMillis);
+    // A small pact may have nearly all its members in one line.
+    return own.getOpen() >= mostOpen(allowedMillis)
+        || sum(Stream.concat(Stream.of(own), current(isOther())).toList(), Line::getOpen)
+            >= mostOpen(allowedMillis);
   }
 
   /**

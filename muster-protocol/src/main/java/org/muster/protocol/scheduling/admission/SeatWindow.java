@@ -24,6 +24,11 @@ final class SeatWindow {
   private static final int FIRST_SEATS = 16;
 
   private static final int LEAST_FIRST_SEATS = 3;
+
+  /** However fast a pact is, more questions under way would only take its peers' memory. */
+  private static final int MOST_SEATS = 256;
+
+  private static final int LEAST_MOST_SEATS = 32;
   private static final int AVERAGED_ENDS = 4;
   private static final int AVERAGED_OUTCOMES = 16;
 
@@ -76,7 +81,8 @@ final class SeatWindow {
 
   /** An error in the rate matters less in a small window, so an overload takes a third off. */
   static double seats(double rate, double overload, int lines) {
-    return Math.max(firstSeats(lines), rate * TARGET_MILLIS * (1 - overload / 3));
+    double most = Math.max(LEAST_MOST_SEATS, MOST_SEATS / lines);
+    return Math.clamp(rate * TARGET_MILLIS * (1 - overload / 3), firstSeats(lines), most);
   }
 
   /** How many questions would be finished in so much of the time that one of them was allowed. */

@@ -101,8 +101,11 @@ public final class Ticket implements Cancellable {
   }
 
   private void goUnheard() {
-    put.holders().forEach(keeper -> admission.noteSilentKeeper(keeper.site()));
-    go();
+    // A keeper may also be slow because the pact is overloaded, so this must not open the gates.
+    if (admission.hasFewUnderWay()) {
+      put.holders().forEach(keeper -> admission.noteSilentKeeper(keeper.site()));
+      go();
+    }
   }
 
   private void doubt() {
