@@ -67,6 +67,17 @@ So the hope of a window that estimates no rate was not met. Halving on lateness 
 **Lines cut the misses, and gave no more answers.** Their median machine was 8 to 15% idle in the hunt, so no control could have. Pacing read the old reports, so lines could not be measured beside it.
 The steady median pays for the round trip, and the corner's burst loses a sixth that it used to answer just in time. The hunt has not been run with the final form, nor at 3,000 sites.
 
+### Real peers
+
+`chaos overload --sites 4 --scale 0.3`, on four cores, one run each. Most of its questions are look-ups.
+
+| | best, answers a second | in the flood |
+| --- | --- | --- |
+| as simulated above, with other work on the same cores | 38.5 | 1.0 |
+| at most 256 seats, a full line counts alone, and a silent keeper lets only four start | 44.0 | 11.2 |
+
+The simulator had shown no such collapse. In the second run, look-ups passed the lines for the flood's first 10 s, and most of them were refused. A peer now lets only 16 pass at a time.
+
 ## The quicker of two
 
 A peer's *delay* is the time that its contributions have lately taken. In the table it also included its longest queue. A role goes to the partner if the owner's is half as long again. Nothing is remembered beyond a report's 15 s.

@@ -117,7 +117,10 @@ public final class Inquiry implements Cancellable {
   /** Only the first pass waits for a seat, so no question is turned away half done. */
   private void askInTurn(Planned planned) {
     Admission admission = dataflow.admission();
-    if (hasStarted || (LookUps.isLookUp(planned.pass().plan()) && admission.letsLookUpsPass())) {
+    if (hasStarted) {
+      ask(planned, planned.size());
+    } else if (LookUps.isLookUp(planned.pass().plan()) && admission.letsLookUpsPass()) {
+      whileOpen.add(admission.countPassing());
       ask(planned, planned.size());
     } else {
       ticket = admission.queueUp(question.terms(), deadline, new Waiting(planned));

@@ -23,6 +23,9 @@ public final class Admission {
 
   private static final long SILENCE_MEMORY_MILLIS = 300_000;
 
+  /** A flood shows in a peer's own open look-ups long before it does in their share. */
+  private static final int MOST_PASSING = 16;
+
   private final Overlay overlay;
   private final Loop loop;
   private final Dht dht;
@@ -32,6 +35,7 @@ public final class Admission {
   private @Nullable String silentKeeper;
   private long silentUntil;
   private int ownOpen;
+  private int ownPassing;
   private int ownUnderWay;
 
   public Admission(Overlay overlay, PeerLoads loads) {
@@ -79,7 +83,13 @@ public final class Admission {
 
   /** Whether a look-up may start without a ticket, and even if the pact is full. */
   public boolean letsLookUpsPass() {
-    return !queue.isFloodedWithLookUps();
+    return ownPassing < MOST_PASSING && !queue.isFloodedWithLookUps();
+  }
+
+  /** Counts a look-up of this peer that has passed the line, until the result is cancelled. */
+  public Cancellable countPassing() {
+    ownPassing++;
+    return once(() -> ownPassing--);
   }
 
   /** Puts a question in this peer's line. The listener is never called before this returns. */
