@@ -75,8 +75,10 @@ The steady median pays for the round trip, and the corner's burst loses a sixth 
 | --- | --- | --- |
 | as simulated above, with other work on the same cores | 38.5 | 1.0 |
 | at most 256 seats, a full line counts alone, and a silent keeper lets only four start | 44.0 | 11.2 |
+| and only 16 of a peer's look-ups pass at a time | 43.5 | 17.0 |
 
-The simulator had shown no such collapse. In the second run, look-ups passed the lines for the flood's first 10 s, and most of them were refused. A peer now lets only 16 pass at a time.
+The simulator had shown no such collapse. In the second run, look-ups passed the lines for the flood's first 10 s, and most of them were refused.
+**The drill still fails**, with 39% where it demands 90%. The cause has not been found. Questions are planned before they wait, on the same saturated cores, and the simulator charges little for that. The old controls were not run at this size.
 
 ## The quicker of two
 
