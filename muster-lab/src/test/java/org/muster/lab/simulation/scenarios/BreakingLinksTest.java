@@ -20,27 +20,46 @@ class BreakingLinksTest {
    */
   private static final int QUESTIONS = 600;
 
+  /**
+   * About one question in 200 is still refused, so the first 600 are all answered by luck in one
+   * draw of 15. This many are in fewer than one draw of 100,000.
+   */
+  private static final int MOST_QUESTIONS = 3_000;
+
+  private static final int QUESTIONS_PER_SEED = 30;
+
   private static int unanswered;
 
   @BeforeAll
   static void ask() {
-    for (int seed = 1; seed <= QUESTIONS / 30; seed++) {
-      Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(6, 1, 1, Pact::shrinkLimits);
-      trial.faults.makeFlaky(new Flakiness(0, 0, 0.2, 0.06));
-      for (int question = 0; question < 30; question++) {
-        Reply reply =
-            trial.world.await(
-                30_000,
-                done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
-        unanswered += reply instanceof Reply.Answered ? 0 : 1;
-      }
+    for (int seed = 1; seed <= QUESTIONS / QUESTIONS_PER_SEED; seed++) {
+      unanswered += unansweredWith(seed);
     }
+  }
+
+  private static int unansweredWith(int seed) {
+    Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(6, 1, 1, Pact::shrinkLimits);
+    trial.faults.makeFlaky(new Flakiness(0, 0, 0.2, 0.06));
+    int count = 0;
+    for (int question = 0; question < QUESTIONS_PER_SEED; question++) {
+      Reply reply =
+          trial.world.await(
+              30_000,
+              done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
+      count += reply instanceof Reply.Answered ? 0 : 1;
+    }
+    return count;
   }
 
   @Test
   @ExpectedFailure("last-check-misses-the-deadline")
   void theyCostTimeButNoAnswer() {
     assertThat(unanswered).isZero();
+    for (int seed = QUESTIONS / QUESTIONS_PER_SEED + 1;
+        seed <= MOST_QUESTIONS / QUESTIONS_PER_SEED;
+        seed++) {
+      assertThat(unansweredWith(seed)).as("seed %d", seed).isZero();
+    }
   }
 
   /** One question in 14 would fail if a lost reply had the rows sent again. */
