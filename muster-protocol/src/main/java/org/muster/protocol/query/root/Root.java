@@ -2,11 +2,13 @@ package org.muster.protocol.query.root;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Chain;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -324,7 +327,18 @@ final class Root implements Cancellable {
         && job.now() >= timetable.queuedUntil()
         && context.admission().wasQueueLongSince(startedAt, query)
         && !areAtMost(
-            MOST_LATE_SHARE, GroupTracker.countLate(context, choice.manifest().getMissingList()));
+            MOST_LATE_SHARE, GroupTracker.countLate(context, choice.manifest().getMissingList()))
+        && !needsAbsentSites(choice);
+  }
+
+  /** Asking again would not help such a query, and only a refusal says which sites it lacks. */
+  private boolean needsAbsentSites(Choice choice) {
+    Set<String> absent =
+        choice.manifest().getMissingList().stream()
+            .map(MissingSite::getSite)
+            .filter(context.health()::isAbsent)
+            .collect(toSet());
+    return choice.isHopelessWithout(absent, query.getTerms());
   }
 
   private boolean areAtMost(double share, long sites) {
