@@ -242,7 +242,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | heir | successor: the next owner of a role's key |
 | understudy | backup, or speculative attempt, for an aggregator |
 | deputy | backup, or speculative attempt, for a reducer |
-| keeper of an answer, `Keepers` | replica, `Placement`. A keeper now is that of a line |
+| keeper of an answer, `Keepers` | replica, `Placement` |
 | shelf, `Shelves` | range of answers, `ReplicaStore` |
 | stand-in, for a keeper | substitute replica (hinted handoff) |
 | `Liveness` | `FailureDetector` |

@@ -1,5 +1,7 @@
 # A window for each line
 
+**The lines and the quicker of two were built, and [taken out again](#why-they-were-taken-out).** They are in a4fe63390, 3f4dd7b9f and 6d63edf25. Asking once has stayed.
+
 ## The problem
 
 At 3,000 sites [the surge](does-the-corner-predict.md) got 5 answers a second, where its cost allowed about 10, and 91% of its questions got a 429.
@@ -103,3 +105,24 @@ The first try was four times worse at p99. A delay changes by the second, so che
 - **A short deadline should get fewer first seats.** Then a few hurried questions would get 429s from an idle pact. They get as many, and a root gives a 429 for one that a tenth of the sites had no time for.
 - **A quarter of a second more for the last sites would pay for the round trip.** It left the last steps too little, and a burst had refusals. It was taken back.
 - **A question that ends near its deadline shows an overload.** With 4 s, two stalled peers are enough, and 37 of 60 were turned away.
+
+## Why they were taken out
+
+The real corner, on a machine of its own, three times each in turn: eee9d6456 against an early form of the lines on top of it. The first phase lasted 15 s and the steady one 20 s. In the first pair of runs the host took a tenth of the processors' time.
+
+| surge | admission | lines |
+| --- | --- | --- |
+| answers a second | 6.8, 10.0, 10.4 | **10.2, 11.6, 11.6** |
+| missed, % | 94, 89, 85 | **60, 58, 59** |
+| CPU ms for a site and answer | 32.3, 23.3, 23.1 | **22.4, 18.9, 19.2** |
+| healthy rows covered, % | **99.90, 99.83, 99.96** | 98.63, 99.68, 99.68 |
+
+So on real peers they do give a sixth more answers, which the simulator had not shown. The slow machine was 94 to 97% busy with either, and most slow passes waited for its flooded site.
+
+But they had not matched what they replace. They cover fewer healthy rows, and the whole suite found that they turn away questions which a pact can answer:
+
+- `SurgeTest` had 81 and 150 slow 429s while aggregators crashed or stalled, and `AdmissionTest` 82 for analysts who arrive one by one. `RestartsTest` got 429s in a pact with no queue.
+- `BurstTest`, `BecomingReadyTest` and `StartingTogetherTest` failed too.
+- An independent reader ran the cases that `KeeperTest` had dropped from `WindowTest`. 550 analysts on a pact of 60 a second got 9,503 prompt 429s, where they had got none.
+
+The keeper had also grown into one more estimator, with about thirty constants. A next try should keep the ticket and the line, and turn a question away only when it is still waiting with too little time left.

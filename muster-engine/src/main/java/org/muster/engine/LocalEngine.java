@@ -207,6 +207,11 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
     return workers.backlogMillis();
   }
 
+  @Override
+  public int slowdownPercent() {
+    return workers.slowdownPercent();
+  }
+
   public PlanCounts planCounts() {
     return planCounts;
   }

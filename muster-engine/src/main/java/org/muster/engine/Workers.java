@@ -143,6 +143,10 @@ public final class Workers implements AutoCloseable {
     return lanes.backlogMillis();
   }
 
+  int slowdownPercent() {
+    return lanes.slowdownPercent();
+  }
+
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {
     return lanes.longestStuck();

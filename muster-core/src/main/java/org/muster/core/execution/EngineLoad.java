@@ -9,4 +9,9 @@ public interface EngineLoad {
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();
+
+  /** By how much waits for a processor have lengthened the work, over a longer time. */
+  default int slowdownPercent() {
+    return 0;
+  }
 }

@@ -160,6 +160,7 @@ public final class Lanes implements AutoCloseable {
     final long threadId = Thread.currentThread().threadId();
     final String threadName = Thread.currentThread().getName();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
+    final long startedAtNanos = System.nanoTime();
     long chargedNanos;
     volatile Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
@@ -200,6 +201,7 @@ public final class Lanes implements AutoCloseable {
   private final NavigableSet<Job> urgent = new TreeSet<>();
 
   private final Set<Run> stuck = new LinkedHashSet<>();
+  private final Slowdown slowdown = new Slowdown();
   private final Duration timeToStop;
   private final int maxWaiting;
   private final int niceness;
@@ -309,6 +311,11 @@ public final class Lanes implements AutoCloseable {
       nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
     }
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
+  }
+
+  /** See {@link Slowdown}. */
+  public synchronized int slowdownPercent() {
+    return slowdown.percent();
   }
 
   /** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
@@ -483,6 +490,9 @@ public final class Lanes implements AutoCloseable {
 
   private synchronized void finish(Run run, boolean stopped) {
     run.job.isRunning = false;
+    long now = System.nanoTime();
+    long worked = run.processorNanos();
+    slowdown.add(now - run.startedAtNanos, worked);
     stuck.remove(run);
     leaveLane(run);
     boolean wasUrgentThread = Thread.currentThread().equals(forUrgent);

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Audience;
@@ -32,13 +31,11 @@ public final class Dht {
    * What a peer has learned about others that makes them worse owners than their rank says.
    *
    * @param isMute whether a site answers probes, but not requests
-   * @param standsOut whether a site takes far longer over its work than most
-   * @param isSlower whether the first site takes clearly longer than the second
+   * @param hasSteppedDown whether a site has asked to be spared roles, as its own logs keep it busy
+   * @param isBehind whether a site has much more work waiting than its neighbours
    */
   public record Reputation(
-      Predicate<String> isMute,
-      Predicate<String> standsOut,
-      BiPredicate<String, String> isSlower) {}
+      Predicate<String> isMute, Predicate<String> hasSteppedDown, Predicate<String> isBehind) {}
 
   /** A peer that has just started is busy with handshakes, and runs cold code. */
   private static final long WARMING_UP_MILLIS = 15_000;
@@ -50,8 +47,8 @@ public final class Dht {
   private static final int LARGE_CELL = 16;
 
   /**
-   * With more cells, nearly every query meets one in which both holders are far slower than most,
-   * and would wait for the dials of a stand-in. See journal/an-idle-pass.md.
+   * With more cells, nearly every query meets one in which both holders have stepped down, and
+   * would wait for the dials of a stand-in. See journal/an-idle-pass.md.
    */
   private static final int FEW_CELLS = 8;
 
@@ -71,7 +68,7 @@ public final class Dht {
 
   /** For users whose choice of owners does not depend on their load. */
   public static Dht of(Overlay overlay) {
-    return new Dht(overlay, new Reputation(_ -> false, _ -> false, (_, _) -> false));
+    return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
   }
 
   /** The table as one query uses it: only the members that it addresses own keys. */
@@ -166,23 +163,20 @@ public final class Dht {
     Cells cells = new Cells(overlay.roster(), key.cellBits());
     Optional<Member> member = overlay.roster().find(site);
     List<Member> holders = cells.holders(cells.slotOf(key.slot()), cells.cellOf(site));
-    boolean isSlower =
-        holders.stream().anyMatch(holder -> reputation.isSlower().test(site, holder.site()));
-    boolean needsStandIn =
-        cells.count() <= FEW_CELLS
-            && reputation.standsOut().test(site)
-            && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
+    boolean hasSteppedDown = reputation.hasSteppedDown().test(site);
+    boolean isBehind = reputation.isBehind().test(site);
+    boolean isSpared = hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
     boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
-      needsStandIn,
+      isSpared && (isBehind || cells.count() <= FEW_CELLS),
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
-      isSlower,
+      isSpared,
       !site.equals(overlay.self()) && !detector.isLinked(site),
-      detector.hasJustArrived(site, WARMING_UP_MILLIS)
+      hasSteppedDown || isBehind || detector.hasJustArrived(site, WARMING_UP_MILLIS)
     };
     int penalty = 0;
     for (boolean applies : drawbacks) {

@@ -8,10 +8,8 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.memory.HeapUse;
-import org.muster.core.query.Audience;
 import org.muster.core.query.Dispute;
-import org.muster.core.query.Terms;
-import org.muster.core.transport.LoadReport;
+import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Overlay;
@@ -48,7 +46,6 @@ import org.muster.protocol.query.wire.Procedures;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.scheduling.AskerTimetable;
 import org.muster.protocol.scheduling.admission.Admission;
-import org.muster.protocol.scheduling.admission.PeerLoads;
 
 /**
  * One peer's part in all queries. It starts the queries that are asked here, and subscribes to the
@@ -77,21 +74,14 @@ public final class Dataflow {
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     WatchedEngine watched = new WatchedEngine(parts.engine(), overlay.loop());
-    PeerLoads loads =
-        new PeerLoads(
-            overlay,
-            () ->
-                LoadReport.newBuilder()
-                    .setStandstillMillis(watched.standstillMillis())
-                    .setContributionMillis(watched.contributionMillis()));
-    loads.watch(parts.load()::backlogMillis);
-    Admission admission = new Admission(overlay, loads);
+    Admission admission = new Admission(overlay, watched, parts.load());
 
     PeerHealth health = new PeerHealth(overlay);
     Dht dht =
         new Dht(
             overlay,
-            new Dht.Reputation(health.stragglers()::isMute, loads::standsOut, loads::isSlower));
+            new Dht.Reputation(
+                health.stragglers()::isMute, admission::hasSteppedDown, admission::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =
@@ -131,9 +121,9 @@ public final class Dataflow {
     dht.subscribe(Procedures.PROGRESS, roots::progress);
   }
 
-  /** See {@link PeerLoads#watch}. */
+  /** See {@link Admission#watchStoring}. */
   public void countStoring(LongSupplier millis) {
-    context.admission().loads().watch(millis);
+    context.admission().watchStoring(millis);
   }
 
   /** The counter is told the bytes of each contribution that this site makes. */
@@ -166,28 +156,21 @@ public final class Dataflow {
    * Whether a question must be planned to tell if it is turned away, since a look-up would not be.
    */
   public boolean takesOnlyLookUps(long remainingMillis) {
-    return admission().isFull(remainingMillis) && admission().letsLookUpsPass();
+    return context.admission().favoursLookUps(remainingMillis);
   }
 
-  /** The result of a question for which there is no room to wait. */
+  /** The result of a question for which the pact has no time. */
   public Optional<QueryResult.Overloaded> turnAway(long remainingMillis, boolean isLookUp) {
-    return admission().isFull(remainingMillis) && !(isLookUp && admission().letsLookUpsPass())
-        ? Optional.of(turnedAway())
-        : Optional.empty();
-  }
-
-  /** Counts a question of this peer that the pact has no time for, and gives its result. */
-  public QueryResult.Overloaded turnedAway() {
+    if (context.admission().admits(remainingMillis, isLookUp)) {
+      return Optional.empty();
+    }
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-    return Roots.OVERLOADED;
+    return Optional.of(Roots.OVERLOADED);
   }
 
-  public int countAddressed(Terms terms) {
-    return Audience.of(terms).among(context.overlay().roster().members()).size();
-  }
-
-  public Admission admission() {
-    return context.admission();
+  /** Counts a question as part of the pact's queue while it is being planned. */
+  public Cancellable countPlanning() {
+    return context.admission().outsideTheQueue();
   }
 
   /**
@@ -206,7 +189,6 @@ public final class Dataflow {
    */
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = context.counters().byName();
-    counters.put("tickets_held", (long) admission().ticketsHeld());
     counters.put("roots_held", (long) roots.size());
     counters.put("aggregations_held", (long) aggregators.size());
     counters.put("partitions_held", (long) reducers.size());

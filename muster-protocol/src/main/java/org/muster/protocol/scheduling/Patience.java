@@ -11,10 +11,8 @@ public final class Patience {
 
   private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
   private static final long LONGEST_ASKING_GAP_MILLIS = 1_000;
-  private static final long LONGEST_FOR_KEEPER_MILLIS = 1_000;
-
-  /** A cold pact looks too slow at first, so no question is turned away before this share. */
-  private static final double HOPEFUL_SHARE = 0.4;
+  private static final double SITES_QUEUE_SHARE = 0.8;
+  private static final double TRIAL_SHARE = 0.38;
 
   private Patience() {}
 
@@ -34,6 +32,11 @@ public final class Patience {
     return until - (until - from) / 3;
   }
 
+  /** How long a site may keep a request queued, out of the time that is left for collecting. */
+  public static long forSitesQueueMillis(long collectingMillis) {
+    return (long) (SITES_QUEUE_SHARE * collectingMillis);
+  }
+
   /**
    * How soon an aggregator asks its missing sites again. It asks more often as the time to seal
    * nears, when one more site may avert a refusal.
@@ -47,28 +50,9 @@ public final class Patience {
     return 3 * tookMillis < allowedMillis;
   }
 
-  /** How long a question waits for its keeper's first word, before it starts without a seat. */
-  public static long forKeeperMillis(long allowedMillis) {
-    return Math.clamp(allowedMillis / 10, 0, LONGEST_FOR_KEEPER_MILLIS);
-  }
-
-  /**
-   * How long a question waits before it may be told that it has no chance of a seat in time.
-   *
-   * @param overload from 0 to 1: how sure it is that the pact is asked more than it can answer
-   */
-  public static long beforeTurningAwayMillis(long allowedMillis, double overload) {
-    return (long) (allowedMillis * HOPEFUL_SHARE / (1 + overload));
-  }
-
-  /** After this long a question is held back only if something confirms its keeper's word. */
-  public static long beforeDoubtingKeeperMillis(long allowedMillis) {
-    return Math.max(0, allowedMillis / 4);
-  }
-
-  /** How long a question waits for a seat at most, whatever its keeper says. */
-  public static long forSeatMillis(long allowedMillis) {
-    return Math.max(0, allowedMillis - Math.min(allowedMillis / 5, 4_000));
+  /** Whether it is too early to tell a cold pact from one that is too slow for the query. */
+  public static boolean isTooEarlyToTurnAway(long waitedMillis, long leftMillis) {
+    return waitedMillis < TRIAL_SHARE * (waitedMillis + leftMillis);
   }
 
   /** A role may always be behind for this long. */

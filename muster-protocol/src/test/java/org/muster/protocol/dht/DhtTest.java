@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -28,33 +27,31 @@ class DhtTest {
           .roster();
 
   @Test
-  void theQuickerOfTheTwoHoldersTakesTheRole() {
-    assertThat(chosen(OF_FEW_CELLS, Map.of(0, 2))).isEqualTo(1);
-    assertThat(chosen(OF_MANY_CELLS, Map.of(0, 2))).isEqualTo(1);
-    assertThat(chosen(OF_MANY_CELLS, Map.of(0, 20, 1, 10))).isEqualTo(1);
-    assertThat(chosen(OF_MANY_CELLS, Map.of(1, 2))).isZero();
+  void thePartnerTakesTheRolesOfAHolderThatHasSteppedDown() {
+    assertThat(chosen(OF_FEW_CELLS, Set.of(0), Set.of())).isEqualTo(1);
+    assertThat(chosen(OF_MANY_CELLS, Set.of(0), Set.of())).isEqualTo(1);
+    assertThat(chosen(OF_MANY_CELLS, Set.of(0), Set.of(1))).isEqualTo(1);
   }
 
   @Test
-  void aStandInIsDialledOnlyAmongFewCellsAndIfBothHoldersAreFarSlowerThanMost() {
-    assertThat(chosen(OF_FEW_CELLS, Map.of(0, 2, 1, 2))).isZero();
-    assertThat(chosen(OF_FEW_CELLS, Map.of(0, 10, 1, 10))).isEqualTo(2);
-    assertThat(chosen(OF_MANY_CELLS, Map.of(0, 10, 1, 10))).isZero();
+  void amongManyCellsAStandInIsDialledOnlyIfBothHoldersAreBehindToo() {
+    assertThat(chosen(OF_FEW_CELLS, Set.of(0, 1), Set.of())).isEqualTo(2);
+    assertThat(chosen(OF_MANY_CELLS, Set.of(0, 1), Set.of())).isZero();
+    assertThat(chosen(OF_MANY_CELLS, Set.of(0, 1), Set.of(0))).isEqualTo(1);
+    assertThat(chosen(OF_MANY_CELLS, Set.of(0, 1), Set.of(0, 1))).isEqualTo(2);
   }
 
-  /** The delays are by rank, and are 1 unless they are given. */
-  private int chosen(Key key, Map<Integer, Integer> delays) {
+  private int chosen(Key key, Set<Integer> steppedDown, Set<Integer> behind) {
     Member self = roster.members().getLast();
     Host host = new World(1).addHost(self.site());
     var notary = new ModelNotary(self.publicKey());
     var overlay = new Overlay(self.site(), host.loop(), host.transport(), () -> roster, notary);
     List<String> owners = ImmutableList.copyOf(Dht.of(overlay).owners(key));
-    ToIntFunction<String> delay = site -> delays.getOrDefault(owners.indexOf(site), 1);
     var reputation =
         new Dht.Reputation(
             _ -> false,
-            site -> delay.applyAsInt(site) > 3,
-            (site, other) -> delay.applyAsInt(site) > delay.applyAsInt(other));
+            site -> steppedDown.contains(owners.indexOf(site)),
+            site -> behind.contains(owners.indexOf(site)));
     return owners.indexOf(new Dht(overlay, reputation).choose(key, _ -> true).orElseThrow());
   }
 }

@@ -397,16 +397,7 @@ class RoleScriptsTest {
     Terms terms = Terms.newBuilder().setDeadlineMillis(DEADLINE_MILLIS).build();
     var question =
         new PlannedQuestion(
-            "",
-            NameEngine.plan(),
-            0,
-            terms,
-            "alice",
-            true,
-            0,
-            Cautions.getDefaultInstance(),
-            0,
-            Optional.empty());
+            "", NameEngine.plan(), 0, terms, "alice", true, 0, Cautions.getDefaultInstance(), 0);
     var _ = asker.dataflow().ask(question, DEADLINE_MILLIS, _ -> {});
     world.runFor(1_000);
 

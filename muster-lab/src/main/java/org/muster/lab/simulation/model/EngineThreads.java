@@ -18,7 +18,10 @@ final class EngineThreads implements Jobs {
   private static final int PLACES = 2;
   private static final double SHORT_MILLIS = 200;
 
-  // The real engine's readings are averaged over so many.
+  // The real engine's readings are averaged with these.
+  private static final double LONGEST_COUNTED_MILLIS = 100;
+  private static final double SLOWDOWN_KEPT = 1 - 1 / 128.0;
+  private static final double SLOWDOWN_PRIOR_MILLIS = 50;
   private static final double TYPICAL_JOBS = 8;
 
   private final TimedProcess process;
@@ -26,6 +29,8 @@ final class EngineThreads implements Jobs {
   private final Lane first = new Lane(SHORT_MILLIS, second);
   private @Nullable Job onUrgentThread;
   private long jobCount;
+  private double waitedMillis;
+  private double workedMillis;
 
   EngineThreads(TimedProcess process) {
     this.process = process;
@@ -49,6 +54,11 @@ final class EngineThreads implements Jobs {
     return Math.round(first.backlogMillis() + second.backlogMillis());
   }
 
+  @Override
+  public int slowdownPercent() {
+    return (int) (100 * waitedMillis / (workedMillis + SLOWDOWN_PRIOR_MILLIS));
+  }
+
   private void startWhatCanStart() {
     second.fill();
     if (onUrgentThread == null && second.running < PLACES) {
@@ -62,6 +72,14 @@ final class EngineThreads implements Jobs {
     onUrgentThread = job;
     job.begin();
     second.run(job);
+  }
+
+  /** The clock counts whole milliseconds, of which a job may have left the last half unused. */
+  private void record(long clockMillis, double processorMillis) {
+    double waited = Math.max(0, clockMillis - Math.ceil(processorMillis));
+    double weight = LONGEST_COUNTED_MILLIS / Math.max(LONGEST_COUNTED_MILLIS, (double) clockMillis);
+    waitedMillis = SLOWDOWN_KEPT * waitedMillis + weight * waited;
+    workedMillis = SLOWDOWN_KEPT * workedMillis + weight * processorMillis;
   }
 
   private final class Lane {
@@ -107,12 +125,14 @@ final class EngineThreads implements Jobs {
       job.waited(Trail.Wait.QUEUE);
       double millis = Math.min(job.leftMillis, limitMillis);
       job.leftMillis -= millis;
-      job.thread = process.startEngineThread(millis, job != onUrgentThread, _ -> finish(job));
+      job.thread =
+          process.startEngineThread(millis, job != onUrgentThread, used -> finish(job, used));
     }
 
-    private void finish(Job job) {
+    private void finish(Job job, double processorMillis) {
       long took = process.now() - job.since;
       typicalMillis += (took - typicalMillis) / TYPICAL_JOBS;
+      record(took, processorMillis);
       job.waited(Trail.Wait.ENGINE);
       job.leaveThread();
       if (next != null && job.leftMillis > 0) {

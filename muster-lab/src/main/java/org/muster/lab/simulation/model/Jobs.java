@@ -12,4 +12,6 @@ interface Jobs {
   int size();
 
   long backlogMillis();
+
+  int slowdownPercent();
 }

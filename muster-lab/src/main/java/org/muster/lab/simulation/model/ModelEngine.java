@@ -198,6 +198,11 @@ public final class ModelEngine implements Engine, BatchCodec, EngineLoad {
     return work.backlogMillis();
   }
 
+  @Override
+  public int slowdownPercent() {
+    return work.slowdownPercent();
+  }
+
   private <T> Cancellable computeDeltas(
       List<TypedBatch> batches, Supplier<T> result, Consumer<Computed<T>> done) {
     long rows = batches.stream().mapToLong(typed -> typed.getBatch().getRows()).sum();

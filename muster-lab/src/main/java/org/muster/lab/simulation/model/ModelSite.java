@@ -23,6 +23,7 @@ public final class ModelSite implements OwnBatches {
   /** For so long, the real engine may leave out a batch that the witnesses have yet to note. */
   private static final int REAL_LAG_MILLIS = 1_000;
 
+  private static final int AVERAGED_JOBS = 128;
   private static final int HANG_MILLIS = 86_400_000;
 
   /** What a flood adds to a site's scans, in median sites, as measured. */
@@ -41,6 +42,7 @@ public final class ModelSite implements OwnBatches {
   private PlanVersion planVersion = PlanVersion.CURRENT;
   private Machine machine = Machine.UNSHARED;
   private long computingUntil;
+  private double meanSlowdown = 1;
   private boolean flooded;
   private long scanDelayMillis;
   private boolean failing;
@@ -199,8 +201,13 @@ public final class ModelSite implements OwnBatches {
   /** Starts a job of this length, and says how long it takes on the site's machine just now. */
   long occupy(double millis) {
     long stretched = Math.round(millis * machine.slowdown());
+    meanSlowdown += (machine.slowdown() - meanSlowdown) / AVERAGED_JOBS;
     computingUntil = clock.getAsLong() + stretched;
     return stretched;
+  }
+
+  int slowdownPercent() {
+    return (int) (100 * (meanSlowdown - 1));
   }
 
   void vacate() {

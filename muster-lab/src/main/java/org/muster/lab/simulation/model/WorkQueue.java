@@ -51,6 +51,11 @@ final class WorkQueue implements Jobs {
     return waiting.size() + (runningNumber < 0 ? 0 : 1);
   }
 
+  @Override
+  public int slowdownPercent() {
+    return site.slowdownPercent();
+  }
+
   private void cancel(Job job) {
     if (waiting.remove(job)) {
       waitingMillis -= job.millis();

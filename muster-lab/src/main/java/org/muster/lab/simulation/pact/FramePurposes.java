@@ -16,7 +16,6 @@ public final class FramePurposes implements Network.Observer {
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
       ImmutableSet.of(
-          "seat",
           "run",
           "aggregate",
           "contribute",

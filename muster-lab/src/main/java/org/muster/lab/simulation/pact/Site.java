@@ -225,7 +225,7 @@ public final class Site {
         + (process == null ? 0 : requireNonNull(stack().counters().get("liars_dismissed")));
   }
 
-  public ProtocolStack stack() {
+  ProtocolStack stack() {
     return process().stack();
   }
 

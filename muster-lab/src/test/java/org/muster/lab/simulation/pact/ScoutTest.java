@@ -2,7 +2,6 @@ package org.muster.lab.simulation.pact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,8 +62,7 @@ class ScoutTest {
             true,
             1,
             Cautions.getDefaultInstance(),
-            0,
-            Optional.empty());
+            0);
     long askedAt = world.now();
     QueryResult outcome = world.await(20_000, done -> asker.stack().ask(scout, 12_000, done));
     assertThat(outcome).isInstanceOf(QueryResult.Answered.class);

@@ -4,17 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.muster.core.query.Cautions;
-import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Reply;
-import org.muster.lab.simulation.pact.Site;
-import org.muster.protocol.query.asking.PlannedQuestion;
-import org.muster.protocol.query.wire.QueryResult;
 
 /** All the analysts ask a heavy question at the same moment. */
 class BurstTest {
@@ -42,26 +36,7 @@ class BurstTest {
 
   @Test
   void aggregatorsThatOnlySeemSilentHaveTheirStandInsReleased() {
-    // All of these are under way at once, as if two lines had let them in.
-    var line = Query.Line.newBuilder().setOpen(ANALYSTS / 2).build();
-    List<QueryResult> results = new ArrayList<>();
-    for (int analyst = 0; analyst < ANALYSTS; analyst++) {
-      Site asker = trial.anyServing();
-      long now = asker.host().loop().wallClock();
-      var question =
-          new PlannedQuestion(
-              Shape.FLAGSHIP + " " + analyst,
-              Shape.FLAGSHIP.plan(),
-              now,
-              Trial.TERMS,
-              "analyst",
-              false,
-              0,
-              Cautions.getDefaultInstance(),
-              0,
-              Optional.of(line));
-      var _ = asker.stack().ask(question, Trial.TERMS.getDeadlineMillis(), results::add);
-    }
+    burst();
     trial.world.runFor(200);
     for (int site = 0; site < SITES; site += 5) {
       trial.faults.repairAfter(
@@ -75,8 +50,8 @@ class BurstTest {
             - CELLS * counters.getOrDefault("roots_held", 0L);
     assertThat(counters.get("aggregator_failovers")).isGreaterThan(200);
     assertThat(standInsLeft).isLessThan(100);
-    trial.world.runUntil(Trial.TERMS.getDeadlineMillis(), () -> results.size() == ANALYSTS);
-    assertThat(results).hasSize(ANALYSTS).allMatch(QueryResult.Answered.class::isInstance);
+    trial.awaitReplies();
+    assertThat(replies).allMatch(Reply.Answered.class::isInstance);
   }
 
   private void burst() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Computed;
@@ -173,14 +174,17 @@ final class DeliberateBugs {
             .under(Scenario.DURABILITY),
         bug("hot keys are not spread", "join key skew", skip("Layouts", "addHotKeys"))
             .under(Scenario.JOIN_KEY_SKEW),
-        bug("a slow site keeps its roles", "corner", give("PeerLoads", "delayMillisOf", 0L))
+        bug(
+                "a site that has stepped down keeps its roles",
+                "corner",
+                give("Dht", "hasSteppedDown", (Predicate<String>) _ -> false))
             .under(Scenario.CORNER),
         bug(
                 "a long queue does not wait for its slowest sites",
                 "slowest site",
                 give("Aggregator.shouldStopWaitingFor", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
-        bug("the window never grows", "slowest site", give("SeatWindow", "rate", 0.0))
+        bug("only the measured rate counts", "slowest site", give("Window", "roomOnCredit", 0.0))
             .under(Scenario.SLOWEST_SITE));
   }
 

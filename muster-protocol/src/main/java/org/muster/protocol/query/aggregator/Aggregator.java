@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
 import org.muster.core.query.Bundle;
@@ -33,6 +34,7 @@ import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Effort;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Standing;
 import org.muster.protocol.query.wire.Topology;
 import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
@@ -85,6 +87,7 @@ public final class Aggregator implements BlockStore.Listener {
 
   private boolean merging;
   private boolean rootWantsMoreSites;
+  private Consumer<Standing> leaveQueue = _ -> {};
   private long graceEndsAt = Long.MAX_VALUE;
   private long lastMergeAt;
 
@@ -142,6 +145,10 @@ public final class Aggregator implements BlockStore.Listener {
     Query placed = Precedence.assign(query.get(), request.getPrecedence());
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
+    if (!request.getCountedElsewhere()) {
+      aggregator.leaveQueue = context.admission().aggregating(placed);
+      aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
+    }
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
     held.start(aggregator.job, root, request.getSpentMillis());
@@ -174,6 +181,13 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private void instructed(AggregateRequest request) {
+    if (request.getStanding() != Standing.IN_TIME) {
+      leaveQueue.accept(request.getStanding());
+    }
+    if (request.getTurnedAway()) {
+      job.cancel();
+      return;
+    }
     rootWantsMoreSites = request.getWantsMoreSites();
     exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();
@@ -226,8 +240,7 @@ public final class Aggregator implements BlockStore.Listener {
   private boolean shouldStopWaitingFor(List<String> awaited) {
     Stragglers stragglers = context.health().stragglers();
     if (job.hasReached(startedAt + allowedMillis)
-        && (!context.admission().wasQueueLongSince(startedAt, job.query())
-            || job.hasReached(queuedUntil))) {
+        && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
       // When the others were slow too, or many are late, it is the pact or this peer that is busy.
       if (Patience.isPrompt(sites.lastArrivalAt() - startedAt, allowedMillis)
           && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {

@@ -21,6 +21,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Decline;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.MissingSites;
@@ -111,6 +112,10 @@ final class ContributionTracker implements Cancellable {
             .addAllRosterSummary(order.getRosterSummaryList())
             .setStore(storeNumber)
             .setChecker(order.getCheckersCount() == 0 ? "" : order.getCheckers(0).getSite())
+            .setMayWaitMillis(
+                LookUps.isLookUp(job.query().getPlan())
+                    ? 0
+                    : Patience.forSitesQueueMillis(ceiling - job.now()))
             .build();
     this.store = store;
     this.storeNumber = storeNumber;

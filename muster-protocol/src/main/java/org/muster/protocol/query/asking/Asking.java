@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -64,6 +63,9 @@ public final class Asking implements Cancellable {
   private final AnswerReception reception;
   private final FallbackResults fallbacks = new FallbackResults();
 
+  /** Counts the query as part of the pact's queue until a root has taken it on. */
+  private final Scope unled = new Scope();
+
   private final Scope storage = new Scope();
 
   private State state = State.LEARNING_ROSTER;
@@ -72,8 +74,6 @@ public final class Asking implements Cancellable {
   private @Nullable Runnable ownAnswer;
 
   private BiConsumer<PackedAnswer, Runnable> beforeStoring = (_, store) -> store.run();
-
-  private Consumer<Outcome.Awaited> onAwaited = _ -> {};
 
   public Asking(
       Context context,
@@ -95,7 +95,7 @@ public final class Asking implements Cancellable {
   }
 
   private Query queryFor(PlannedQuestion question) {
-    Query.Builder unstamped =
+    Query unstamped =
         Query.newBuilder()
             .setKey(context.loop().random().nextLong())
             .setAskingSite(context.self())
@@ -109,14 +109,15 @@ public final class Asking implements Cancellable {
             .setScout(question.isScout())
             .setSeries(question.series())
             .setEarlierTickMillis(question.earlierTickMillis())
-            .setCautions(question.cautions());
-    question.line().ifPresent(unstamped::setLine);
-    return context.engine().planVersion().stamp(unstamped.build());
+            .setCautions(question.cautions())
+            .build();
+    return context.engine().planVersion().stamp(unstamped);
   }
 
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
+    job.own(unled).add(context.admission().outsideTheQueue());
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
       // The sites that it covers may be few, and may all have missed a newcomer.
       job.own(
@@ -138,11 +139,6 @@ public final class Asking implements Cancellable {
    */
   public void storeOnlyIf(BiConsumer<PackedAnswer, Runnable> decider) {
     beforeStoring = decider;
-  }
-
-  /** Has the listener told whom the query is waiting for, whenever a root says so. */
-  public void onAwaited(Consumer<Outcome.Awaited> listener) {
-    onAwaited = listener;
   }
 
   /**
@@ -197,14 +193,15 @@ public final class Asking implements Cancellable {
 
   /** Takes in the report of a root that goes on holding the query. */
   private void reported(Holder root, RootReport report) {
-    advanceTo(State.RUNNING);
+    if (advanceTo(State.RUNNING)) {
+      unled.cancel();
+    }
     fallbacks.forgetReach(root);
     switch (report) {
       case RootReport.Running running -> {
         if (isTooLateForASecondOpinion()) {
           running.reached().ifPresent(reached -> fallbacks.noteReach(root, reached));
         }
-        onAwaited.accept(running.awaited());
         if (running.wantsBackup()) {
           roots.backUp(root);
         }
@@ -254,6 +251,11 @@ public final class Asking implements Cancellable {
 
   private boolean isBelieved(Holder root, QueryResult result) {
     return leadsToAnotherPass(result)
+        // A second root would add to the load that this peer has seen for itself. A long queue
+        // alone does not show that, since one member can make it with its own questions.
+        || (result instanceof Overloaded
+            && context.admission().wasQueueLongSince(timetable.startedAt())
+            && context.admission().wasBusySince(timetable.startedAt()))
         || (root.site().equals(context.self()) && !roots.isLastResort(root))
         || fallbacks.confirms(result);
   }

@@ -1,9 +1,7 @@
 package org.muster.protocol.query.asking;
 
-import java.util.Optional;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Cautions;
-import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 
 /**
@@ -12,7 +10,6 @@ import org.muster.core.query.Terms;
  * @param isScout whether the answer only guides a later pass. It is then checked, but not stored
  * @param series the same in all passes of a question; 0 if there is only one
  * @param earlierTickMillis see {@code Query.earlier_tick_millis}
- * @param line the line in which the question has a seat, if it has one
  */
 public record PlannedQuestion(
     String sql,
@@ -23,19 +20,8 @@ public record PlannedQuestion(
     boolean isScout,
     long series,
     Cautions cautions,
-    long earlierTickMillis,
-    Optional<Query.Line> line) {
+    long earlierTickMillis) {
   public PlannedQuestion(String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {
-    this(
-        sql,
-        plan,
-        asOfMillis,
-        terms,
-        analyst,
-        false,
-        0,
-        Cautions.getDefaultInstance(),
-        0,
-        Optional.empty());
+    this(sql, plan, asOfMillis, terms, analyst, false, 0, Cautions.getDefaultInstance(), 0);
   }
 }

@@ -15,7 +15,6 @@ import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.query.Contribution;
-import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -103,8 +102,8 @@ public final class Contributor {
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.forLink = new DeltaQueue(context, codec);
     this.queue = new SiteQueue(context.loop());
-    context.admission().loads().watch(queue::backlogMillis);
-    context.admission().loads().watch(forLink::backlogMillis);
+    context.admission().watch(queue::backlogMillis);
+    context.admission().watch(forLink::backlogMillis);
   }
 
   public void countWith(IntConsumer bytes) {
@@ -237,7 +236,6 @@ public final class Contributor {
   }
 
   private Entry start(ByteString key, Query query) {
-    context.admission().saw(query, LookUps.isLookUp(query.getPlan()));
     Entry entry = new Entry(query);
     entry.work.add(context.queries().hold(query));
     underWay++;

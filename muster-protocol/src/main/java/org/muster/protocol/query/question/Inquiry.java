@@ -7,8 +7,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Pass;
-import org.muster.core.query.LookUps;
-import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.runtime.Cancellable;
@@ -22,8 +20,6 @@ import org.muster.protocol.query.question.QuestionPlanner.Planned;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.QueryResult.Failed;
 import org.muster.protocol.query.wire.QueryResult.Refused;
-import org.muster.protocol.scheduling.admission.Admission;
-import org.muster.protocol.scheduling.admission.Ticket;
 
 /**
  * One question at the peer where it was asked. It has each pass planned, runs it as a query, and
@@ -49,12 +45,6 @@ public final class Inquiry implements Cancellable {
   /** The planning or the query that is under way. */
   private Cancellable work = Cancellable.NOTHING;
 
-  private final Scope whileOpen = new Scope();
-
-  /** Null until the first pass is planned, and for a look-up that passes the line. */
-  private @Nullable Ticket ticket;
-
-  private boolean hasStarted;
   private Cancellable progressTimer = Cancellable.NOTHING;
   private long planningSince;
   private long series;
@@ -73,15 +63,10 @@ public final class Inquiry implements Cancellable {
     this.question = question;
     this.planner = planner;
     this.deadline = deadline;
-    this.done =
-        result -> {
-          whileOpen.cancel();
-          done.accept(result);
-        };
+    this.done = done;
   }
 
   public void start() {
-    whileOpen.add(dataflow.admission().countOpen());
     plan(planner::planFirst);
   }
 
@@ -98,7 +83,6 @@ public final class Inquiry implements Cancellable {
   @Override
   public void cancel() {
     progressTimer.cancel();
-    whileOpen.cancel();
     work.cancel();
   }
 
@@ -106,39 +90,16 @@ public final class Inquiry implements Cancellable {
     Scope scope = new Scope();
     work = scope;
     planningSince = loop.now();
+    scope.add(dataflow.countPlanning());
     scope.add(
         planning.apply(
             planned -> {
               scope.cancel();
-              askInTurn(planned);
+              ask(planned, planned.size());
             }));
   }
 
-  /** Only the first pass waits for a seat, so no question is turned away half done. */
-  private void askInTurn(Planned planned) {
-    Admission admission = dataflow.admission();
-    if (hasStarted) {
-      ask(planned, planned.size());
-    } else if (LookUps.isLookUp(planned.pass().plan()) && admission.letsLookUpsPass()) {
-      whileOpen.add(admission.countPassing());
-      ask(planned, planned.size());
-    } else {
-      ticket = admission.queueUp(question.terms(), deadline, new Waiting(planned));
-      whileOpen.add(ticket);
-    }
-  }
-
-  private void awaits(Ticket seat, Outcome.Awaited awaited) {
-    switch (awaited) {
-      case ONLY_ABSENT_SITES -> seat.cancel();
-      case FEW_SITES -> seat.awaitsFew(true);
-      case MANY_SITES, UNRECOGNIZED -> seat.awaitsFew(false);
-    }
-  }
-
   private void ask(Planned planned, AnnouncedSize size) {
-    hasStarted = true;
-    Ticket seat = ticket;
     Pass pass = planned.pass();
     if (series == 0 && pass instanceof Pass.Scout) {
       series = loop.random().nextLong();
@@ -153,16 +114,12 @@ public final class Inquiry implements Cancellable {
             pass instanceof Pass.Scout,
             series,
             planned.cautions(),
-            question.earlierTickMillis(),
-            Optional.ofNullable(seat).flatMap(Ticket::line));
+            question.earlierTickMillis());
     // The time left is negative if planning ran over, so that the two grace periods do not add up.
     long millis = PassRules.millisFor(pass, deadline - loop.now(), loop.now() - planningSince);
     Asking asking = dataflow.ask(query, millis, result -> afterPass(planned, size, result));
     work = asking;
     asking.storeOnlyIf(beforeStoring);
-    if (seat != null) {
-      asking.onAwaited(awaited -> awaits(seat, awaited));
-    }
     if (watcher != null) {
       poll(asking, watcher);
     }
@@ -200,36 +157,5 @@ public final class Inquiry implements Cancellable {
     Optional<Refused> earlier =
         previous instanceof Refused refused ? Optional.of(refused) : Optional.empty();
     plan(planned -> planner.planNext(next, earlier, planned));
-  }
-
-  private final class Waiting implements Ticket.Listener {
-    private final Planned planned;
-
-    Waiting(Planned planned) {
-      this.planned = planned;
-    }
-
-    @Override
-    public void waits(int ahead) {
-      if (watcher != null) {
-        watcher.accept(
-            Progress.newBuilder()
-                .setMembers(dataflow.countAddressed(question.terms()))
-                .setQueuedBehind(ahead)
-                .build());
-      }
-    }
-
-    @Override
-    public void mayStart() {
-      // The wait is no part of a scout's share of the time.
-      planningSince = loop.now();
-      ask(planned, planned.size());
-    }
-
-    @Override
-    public void turnedAway() {
-      done.accept(dataflow.turnedAway());
-    }
   }
 }

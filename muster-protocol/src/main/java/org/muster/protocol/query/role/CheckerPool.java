@@ -72,7 +72,8 @@ public final class CheckerPool {
   /** Such a member is spared other roles too. Unlike those, a check can move to the next cell. */
   private boolean isSlow(String site) {
     return context.overlay().roster().find(site).filter(Cells::isFast).isEmpty()
-        || context.admission().loads().standsOut(site);
+        || context.admission().hasSteppedDown(site)
+        || context.admission().isBehindOthers(site);
   }
 
   private Optional<String> first(long slot, Predicate<String> isWanted) {

@@ -159,7 +159,9 @@ final class CheckTracker implements Cancellable {
 
   void review() {
     List<Destination> before = checkers();
-    if (!isCancelled) {}
+    if (!isCancelled) {
+      relieveSlowCheckers();
+    }
     if (!isCancelled && steps.isEmpty()) {
       keepOneReady();
     }
@@ -199,6 +201,22 @@ final class CheckTracker implements Cancellable {
     for (Appointee standIn : Iterables.skip(ready, 1)) {
       standIn.hangUp();
       appointees.remove(standIn.site());
+    }
+  }
+
+  /** A member that has stepped down since it was appointed would hold up every later step. */
+  private void relieveSlowCheckers() {
+    for (Appointee checker : List.copyOf(appointees.values())) {
+      if (checker.session != null
+          && job.context().admission().hasSteppedDown(checker.site())
+          && nextInLine()
+              .filter(site -> !job.context().admission().hasSteppedDown(site))
+              .isPresent()) {
+        checker.hangUp();
+        checker.hasDeclined = true;
+        checker.askAgainAt = job.now();
+        var _ = appoint();
+      }
     }
   }
 

@@ -2,13 +2,11 @@ package org.muster.protocol.query.root;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +35,7 @@ import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.Seal;
+import org.muster.protocol.query.wire.Standing;
 import org.muster.protocol.scheduling.Timetable;
 
 /**
@@ -56,7 +55,9 @@ final class Root implements Cancellable {
     /** A round is under way. If one of its peers is lost, the root is collecting again. */
     REDUCING,
     /** A round has finished, and its answer is being written out for the asking peer. */
-    PACKING
+    PACKING,
+    /** The sites have no time for the query. The root stays only to let the aggregators know. */
+    TURNED_AWAY
   }
 
   /** How often roles that have no holder are offered again. */
@@ -80,15 +81,6 @@ final class Root implements Cancellable {
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
-  /** So many of the sites are only a few, and so is one. */
-  private static final double FEW_SHARE = 0.01;
-
-  /** In a long queue, a 429 is better than an answer that lacks more than this share, and one. */
-  private static final double MOST_LATE_SHARE = 0.1;
-
-  /** Most queries end sooner, so whom they wait for is not worth a message. */
-  private static final long LEAST_NEWSWORTHY_MILLIS = 1_500;
-
   private final Context context;
   private final Archive archive;
   private final Query query;
@@ -104,6 +96,7 @@ final class Root implements Cancellable {
   private final Speculation forAggregators;
   private final Speculation forReducers;
   private final VanishedSites vanished;
+  private final Turn turn;
   private final SlowPassLog log;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
@@ -111,8 +104,7 @@ final class Root implements Cancellable {
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private Outcome.Awaited toldAwaited = Outcome.Awaited.MANY_SITES;
-  private boolean lacksAbsentSites;
+  private Standing standing = Standing.IN_TIME;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -139,6 +131,7 @@ final class Root implements Cancellable {
     this.mayResign = request.getMayResign();
     this.askersRoster = request.getRosterSummaryList();
     this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.turn = new Turn(job, timetable);
     this.log = new SlowPassLog(job);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
@@ -170,6 +163,9 @@ final class Root implements Cancellable {
   }
 
   private void review() {
+    if (state == State.TURNED_AWAY) {
+      return;
+    }
     job.reviewAt(job.now() + REVIEW_GAP_MILLIS);
     if (job.hasReached(timetable.replyBy())) {
       runOutOfTime();
@@ -180,6 +176,8 @@ final class Root implements Cancellable {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
         finish(new RootReport.Resigned(false));
+      } else if (turnAwayIfHopeless()) {
+        return;
       } else {
         lead();
       }
@@ -204,28 +202,11 @@ final class Root implements Cancellable {
     boolean isStuck =
         !wantsBackup && job.hasReached(packingOverdueAt) && !context.admission().isBusy();
     boolean isTimeShort = !hasToldWhoIsReached && job.hasReached(timetable.chooseBy());
-    Outcome.Awaited awaited = awaited();
-    if (isStuck || isTimeShort || awaited != toldAwaited) {
+    if (isStuck || isTimeShort) {
       wantsBackup |= isStuck;
       hasToldWhoIsReached |= isTimeShort;
-      toldAwaited = awaited;
-      Optional<Outcome.Refusal> reached =
-          wantsBackup || hasToldWhoIsReached ? Optional.of(reached()) : Optional.empty();
-      report.accept(new RootReport.Running(reached, wantsBackup, awaited));
+      report.accept(new RootReport.Running(Optional.of(reached()), wantsBackup));
     }
-  }
-
-  private Outcome.Awaited awaited() {
-    if (lacksAbsentSites) {
-      return Outcome.Awaited.ONLY_ABSENT_SITES;
-    }
-    if (state == State.REDUCING
-        || state == State.PACKING
-        || job.now() - startedAt < LEAST_NEWSWORTHY_MILLIS) {
-      return toldAwaited;
-    }
-    long late = groups.stream().mapToLong(GroupTracker::lateSites).sum();
-    return areAtMost(FEW_SHARE, late) ? Outcome.Awaited.FEW_SITES : Outcome.Awaited.MANY_SITES;
   }
 
   private Outcome.Refusal reached() {
@@ -259,16 +240,9 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
-  }
-
-  /** Whether to go on without the cells that have not sealed. */
-  private boolean isTimeToChoose() {
-    return job.hasReached(timetable.chooseBy())
-        && (!context.admission().wasQueueLongSince(startedAt, query)
-            || job.hasReached(timetable.lastSealBy()));
   }
 
   private boolean awaitsOnlyAFewSilentSites() {
@@ -288,12 +262,16 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    if ((objection.isEmpty() || job.hasReached(timetable.coverBy())) && startedTooLate(choice)) {
-      context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-      finish(Roots.OVERLOADED);
-    } else if (objection.isPresent()) {
-      lacksAbsentSites = true;
+    List<MissingSite> ofRunningGroups =
+        choice.manifest().getMissingList().stream()
+            .filter(site -> site.getReason() == MissingSite.Reason.LATE)
+            .filter(site -> !groupOf(Member.idOf(site.getSite())).hasBeenStarting())
+            .toList();
+    turn.miss(ofRunningGroups).ifPresent(this::leaveQueue);
+    if (objection.isPresent()) {
+      leaveQueue(Standing.SET_ASIDE);
       groups.forEach(GroupTracker::wantMoreSites);
+
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         refuse(choice, objection.get());
       } else {
@@ -316,33 +294,6 @@ final class Root implements Cancellable {
         state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
       }
     }
-  }
-
-  /**
-   * Whether many sites have had no time for the query in a long queue. Asking again is then the
-   * remedy, and an answer would leave out just the largest sites.
-   */
-  private boolean startedTooLate(Choice choice) {
-    return !query.getScout()
-        && job.now() >= timetable.queuedUntil()
-        && context.admission().wasQueueLongSince(startedAt, query)
-        && !areAtMost(
-            MOST_LATE_SHARE, GroupTracker.countLate(context, choice.manifest().getMissingList()))
-        && !needsAbsentSites(choice);
-  }
-
-  /** Asking again would not help such a query, and only a refusal says which sites it lacks. */
-  private boolean needsAbsentSites(Choice choice) {
-    Set<String> absent =
-        choice.manifest().getMissingList().stream()
-            .map(MissingSite::getSite)
-            .filter(context.health()::isAbsent)
-            .collect(toSet());
-    return choice.isHopelessWithout(absent, query.getTerms());
-  }
-
-  private boolean areAtMost(double share, long sites) {
-    return sites <= Math.max(1, share * context.addressed(query).size());
   }
 
   private void splitGroups() {
@@ -426,6 +377,29 @@ final class Root implements Cancellable {
         .filter(group -> Groups.contains(group.group(), id))
         .findFirst()
         .orElseThrow();
+  }
+
+  private boolean turnAwayIfHopeless() {
+    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {
+      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+          .ifPresent(this::turnAway);
+    }
+    return state == State.TURNED_AWAY;
+  }
+
+  private void leaveQueue(Standing how) {
+    if (standing == Standing.IN_TIME) {
+      standing = how;
+      groups.forEach(group -> group.leaveQueue(how, false));
+    }
+  }
+
+  private void turnAway(Standing why) {
+    context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
+    state = State.TURNED_AWAY;
+    groups.forEach(group -> group.leaveQueue(why, true));
+    job.own(context.loop().schedule(HANDOVER_MILLIS, job::cancel));
+    report.accept(Roots.OVERLOADED);
   }
 
   private boolean isCutOff() {

@@ -136,7 +136,7 @@ final class RootContext {
 
   /** Whether the site itself says that it gets no work done, which no holder can bring about. */
   boolean admitsToStandingStill(String site) {
-    return job.context().admission().loads().standstillMillisOf(site) >= Patience.LEAST_LAG_MILLIS
+    return job.context().admission().standstillMillisOf(site) >= Patience.LEAST_LAG_MILLIS
         || job.context().health().isStarved(site);
   }
 

@@ -137,8 +137,7 @@ public final class Roots {
             root.cancel();
           }
         });
-    responder.report(
-        new RootReport.Running(Optional.empty(), false, Outcome.Awaited.MANY_SITES).encode());
+    responder.report(new RootReport.Running(Optional.empty(), false).encode());
     root.start();
   }
 

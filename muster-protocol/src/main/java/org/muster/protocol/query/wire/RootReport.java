@@ -14,10 +14,8 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
    *
    * @param reached the sites reached so far, which the root sends when time gets short
    * @param wantsBackup the root is stuck on its own work, so a second root should start
-   * @param awaited decides how the question counts in its line
    */
-  record Running(Optional<Refusal> reached, boolean wantsBackup, Outcome.Awaited awaited)
-      implements RootReport {}
+  record Running(Optional<Refusal> reached, boolean wantsBackup) implements RootReport {}
 
   /**
    * The asking peer should try another root.
@@ -32,8 +30,7 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
       case KIND_NOT_SET ->
           new Running(
               outcome.hasUnlessStored() ? Optional.of(outcome.getUnlessStored()) : Optional.empty(),
-              outcome.getWantsBackup(),
-              outcome.getAwaited());
+              outcome.getWantsBackup());
       case ANSWER ->
           new QueryResult.Answered(
               outcome.getAnswer(),
@@ -54,7 +51,7 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
     switch (this) {
       case Running running -> {
         running.reached().ifPresent(outcome::setUnlessStored);
-        outcome.setWantsBackup(running.wantsBackup()).setAwaited(running.awaited());
+        outcome.setWantsBackup(running.wantsBackup());
       }
       case Resigned resigned ->
           outcome.getRefusalBuilder().setResigned(true).setOutdated(resigned.isOutdated());

@@ -1,9 +1,9 @@
 /**
- * Decides when a question is given to the sites. The members are divided into a few {@link
- * org.muster.protocol.scheduling.admission.Lines}. An asking peer holds a {@link
- * org.muster.protocol.scheduling.admission.Ticket} at the {@link
- * org.muster.protocol.scheduling.admission.Keeper} of its line, whose {@link
- * org.muster.protocol.scheduling.admission.SeatWindow} lets in as many questions as can be finished
- * in time. The others wait at their asking peers, and cost the sites nothing.
+ * Measures the pact's load, and decides whether it has time for a query.
+ *
+ * <p>Each peer counts its own queries ({@link org.muster.protocol.scheduling.admission.OwnLoad}),
+ * and adds the counts to frames that it sends anyway. Each pools those that it hears ({@link
+ * org.muster.protocol.scheduling.admission.PactLoad}), and judges the result by one rule ({@link
+ * org.muster.protocol.scheduling.admission.Window}).
  */
 package org.muster.protocol.scheduling.admission;

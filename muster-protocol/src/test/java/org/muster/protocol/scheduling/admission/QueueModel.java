@@ -1,265 +1,222 @@
 package org.muster.protocol.scheduling.admission;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.NavigableSet;
-import java.util.Random;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.muster.core.query.Query;
-import org.muster.core.query.Terms;
-import org.muster.core.roster.Member;
-import org.muster.core.roster.Roster;
-import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
-import org.muster.protocol.overlay.Cells;
-import org.muster.protocol.overlay.Overlay;
-import org.muster.testkit.ModelNotary;
-import org.muster.testkit.SeededPact;
-import org.muster.testkit.world.Host;
+import org.muster.protocol.query.wire.Standing;
 import org.muster.testkit.world.World;
 
 /**
- * Real keepers and tickets on a simulated network, in front of a pact that is one queue. It serves
- * the earliest deadline first, at a rate that the test sets.
+ * A pact as one queue, which ends its oldest queries when it is told to. All its sites are equally
+ * slow, and one {@link Window} judges for every asking peer and root.
  */
 final class QueueModel {
   static final long DEADLINE_MILLIS = 20_000;
 
-  /** A question that is not served this long before its deadline loses sites. */
-  private static final long LAST_STEPS_MILLIS = 3_150;
+  /** When a root gives its query up. */
+  private static final long LAST_MILLIS = 18_600;
 
-  private static final long PROMPT_MILLIS = 1_000;
-  private static final long TICK_MILLIS = 10;
+  private static final long REVIEW_GAP_MILLIS = 250;
+  private static final long REUSE_MILLIS = 100;
 
-  /** What became of the questions in one stretch of time. */
-  static final class Figures {
-    final LongSummaryStatistics waits = new LongSummaryStatistics();
-    int late;
-    int prompt429s;
-    int slow429s;
-
-    long answers() {
-      return waits.getCount();
-    }
-
-    int misses() {
-      return late + prompt429s + slow429s;
-    }
-
-    @Override
-    public String toString() {
-      return "%d answers in %.0f ms, at most %d; %d late; %d prompt and %d slow 429s"
-          .formatted(answers(), waits.getAverage(), waits.getMax(), late, prompt429s, slow429s);
-    }
-  }
-
-  record Peer(String site, Host host, Admission admission) {
-    Loop loop() {
-      return host.loop();
-    }
-  }
+  private record Waiting(long since, long place, Consumer<Standing> counted) {}
 
   private final World world = new World(1);
-  private final Random random = new Random(1);
-  private final List<Peer> peers = new ArrayList<>();
-  private final NavigableSet<Question> queue =
-      new TreeSet<>(
-          Comparator.<Question>comparingLong(question -> question.deadline)
-              .thenComparingInt(question -> question.number));
-  private final List<Integer> placesOfTheLast = new ArrayList<>();
-  private Figures figures = new Figures();
-  private double perSecond;
-  private double credit;
-  private int atATime = 1;
-  private long laterStepsMillis = 500;
-  private int asked;
+  private final Loop loop = world.addHost("site").loop();
+  private final OwnLoad own = new OwnLoad(loop);
+  private LoadReport ownReport = LoadReport.getDefaultInstance();
+  private final PactLoad load = new PactLoad(loop, () -> ownReport);
+  private final Window window = new Window(loop, load);
+  private final Throttle throttle = new Throttle(loop);
+  private final Deque<Waiting> queue = new ArrayDeque<>();
 
-  /** Only the first few members of each line run. */
-  QueueModel(int members) {
-    Roster roster =
-        new SeededPact(
-                "lines",
-                members,
-                number ->
-                    SeededPact.plainDetails(number).toBuilder().setLinkMegabits(1_000).build())
-            .roster();
-    Cells cells = Cells.of(roster);
-    int lines = Lines.of(roster).count();
-    IntStream.range(0, lines)
-        .mapToObj(line -> cells.ranked(0, line * cells.count() / lines))
-        .flatMap(ranked -> ranked.stream().limit(4))
-        .forEach(member -> start(member, roster));
-    tick();
+  /** The peers of the cell that take turns at counting the queries. */
+  private final List<OwnLoad> aggregators = new ArrayList<>(List.of(own));
+
+  private LongSummaryStatistics waits = new LongSummaryStatistics();
+  private boolean analystsAskAgain;
+  private long laterStepsMillis;
+
+  /** From a decision to when the query is counted. */
+  private long lagMillis = 300;
+
+  private long reportedAt;
+  private int admitted;
+  private int turnedAway;
+  private int lostLate;
+
+  QueueModel() {
+    review();
   }
 
-  private void start(Member member, Roster roster) {
-    Host host = world.addHost(member.site());
-    var notary = new ModelNotary(member.publicKey());
-    var overlay = new Overlay(member.site(), host.loop(), host.transport(), () -> roster, notary);
-    var admission = new Admission(overlay, new PeerLoads(overlay, LoadReport::newBuilder));
-    overlay.listen();
-    peers.add(new Peer(member.site(), host, admission));
+  void shareAmong(int peers, boolean includesThisOne) {
+    if (!includesThisOne) {
+      aggregators.clear();
+    }
+    while (aggregators.size() < peers) {
+      aggregators.add(new OwnLoad(loop));
+    }
   }
 
-  /** The first one keeps the line of the first four. */
-  List<Peer> peers() {
-    return peers;
-  }
-
-  /** From now on the pact serves so many questions a second, in bunches of that size. */
-  void serve(double perSecond, int atATime) {
-    this.perSecond = perSecond;
-    this.atATime = atATime;
-  }
-
-  /** A question stays open for this long after its turn, and holds up no other meanwhile. */
+  /** As in a large pact, a query stays open for this long after its turn, and holds up no other. */
   void letLaterStepsTake(long millis) {
     laterStepsMillis = millis;
   }
 
-  /** Each analyst always has one question open, but pauses for a second after a miss. */
+  void countQueriesAfter(long millis) {
+    lagMillis = millis;
+  }
+
+  /** Each asks again at once after an answer, and a second after a miss. */
   void startAnalysts(int analysts, long spreadMillis) {
-    for (int analyst = 0; analyst < analysts; analyst++) {
-      world.schedule(analyst * spreadMillis / analysts, this::keepAsking);
-    }
+    analystsAskAgain = true;
+    schedule(analysts, spreadMillis, this::ask);
   }
 
-  void flood(double perSecond, int seconds) {
-    for (int sent = 0; sent < perSecond * seconds; sent++) {
-      world.schedule((long) (sent * 1_000 / perSecond), () -> ask(anyPeer(), _ -> {}));
-    }
+  void stopAnalysts() {
+    analystsAskAgain = false;
   }
 
-  void flood(Peer asker, double perSecond, int seconds, Consumer<Boolean> answered) {
-    for (int sent = 0; sent < perSecond * seconds; sent++) {
-      world.schedule((long) (sent * 1_000 / perSecond), () -> ask(asker, answered));
-    }
+  void flood(int perSecond, int seconds) {
+    schedule(perSecond * seconds, 1_000L * seconds, this::ask);
   }
 
   void burst(int questions) {
-    IntStream.range(0, questions).forEach(_ -> ask(anyPeer(), _ -> {}));
+    schedule(questions, 0, this::ask);
   }
 
-  /** What the newest question has heard of its place. */
-  List<Integer> placesOfTheLast() {
-    return placesOfTheLast;
+  void beginEndlessQuery() {
+    var _ = own.begin(OwnLoad.Kind.LAST_PASS, 0);
   }
 
-  /** Runs for so long, and gives what has happened since the last call. */
-  Figures runFor(long millis) {
+  /** Goes on for good. */
+  void serve(int perSecond, int atATime) {
+    world.schedule(
+        1_000L * atATime / perSecond,
+        () -> {
+          schedule(atATime, 0, this::endOldest);
+          serve(perSecond, atATime);
+        });
+  }
+
+  void serveFor(int perSecond, int seconds) {
+    schedule(perSecond * seconds, 1_000L * seconds, this::endOldest);
+    runFor(1_000L * seconds);
+  }
+
+  void runFor(long millis) {
     world.runFor(millis);
-    Figures taken = figures;
-    figures = new Figures();
+  }
+
+  int length() {
+    return queue.size();
+  }
+
+  /** How many queries were admitted, and got no answer. */
+  int lostLate() {
+    return lostLate;
+  }
+
+  /** The 429s since the last call. */
+  int takeTurnedAway() {
+    int taken = turnedAway;
+    turnedAway = 0;
     return taken;
   }
 
-  void schedule(long millis, Runnable action) {
-    world.schedule(millis, action);
+  /** The waits for the answers since the last call. */
+  LongSummaryStatistics takeWaits() {
+    LongSummaryStatistics taken = waits;
+    waits = new LongSummaryStatistics();
+    return taken;
   }
 
-  private Peer anyPeer() {
-    return peers.get(random.nextInt(peers.size()));
-  }
-
-  private void keepAsking() {
-    ask(anyPeer(), answered -> world.schedule(answered ? 0 : 1_000, this::keepAsking));
-  }
-
-  private void ask(Peer asker, Consumer<Boolean> answered) {
-    asker.loop().execute(new Question(asker, answered)::ask);
-  }
-
-  private void tick() {
-    world.schedule(TICK_MILLIS, this::tick);
-    while (!queue.isEmpty() && queue.getFirst().deadline - LAST_STEPS_MILLIS < world.now()) {
-      queue.removeFirst().endLater(false);
-    }
-    credit = Math.min(credit + perSecond * TICK_MILLIS / 1_000, atATime + 1);
-    if (credit >= atATime) {
-      for (int served = 0; served < atATime && !queue.isEmpty(); served++) {
-        queue.removeFirst().endLater(true);
-        credit--;
-      }
+  private void schedule(int times, long spreadMillis, Runnable action) {
+    for (int time = 0; time < times; time++) {
+      world.schedule(time * spreadMillis / times, action);
     }
   }
 
-  private final class Question implements Ticket.Listener {
-    final int number = asked++;
-    final long sentAt = world.now();
-    final long deadline = sentAt + DEADLINE_MILLIS;
-    private final Peer asker;
-    private final Consumer<Boolean> answered;
-    private Cancellable counted = Cancellable.NOTHING;
-    private @Nullable Ticket ticket;
-
-    Question(Peer asker, Consumer<Boolean> answered) {
-      this.asker = asker;
-      this.answered = answered;
+  private void ask() {
+    if (world.now() - reportedAt >= REUSE_MILLIS) {
+      report();
     }
+    double chance =
+        Throttle.chance(
+            window.room(load.open(), DEADLINE_MILLIS),
+            window.rate(),
+            load.rateAmong(
+                1 + (int) aggregators.stream().filter(mate -> !mate.equals(own)).count(),
+                LoadReport::getTurnedAway));
+    if (!throttle.lets(chance)) {
+      turnedAway++;
+      askAgainAfter(1_000);
+      return;
+    }
+    long since = world.now();
+    int place = admitted++;
+    OwnLoad aggregator = aggregators.get(place % aggregators.size());
+    world.schedule(
+        lagMillis,
+        () ->
+            queue.add(new Waiting(since, place, aggregator.begin(OwnLoad.Kind.LAST_PASS, place))));
+  }
 
-    void ask() {
-      Admission admission = asker.admission();
-      if (admission.isFull(DEADLINE_MILLIS)) {
-        turnedAway();
-      } else {
-        counted = admission.countOpen();
-        long byAskersClock = asker.loop().now() + DEADLINE_MILLIS;
-        ticket = admission.queueUp(Terms.getDefaultInstance(), byAskersClock, this);
+  private void askAgainAfter(long millis) {
+    if (analystsAskAgain) {
+      world.schedule(millis, this::ask);
+    }
+  }
+
+  private void endOldest() {
+    Waiting done = queue.poll();
+    if (done != null && laterStepsMillis > 0) {
+      world.schedule(laterStepsMillis, () -> answer(done));
+    } else if (done != null) {
+      answer(done);
+    }
+  }
+
+  private void answer(Waiting done) {
+    waits.accept(world.now() - done.since());
+    done.counted().accept(Standing.IN_TIME);
+    askAgainAfter(0);
+  }
+
+  private void report() {
+    reportedAt = world.now();
+    ownReport = own.report().setTurnedAway(throttle.recentlyTurnedAway()).build();
+  }
+
+  private void review() {
+    for (int mate = 0; mate < aggregators.size(); mate++) {
+      if (!aggregators.get(mate).equals(own)) {
+        load.heard("mate " + mate, aggregators.get(mate).report().build(), true);
       }
     }
+    report();
+    window.review();
+    List.copyOf(queue).forEach(this::judge);
+    world.schedule(REVIEW_GAP_MILLIS, this::review);
+  }
 
-    @Override
-    public void waits(int ahead) {
-      if (number == asked - 1) {
-        placesOfTheLast.add(ahead);
-      }
-    }
-
-    @Override
-    public void mayStart() {
-      Query.Builder unsent = Query.newBuilder().setAskingSite(asker.site());
-      requireNonNull(ticket).line().ifPresent(unsent::setLine);
-      Query query = unsent.build();
-      world.schedule(
-          200,
-          () -> {
-            queue.add(this);
-            peers.forEach(site -> site.admission().saw(query, false));
-          });
-    }
-
-    @Override
-    public void turnedAway() {
-      if (world.now() - sentAt <= PROMPT_MILLIS) {
-        figures.prompt429s++;
-      } else {
-        figures.slow429s++;
-      }
-      counted.cancel();
-      answered.accept(false);
-    }
-
-    void endLater(boolean isInTime) {
-      asker.loop().schedule(laterStepsMillis, () -> end(isInTime));
-    }
-
-    private void end(boolean isInTime) {
-      if (isInTime) {
-        figures.waits.accept(world.now() - sentAt);
-      } else {
-        figures.late++;
-      }
-      requireNonNull(ticket).cancel();
-      counted.cancel();
-      answered.accept(isInTime);
+  private void judge(Waiting query) {
+    long waited = world.now() - query.since();
+    boolean isRefused = waited >= LAST_MILLIS - laterStepsMillis;
+    if (isRefused
+        || (window.wasLongSince(query.since())
+            && waited > 0.38 * LAST_MILLIS
+            && !window.keeps(load.ahead(query.place()), waited, LAST_MILLIS - waited, true))) {
+      queue.remove(query);
+      query.counted().accept(Standing.MISSED_BY_MANY);
+      lostLate++;
+      turnedAway += isRefused ? 0 : 1;
+      askAgainAfter(1_000);
     }
   }
 }
