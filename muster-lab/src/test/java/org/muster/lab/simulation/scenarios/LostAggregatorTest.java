@@ -103,6 +103,13 @@ class LostAggregatorTest {
   @ParameterizedTest
   @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
   void aCellThatIsLostBeforeItsCheckCostsJustItsOwnSites(Shape shape) {
+    // Otherwise a small seal's verdict may be on its way by then, and that rightly counts.
+    watch(
+        (_, to, purpose, _) -> {
+          if (purpose.equals("exhibit")) {
+            trial.pact.site(to).model().delayEachJob(300);
+          }
+        });
     List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
 
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
