@@ -164,7 +164,7 @@ final class DeliberateBugs {
         bug(
             "a lost request is never put again",
             "answers when it can|progress",
-            give("OutgoingCalls.repair", "putAgainIfLost", false)),
+            skip("OutgoingCalls.repair", "putAgain")),
         bug(
             "an aggregation is never forgotten",
             "progress",
