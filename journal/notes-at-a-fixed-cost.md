@@ -17,10 +17,11 @@ A site tells its eight [witnesses](witnesses.md) of each batch, and real collect
 | rule | where |
 | --- | --- |
 | A member has one call outstanding. The newest note waits for its reply, and counts for all earlier ones | `NoteLines`, `Announcements` |
-| After 0.5 s without a quorum, the spares are told. Those that were too slow for an acknowledgement take turns, one for each awaited note. After 10 s without any quorum, all are told | `Spares` |
+| After 0.5 s without a quorum, the spares are told. One that would put the write off says that it is resting, and is told only of notes that have had no quorum for 5 s | `Spares` |
+| Before a batch is confirmed, a note that still waits for a witness's reply leaves as a notice | `NoteLines.hurry` |
 | A witness whose *machine* does not acknowledge is sent the note through another witness, as a relayed notice. A slow disk never causes that | `Announcements.goRoundCuts` |
 | A new connection delays only the rows that would leave by it. One to a witness delays all | `Overtaking` |
-| Other witnesses are named by a note that goes anyway, unless four are away | `Announcer` |
+| Other witnesses are named by a note that goes anyway, unless four are away. Until then a substitute is sent the present note | `Announcer` |
 | For two minutes, a note is not passed to the witnesses that it names, unless they have been away | `HandOver` |
 | A doubtful witness replies when it has news. One that starts is told alone | `Witness`, `WitnessInquiry` |
 | Amid questions, a collector's batches wait 250 ms for one another, and share a note | `Announcer.announceForQuestion` |
@@ -31,7 +32,7 @@ A site tells its eight [witnesses](witnesses.md) of each batch, and real collect
 
 ### One outstanding, and spares in turn
 
-48 simulated sites, with the old probing of calls on both sides. These are all frames for each acknowledged batch, idle upkeep included: in the first minute of slow disks, and then in the second. One seed.
+48 simulated sites, with the old probing of calls on both sides. These are the first version's numbers, in which slow spares took turns: see [the second reading](#what-a-second-reading-found). They are all frames for each acknowledged batch, idle upkeep included: in the first minute of slow disks, and then in the second. One seed.
 
 | a write takes | a batch a second: before | after | a batch in 10 s: before | after |
 | --- | --- | --- | --- | --- |
@@ -55,7 +56,7 @@ Writes stayed as they were: 8.2 and 10 for a batch on quick disks, and fewer on 
 | A second batch during the first one's round trip | the next question waits for another round trip | none waits |
 | Each contribution while five witnesses hang | waits 1 s | those of a snapshot's first second wait for its rest |
 | A new connection to a member that is no witness | 16 frames, and all contributions wait | nothing, unless that member reads rows before the next note |
-| One of 48 sites is down for 30 s | a round and eight writes for each site that it witnesses, and about 50 passes | no frame and no write |
+| One of 48 sites is down for 30 s | a round and eight writes for each site that it witnesses, and about 50 passes | one call and one write for each such site |
 | A witness starts | 16 frames for each of its sites | 2 |
 | A witness stays doubtful for a minute | about 200 calls | 2 |
 
@@ -63,11 +64,11 @@ The model of a site in the simulator had always read the noted snapshot. The sto
 
 ## What it costs
 
-- **A spare that was slow a moment ago may miss a batch.** If all disks were slow, and then the witnesses hang while the spares recover, one spare has the next batch when it is acknowledged, where all 24 had it. Each turn finds one more to be quick, and all are told after 10 s. Spares that are not known to be slow are told of every late batch, as before.
+- **A resting spare does not hold a note in memory for its first five seconds.** The eight witnesses do. So a batch that was acknowledged as unnoted leaves no trace outside its site if, within those seconds, every spare is resting and the site and all its witnesses crash. Closing that takes 24 frames a batch on slow disks, where the budget is 19 in all.
 - A note that meets an outstanding one waits for two round trips.
 - A collector's batch that no question reads now has replies and syncs: 16 frames and eight saves in ten seconds, for 8 frames and lazy saves.
 - Amid questions, an answer lacks a collector's last 250 ms more often. The bound of a second stands.
-- An idle site can name up to three absent witnesses for a minute. If it restarts then, one more absence makes it wait.
+- An idle site can name up to three absent witnesses for a minute. Their substitutes hold its note, but are no part of a quorum, so if it restarts then, one more absence makes it wait.
 - A machine that was set back with its memory is no longer caught by a connection that has nothing to do with the question. It is caught by the one that the rows would take, by any to a witness, by the next note, and by its clock.
 
 ## What failed
@@ -79,6 +80,50 @@ The model of a site in the simulator had always read the noted snapshot. The sto
 - **Taking a frame on any old connection as proof that the machine was not set back** (reasoned). A connection between two sites on that machine survives.
 - **Handing notes over only after two minutes** (reasoned). Witnesses can be expelled or wiped one by one within that time, as two tests do.
 
+## What a second reading found
+
+Each case was tried in `RecoveryTest`, on the first version and on the code before it. The older code passed them all.
+
+| case | the first version | the cure |
+| --- | --- | --- |
+| All disks are slow, half of the spares recover, and the witnesses hang | the recovered spares took turns, and missed acknowledged batches | spares say when they rest, and when they no longer do |
+| The witnesses hang, and the spares stay slow | spares were told after 10 s | after 5 s, which is when they would have written |
+| Witnesses take 4 s. A second batch is acknowledged or counted, and the machine is set back | **the rollback was hidden**: the note had never left the site | it leaves as a notice 20 ms before its waiters give up |
+| Four witnesses are slow, and the four that noted a batch lose their disks | the same, for a batch that was acknowledged as noted | it also leaves when it reaches its quorum |
+| Three witnesses of an idle site lose their disks, and the other five 20 s later | **the rollback was hidden**: nobody else had the note | a substitute is sent it within 2 s |
+| Contributions share a second of waiting that began before their batch was marked | rows left before the mark was on the disk | a new mark starts the second again |
+
+These were harmless:
+
+- **The signature that is skipped.** A note is filed under the name that the link proves, so a site can spoil only its own, as it always could with generation 0. A passed note is still verified.
+- **Replies to a collector's notes.** They replace a notice and a lazy save by a call and a sync.
+- **Counting a batch in an answer after a second without a quorum.** That was so before, and the manual had left it out.
+- **Reading the noted snapshot.** `Pins` drops every head below the confirmed sequence, which is raised before a batch is acknowledged and read when the scan begins. This was read, not tried.
+- **A call that is lost with its connection.** It seemed to block its line, but calls are put again on a new connection.
+
+### The options for spares
+
+These are frames in a minute of `DiskBudgetsTest` with disks of 0.7 s: 40 sites, 2,400 batches and 300 questions. The test allowed 137,342. Spares in turn took 137,074, of which 35,096 were notes and their replies.
+
+| design | all frames | notes |
+| --- | --- | --- |
+| A notice of each batch to each spare, as before (counted) | | 57,600 more |
+| Spares say that they rest, and still take turns. Waiting notes leave 0.8 s after they were made | 145,639 | 43,689 |
+| No turns, and 0.98 s | 138,247 | 36,607 |
+| No turns, and 0.98 s after somebody began to wait: **chosen** | 131,983 | 30,080 |
+
+A spare could also hold its reply until it is quick again, which needs no new field. But 24 calls for each site would then be open all the time, and be renewed (reasoned).
+
+When a client waits for every batch, the cures cost this much. These are all frames for a batch at 48 sites, in the first and the second minute, on one seed. A batch a second stays near its cost on quick disks. Rare batches cost more, since their spares wake in between.
+
+| a write takes | a batch a second: in turn | now | a batch in 10 s: in turn | now |
+| --- | --- | --- | --- | --- |
+| 7 ms | 16, 16 | 16, 16 | 20, 22 | 20, 22 |
+| 0.3 s | 22, 20 | 21, 20 | 25, 23 | 28, 26 |
+| 0.4 s | 19, 18 | 17, 17 | 33, 24 | 40, 33 |
+| 0.7 s | 15, 14 | 15, 15 | 33, 27 | 41, 44 |
+| 1.5 s | 10, 9 | 16, 15 | 43, 35 | 48, 43 |
+| 4 s | 6, 4 | 15, 14 | 38, 24 | 54, 45 |
 ## Where the rest goes
 
 Nine real peers, one to a process, on three cores of a machine at a load of 45. The disk is virtual, with ext4 and no journal. Clients sent two batches a second to each site. These are CPU ms and wakings for a batch in the whole pact, in two runs, after 30 s of warming:

@@ -1,6 +1,5 @@
 package org.muster.protocol.recovery;
 
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,13 +25,11 @@ final class Announcement {
 
   final long sentAt;
 
-  /** The members, apart from the audience, that have been told. */
-  final Set<String> spares = new HashSet<>();
-
   /** The witnesses through which it has gone to others. */
   final Set<String> relays = new LinkedHashSet<>();
 
   Cancellable timer = Cancellable.NOTHING;
+  Cancellable lastCall = Cancellable.NOTHING;
   boolean graceIsOver;
   boolean isLate;
 

@@ -27,6 +27,9 @@ final class Announcements {
   /** A note without a quorum goes to the {@link Spares} after this time. */
   private static final long LATE_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS / 2;
 
+  /** An awaited note stops waiting for its witnesses' lines just before its waiters give up. */
+  private static final long LAST_CALL_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS - 20;
+
   /** If no note reaches a quorum for this long, the witnesses are not merely slow. */
   private static final long STALLED_MILLIS = 10_000;
 
@@ -70,6 +73,7 @@ final class Announcements {
   private final Deque<Announcement> recent = new ArrayDeque<>();
 
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private @Nullable Announcement lastLate;
   private long lastNumber;
   private long lastWithQuorum;
   private Note lastNoted = Note.getDefaultInstance();
@@ -91,7 +95,7 @@ final class Announcements {
     loop = overlay.loop();
     detector = overlay.detector();
     lines = new NoteLines(overlay);
-    spares = new Spares(overlay, lines);
+    spares = new Spares(overlay);
   }
 
   /** The number that the next announcement will have. */
@@ -172,11 +176,26 @@ final class Announcements {
     waiters.add(waiter);
     if (!announcement.isAwaited()) {
       announcement.awaitedSince = loop.now();
+      announcement.lastCall = loop.schedule(LAST_CALL_MILLIS, () -> hurry(announcement));
       if (announcement.isLate) {
         tellSpares(announcement);
       }
     }
     return waiter;
+  }
+
+  /** Whether the newest note has yet to be sent to this member. */
+  boolean isUntold(String member) {
+    return !recent.isEmpty() && !hasAnswered(member, recent.getLast()) && !lines.isBusy(member);
+  }
+
+  /** Hears whether a spare's disk is so slow that it would put a note off. */
+  void setResting(String member, boolean isResting) {
+    if (isResting) {
+      spares.rests(member);
+    } else if (spares.wakes(member) && lastLate != null) {
+      tellSpares(lastLate);
+    }
   }
 
   /** Call it every few seconds. */
@@ -270,6 +289,7 @@ final class Announcements {
       lastWithQuorum = announcement.number;
       lastNoted = announcement.note;
       stalledSince = loop.now();
+      hurry(announcement);
       reachedQuorum.accept(announcement);
     }
   }
@@ -280,27 +300,60 @@ final class Announcements {
     if (!hasQuorum(announcement)) {
       boolean isInReach = announcement.isQuorum.test(member -> !isCutOff(member));
       announcement.timer =
-          loop.schedule(isInReach ? LATE_MILLIS - GRACE_MILLIS : 0, () -> tellSpares(announcement));
+          loop.schedule(isInReach ? LATE_MILLIS - GRACE_MILLIS : 0, () -> becomeLate(announcement));
     }
     review();
   }
 
-  private void tellSpares(Announcement announcement) {
+  private void becomeLate(Announcement announcement) {
     announcement.isLate = true;
-    Announcement newest = recent.getLast();
+    if (!hasQuorum(announcement)) {
+      lastLate = announcement;
+      tellSpares(announcement);
+      loop.schedule(NotebookFile.SPARE_DELAY_MILLIS - LATE_MILLIS, () -> rouseSpares(announcement));
+    }
+  }
+
+  private boolean needsHelp(Announcement announcement) {
     boolean isOnlyARepeat =
-        !announcement.isAwaited() && Notes.SUBSTANCE.compare(newest.note, lastNoted) == 0;
-    if (hasQuorum(announcement) || isOnlyARepeat) {
+        !announcement.isAwaited() && Notes.SUBSTANCE.compare(recent.getLast().note, lastNoted) == 0;
+    return !hasQuorum(announcement) && !isOnlyARepeat;
+  }
+
+  /** The note's batches are about to be confirmed, and the site may not outlive that by much. */
+  private void hurry(Announcement announcement) {
+    announcement.lastCall.cancel();
+    announcement.audience.forEach(member -> lines.hurry(member, announcement.note));
+  }
+
+  private void tellSpares(Announcement late) {
+    if (!needsHelp(late)) {
       return;
     }
-    Predicate<String> isUntold =
-        member -> !newest.audience.contains(member) && !newest.spares.contains(member);
-    List<String> chosen =
-        hasQuorumInReach(newest)
-            ? spares.choose(isUntold, announcement.isAwaited())
-            : spares.all().stream().filter(isUntold).toList();
-    newest.spares.addAll(chosen);
-    chosen.forEach(member -> tell(member, newest));
+    Announcement newest = recent.getLast();
+    boolean mayAppoint = !hasQuorumInReach(newest);
+    for (String member : mayAppoint ? spares.untoldOf(late) : spares.choose(late)) {
+      if (mayAppoint || !(spares.isSlow(member) || lines.isBusy(member))) {
+        tell(member, newest);
+        lines.hurry(member, late.note);
+      } else {
+        overlay.calls().notice(member, Witness.NOTE, request(newest, member));
+      }
+      spares.told(member, newest);
+    }
+  }
+
+  /** Has the resting spares write the note now, as they would if they had been sent it at first. */
+  private void rouseSpares(Announcement late) {
+    if (!needsHelp(late)) {
+      return;
+    }
+    Announcement newest = recent.getLast();
+    NoteRequest request = NoteRequest.newBuilder().setNote(newest.note).setDurable(true).build();
+    for (String member : spares.untoldOf(late)) {
+      overlay.calls().notice(member, Witness.NOTE, request);
+      spares.told(member, newest);
+    }
   }
 
   /**

@@ -102,6 +102,7 @@ final class Announcer {
    * next.
    */
   void heardStartOf(String site, boolean wentBack) {
+    announcements.setResting(site, false);
     if (named.sites().contains(site)) {
       if (wentBack && !hasNothingToProtect() && renewedSinceReview.add(site)) {
         repeatFor(site);
@@ -109,6 +110,10 @@ final class Announcer {
         started.add(site);
       }
     }
+  }
+
+  void heardRestOf(String spare, boolean isResting) {
+    announcements.setResting(spare, isResting);
   }
 
   private void repeatFor(String witness) {
@@ -122,6 +127,8 @@ final class Announcer {
   }
 
   void madeConnection(String member) {
+    // Its word that it has stopped resting may have been lost with the last connection.
+    announcements.setResting(member, false);
     if (named.sites().contains(member)) {
       overtaking.suspect();
     } else {
@@ -211,6 +218,8 @@ final class Announcer {
     }
     started.forEach(this::repeatFor);
     started.clear();
+    // A start asks these too, so they protect the note before another one names them.
+    Witnesses.inReach(overlay).stream().filter(announcements::isUntold).forEach(this::repeatFor);
     Note note = unsigned();
     if (isLastSigned(note)) {
       outdatedSince = NEVER;

@@ -16,7 +16,8 @@ import org.muster.protocol.overlay.ReplyListener;
 /**
  * Carries this site's notes to other members. Each member has one call outstanding, which is never
  * repeated or cancelled for being late. A note that comes meanwhile waits for the reply, and gives
- * way to any newer one. So a slow member gets fewer notes, and never more.
+ * way to any newer one. So a slow member gets fewer calls, and never more. A note whose batches are
+ * about to be confirmed waits no longer, and leaves as a notice.
  */
 final class NoteLines {
   private static final Procedure<NoteRequest, NoteReply> TO_SLOW = Witness.note(RenewalPolicy.RARE);
@@ -47,6 +48,15 @@ final class NoteLines {
     }
   }
 
+  /** Sends the note that waits for this line as a notice, unless the member has had that one. */
+  void hurry(String member, Note needed) {
+    Line line = busy.get(member);
+    if (line != null && line.next != null && Notes.SUBSTANCE.compare(line.lastSent, needed) < 0) {
+      line.lastSent = line.next.request().getNote();
+      overlay.calls().notice(member, Witness.NOTE, line.next.request());
+    }
+  }
+
   boolean isBusy(String member) {
     return busy.containsKey(member);
   }
@@ -64,11 +74,13 @@ final class NoteLines {
     private final Letter sent;
     private Cancellable call = Cancellable.NOTHING;
     private @Nullable Letter next;
+    private Note lastSent;
     private long awaitedSince = overlay.loop().now();
 
     Line(String member, Letter sent) {
       this.member = member;
       this.sent = sent;
+      lastSent = sent.request().getNote();
     }
 
     void call() {

@@ -18,13 +18,14 @@ final class NotebookFile {
   private static final long SLOW_MILLIS = 300;
 
   /** How long a spare's note on such a disk waits for a write that is needed anyway. */
-  private static final long SPARE_DELAY_MILLIS = 5_000;
+  static final long SPARE_DELAY_MILLIS = 5_000;
 
   private record Waiter(long change, boolean isSpare, Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final SavedFile file;
   private final Supplier<ByteString> notebook;
+  private final Runnable restHasEnded;
   private final Map<String, Long> lastChangeOf = new HashMap<>();
   private final List<Waiter> waiting = new ArrayList<>();
   private long changes;
@@ -32,12 +33,18 @@ final class NotebookFile {
   private long news;
   private long savedNews;
   private boolean isWriting;
+  private long startedAt;
   private long sparesDueAt = Long.MIN_VALUE;
 
-  NotebookFile(Loop loop, SavedFile file, Supplier<ByteString> notebook) {
+  /**
+   * @param restHasEnded runs when {@link #isResting} has become false, and at other times when it
+   *     is
+   */
+  NotebookFile(Loop loop, SavedFile file, Supplier<ByteString> notebook, Runnable restHasEnded) {
     this.loop = loop;
     this.file = file;
     this.notebook = notebook;
+    this.restHasEnded = restHasEnded;
   }
 
   void changed(String site) {
@@ -73,6 +80,18 @@ final class NotebookFile {
     await(lastChangeOf.getOrDefault(site, 0L), true, done);
   }
 
+  /** Whether a spare's note would have to wait, because of a slow write. */
+  boolean isResting() {
+    return loop.now() < sparesDueAt || (isWriting && loop.now() - startedAt > SLOW_MILLIS);
+  }
+
+  private void goOn() {
+    writeIfDue();
+    if (!isResting()) {
+      restHasEnded.run();
+    }
+  }
+
   private void await(long change, boolean isSpare, Consumer<Boolean> done) {
     if (change <= savedChanges) {
       done.accept(true);
@@ -90,7 +109,7 @@ final class NotebookFile {
     isWriting = true;
     long written = changes;
     long writtenNews = news;
-    long startedAt = loop.now();
+    startedAt = loop.now();
     file.save(
         notebook,
         saved -> {
@@ -102,12 +121,12 @@ final class NotebookFile {
           sparesDueAt = loop.now();
           if (loop.now() - startedAt > SLOW_MILLIS) {
             sparesDueAt += SPARE_DELAY_MILLIS;
-            loop.schedule(SPARE_DELAY_MILLIS, this::writeIfDue);
+            loop.schedule(SPARE_DELAY_MILLIS, this::goOn);
           }
           List<Waiter> served = waiting.stream().filter(each -> each.change() <= written).toList();
           waiting.removeIf(each -> each.change() <= written);
           served.forEach(each -> each.done().accept(saved));
-          writeIfDue();
+          goOn();
         });
   }
 }

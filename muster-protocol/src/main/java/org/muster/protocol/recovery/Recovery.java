@@ -117,7 +117,7 @@ public final class Recovery {
     this.history = history;
     this.rosterCaughtUp = rosterCaughtUp;
     loop = overlay.loop();
-    witness = new Witness(overlay, disk, marks, this::heardStartOf);
+    witness = new Witness(overlay, disk, marks, this::heardStartOf, this::heardRestOf);
     edition = new Edition(loop, disk);
     anchor = new Anchor(loop, marks);
     markedNote = new MarkedNote(loop, marks);
@@ -352,7 +352,8 @@ public final class Recovery {
    */
   public void whenNoted(long sequence, List<String> readers, Runnable task) {
     Announcer started = requireNonNull(announcer);
-    if (sequence > Math.max(markedNote.sequence(), atStart.sequence())) {
+    boolean isUnmarked = sequence > Math.max(markedNote.sequence(), atStart.sequence());
+    if (isUnmarked) {
       mark();
     }
     Once once = new Once(task);
@@ -362,6 +363,10 @@ public final class Recovery {
     } else {
       Announcement announcement = started.announce(sequence, readers);
       once.waits.add(started.whenQuorumHas(announcement, () -> afterLookUps(once)));
+      if (isUnmarked) {
+        // The mark may be this batch's only trace, so it gets a whole second to reach the disk.
+        announcement.awaitedSince = loop.now();
+      }
       // An earlier answer or acknowledgement that gave up has confirmed these batches already.
       if (beingLookedUp.isEmpty() && !started.mayBeOvertakenFor(readers)) {
         deadline = Math.min(announcement.awaitedSince, loop.now()) + ACKNOWLEDGE_WITHIN_MILLIS;
@@ -421,6 +426,12 @@ public final class Recovery {
   private void heardStartOf(String site, boolean wentBack) {
     if (announcer != null) {
       announcer.heardStartOf(site, wentBack);
+    }
+  }
+
+  private void heardRestOf(String spare, boolean isResting) {
+    if (announcer != null) {
+      announcer.heardRestOf(spare, isResting);
     }
   }
 

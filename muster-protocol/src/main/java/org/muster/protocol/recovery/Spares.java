@@ -1,32 +1,37 @@
 package org.muster.protocol.recovery;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Chooses the members of this site's vicinity that are told of a note which is late. All are told
- * that may write it before its batch is acknowledged. Those that were too slow for that take turns,
- * one for each note, since telling them all would multiply the work of a disk that is behind.
+ * Chooses the members of this site's vicinity that are told of a note which is late. Every one is
+ * told that would write it at once. A spare whose disk is behind says that it is resting, and says
+ * so again when it no longer is. Until then it is told only of a note that has had no quorum for as
+ * long as it would have put the write off.
  */
 final class Spares {
-  /** After so long without a late note, nothing is known of anybody's disk. */
+  /** What is known of a spare's disk expires, since the news of a change may have been lost. */
   private static final long MEMORY_MILLIS = 60_000;
 
   private final Overlay overlay;
-  private final NoteLines lines;
 
-  /** In the order of their next turns. */
-  private final Set<String> slow = new LinkedHashSet<>();
+  /** Those whose last reply came too late for an acknowledgement. */
+  private final Set<String> slow = new HashSet<>();
+
+  /** When each said that it is resting. */
+  private final Map<String, Long> resting = new HashMap<>();
+
+  /** The number of the last announcement that each has been sent. */
+  private final Map<String, Long> told = new HashMap<>();
 
   private long lastChosenAt;
 
-  Spares(Overlay overlay, NoteLines lines) {
+  Spares(Overlay overlay) {
     this.overlay = overlay;
-    this.lines = lines;
   }
 
   /** Returns the members of the vicinity that are not suspected, witnesses included. */
@@ -36,30 +41,48 @@ final class Spares {
         .toList();
   }
 
-  /**
-   * @param isAwaited whether a client or a question waits. Only then does a slow member get a turn
-   */
-  List<String> choose(Predicate<String> isUntold, boolean isAwaited) {
-    if (overlay.loop().now() - lastChosenAt > MEMORY_MILLIS) {
+  /** Returns the spares that have been sent neither this note nor a later one. */
+  List<String> untoldOf(Announcement late) {
+    return all().stream()
+        .filter(member -> !late.audience.contains(member))
+        .filter(member -> told.getOrDefault(member, 0L) < late.number)
+        .toList();
+  }
+
+  /** Returns the untold spares that are not resting. */
+  List<String> choose(Announcement late) {
+    long now = overlay.loop().now();
+    if (now - lastChosenAt > MEMORY_MILLIS) {
       slow.clear();
     }
-    lastChosenAt = overlay.loop().now();
-    List<String> untold = all().stream().filter(isUntold).toList();
-    List<String> chosen = new ArrayList<>(untold);
-    chosen.removeAll(slow);
-    if (isAwaited) {
-      slow.stream()
-          .filter(member -> untold.contains(member) && !lines.isBusy(member))
-          .findFirst()
-          .ifPresent(chosen::add);
-    }
-    return chosen;
+    lastChosenAt = now;
+    resting.values().removeIf(since -> now - since > MEMORY_MILLIS);
+    return untoldOf(late).stream().filter(member -> !resting.containsKey(member)).toList();
+  }
+
+  void told(String member, Announcement announcement) {
+    told.put(member, announcement.number);
+  }
+
+  /** Whether a reply from this member would probably be too late to be of use. */
+  boolean isSlow(String member) {
+    return slow.contains(member) || resting.containsKey(member);
   }
 
   void replied(String member, boolean wasInTime) {
-    slow.remove(member);
-    if (!wasInTime) {
+    if (wasInTime) {
+      slow.remove(member);
+    } else {
       slow.add(member);
     }
+  }
+
+  void rests(String member) {
+    resting.put(member, overlay.loop().now());
+  }
+
+  /** Returns whether the member had been resting. */
+  boolean wakes(String member) {
+    return resting.remove(member) != null;
   }
 }

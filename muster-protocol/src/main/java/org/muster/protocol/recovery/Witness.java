@@ -46,6 +46,7 @@ final class Witness {
   private final HandOver handOver;
   private final SoleNotes soleNotes;
   private final BiConsumer<String, Boolean> starts;
+  private final BiConsumer<String, Boolean> rests;
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
   private final Set<String> renewed;
@@ -58,6 +59,10 @@ final class Witness {
   private final Set<String> firstHand = new TreeSet<>();
 
   private final Map<String, Watcher> watchers = new LinkedHashMap<>();
+
+  /** The sites that have been told that this peer is resting as a spare. */
+  private final Set<String> toldOfRest = new TreeSet<>();
+
   private boolean incomplete;
 
   /** Whether the notebook may be an older copy, for all that this peer has heard since it began. */
@@ -68,13 +73,20 @@ final class Witness {
 
   /**
    * @param starts hears of each site that says that it has just started, and whether it went back
+   * @param rests hears of each of this site's {@link Spares} that says whether it is resting
    */
-  Witness(Overlay overlay, Disk disk, Disk marks, BiConsumer<String, Boolean> starts)
+  Witness(
+      Overlay overlay,
+      Disk disk,
+      Disk marks,
+      BiConsumer<String, Boolean> starts,
+      BiConsumer<String, Boolean> rests)
       throws IOException {
     this.overlay = overlay;
     this.starts = starts;
+    this.rests = rests;
     SavedFile stored = new SavedFile(overlay.loop(), disk, "notebook");
-    file = new NotebookFile(overlay.loop(), stored, this::notebook);
+    file = new NotebookFile(overlay.loop(), stored, this::notebook, this::restHasEnded);
     Optional<Notebook> saved = stored.load(Notebook.parser());
     Notebook notebook = saved.orElse(Notebook.getDefaultInstance());
     notes = new TreeMap<>(notebook.getNotesMap());
@@ -238,15 +250,31 @@ final class Witness {
       starts.accept(site, request.getWentBack());
       handOver.heardStartOf(site);
     }
+    if (request.hasResting()) {
+      rests.accept(site, request.getResting());
+    }
     tellNews();
     Consumer<Boolean> replyOnceSaved = saved -> responder.reply(reply.setUnsaved(!saved).build());
     if (request.getSpare()) {
       file.saveSpare(site, replyOnceSaved);
+      if (file.isResting()) {
+        toldOfRest.add(site);
+        tellWhetherResting(site, true);
+      }
     } else if (request.getDurable()) {
       file.save(site, replyOnceSaved);
     } else {
       responder.reply(reply.build());
     }
+  }
+
+  private void restHasEnded() {
+    toldOfRest.forEach(site -> tellWhetherResting(site, false));
+    toldOfRest.clear();
+  }
+
+  private void tellWhetherResting(String site, boolean isResting) {
+    overlay.calls().notice(site, NOTE, NoteRequest.newBuilder().setResting(isResting).build());
   }
 
   /** A provisional note names no witnesses. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -223,6 +224,7 @@ class RecoveryTest {
     Site slow = site.witnesses().getFirst();
     slow.host.loop().slowDisk(2_000);
     Multiset<String> told = notesFrom(site);
+    Multiset<String> called = notesFrom(site, call -> call != 0);
     for (int batch = 0; batch < 10; batch++) {
       site.beginToIngest();
       world.runFor(150);
@@ -230,7 +232,9 @@ class RecoveryTest {
     assertThat(site.recovery.isNoted(8)).isTrue();
     world.runFor(5_000);
 
-    assertThat(told.count(slow.name)).isEqualTo(2);
+    assertThat(called.count(slow.name)).isEqualTo(2);
+    // Each batch in between leaves as a notice at most, and has no reply.
+    assertThat(told.count(slow.name)).isLessThanOrEqualTo(2 + 9);
     assertThat(slow.lastBatchOnDiskOf(site)).isEqualTo(10);
   }
 
@@ -260,6 +264,150 @@ class RecoveryTest {
     world.runFor(20_000);
 
     assertThat(sites.values()).filteredOn(each -> each.lastBatchOnDiskOf(site) == 2).hasSize(24);
+  }
+
+  /** All spares were slow for a while. Then every other one recovers, and the witnesses hang. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sparesThatHaveRecoveredHaveTheNextBatchWhenItIsAcknowledged(boolean areBusy) {
+    Site site = startPactWithSlowDisks(700);
+    List<Site> spares = site.nearest(32).subList(Witnesses.COUNT, 32);
+    List<Site> recovered = IntStream.range(0, 12).mapToObj(i -> spares.get(2 * i)).toList();
+    recovered.forEach(spare -> spare.host.loop().slowDisk(0));
+    if (areBusy) {
+      everySiteIngestsFor(2);
+    } else {
+      world.runFor(12_000);
+    }
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+
+    for (int batch = 0; batch < 3; batch++) {
+      site.ingest();
+      assertThat(recovered).allMatch(spare -> spare.lastBatchOnDiskOf(site) == site.batches.size());
+    }
+  }
+
+  @Test
+  void sparesThatStaySlowWriteABatchAfterFiveSecondsWithoutAQuorum() {
+    Site site = startPactWithSlowDisks(700);
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    long batch = site.batches.size() + 1;
+    everySiteIngestsFor(7);
+
+    assertThat(site.nearest(32).subList(Witnesses.COUNT, 32))
+        .allMatch(spare -> spare.lastBatchOnDiskOf(site) >= batch);
+  }
+
+  /** There are no spares, and the second batch comes while the first is still being written. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowWitnessesExposeTheLossOfABatchThatWasConfirmedUnnoted(boolean byAnAnswer) {
+    roster = SeededPact.of(9).roster();
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(4_000));
+    site.ingest();
+    Backup old = site.backUp();
+    if (byAnAnswer) {
+      site.batches.add(++contents);
+      site.contribute(List.of());
+    } else {
+      site.ingest();
+    }
+    site.restore(old);
+    world.runFor(10_000);
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void slowWitnessesExposeALossAfterTheQuickOnesHaveLostTheirDisks() {
+    roster = SeededPact.of(9).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    witnesses.subList(0, 4).forEach(witness -> witness.host.loop().slowDisk(2_000));
+    site.ingest();
+    Backup old = site.backUp();
+    site.ingest();
+    assertThat(site.lastWasNoted).isTrue();
+    site.restore(old);
+    witnesses.subList(4, 8).forEach(Site::wipe);
+    witnesses.subList(4, 8).forEach(Site::boot);
+    world.runFor(10_000);
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleSitesLossIsNoticedThoughItsWitnessesGoAwayInTwoWaves(boolean secondWaveIsWiped) {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.ingest();
+    List<Site> witnesses = site.witnesses();
+    witnesses.subList(0, 3).forEach(Site::wipe);
+    world.runFor(20_000);
+    site.restore(old);
+    witnesses.subList(3, 8).forEach(witness -> witness.host.crash());
+    if (secondWaveIsWiped) {
+      witnesses.subList(3, 8).forEach(Site::wipe);
+      witnesses.forEach(Site::boot);
+    }
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aMemberCannotReplaceAnotherSitesNote() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.ingest();
+    Site liar = site.witnesses().getFirst();
+    Note forged =
+        Notes.sign(liar.overlay, Note.newBuilder().setIncarnation(Long.MAX_VALUE).build());
+    for (Site witness : site.witnesses().subList(1, Witnesses.COUNT)) {
+      NoteRequest asOwn = NoteRequest.newBuilder().setNote(forged).setDurable(true).build();
+      PassedNote passed = PassedNote.newBuilder().setSite(site.name).setNote(forged).build();
+      liar.overlay.calls().call(witness.name, Witness.NOTE, asOwn, 0, _ -> {});
+      liar.overlay.calls().call(witness.name, HandOver.PASS, passed, 0, _ -> {});
+    }
+    world.runFor(1_000);
+    liar.host.crash();
+    site.restore(old);
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** The second batch's note has been awaited for a second, but only for the first one's sake. */
+  @Test
+  void aBatchThatAnAnswerCountsUnnotedHasBeenMarked() {
+    Site site = startPact();
+    world.network().partition(List.of(site.name));
+    site.ingest();
+    world.runFor(30_000);
+    site.batches.add(++contents);
+    site.recovery.announce();
+    site.recovery.whenNoted(1, List.of(), () -> {});
+    world.runFor(1_000);
+    site.contribute(List.of());
+    site.host.losePower();
+    site.batches.removeLast();
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  private Site startPactWithSlowDisks(long diskMillis) {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    sites.values().forEach(each -> each.host.loop().slowDisk(diskMillis));
+    everySiteIngestsFor(20);
+    return site;
+  }
+
+  private void everySiteIngestsFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      sites.values().forEach(Site::beginToIngest);
+      world.runFor(1_000);
+    }
   }
 
   @Test
@@ -318,19 +466,22 @@ class RecoveryTest {
   }
 
   @Test
-  void aShortAbsenceMakesNobodyWriteAndItsEndRepeatsEachNoteOnce() {
+  void aShortAbsenceAndItsEndEachRepeatANoteOnce() {
     roster = SeededPact.of(48).roster();
     Site site = startPact();
     world.runFor(Announcer.REPEAT_EVERY_MILLIS + 5_000);
     Multiset<String> requests = HashMultiset.create();
     world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
+    long witnessed = sites.values().stream().filter(each -> each.nearest(8).contains(site)).count();
     long before = writes();
     site.host.crash();
     world.runFor(30_000);
-    assertThat(writes()).isEqualTo(before);
-    assertThat(requests).doesNotContain("note", "note.pass");
+    // Each site that it witnessed tells one substitute.
+    assertThat(writes() - before).isEqualTo(witnessed);
+    assertThat((long) requests.count("note")).isEqualTo(witnessed);
+    assertThat(requests).doesNotContain("note.pass");
 
-    long witnessed = sites.values().stream().filter(each -> each.nearest(8).contains(site)).count();
+    requests.clear();
     site.boot();
     world.runFor(5_000);
     // It asks its vicinity, and tells its own witnesses.
@@ -357,12 +508,18 @@ class RecoveryTest {
   }
 
   private Multiset<String> notesFrom(Site site) {
+    return notesFrom(site, _ -> true);
+  }
+
+  private Multiset<String> notesFrom(Site site, LongPredicate isCountedCall) {
     Multiset<String> told = HashMultiset.create();
     world
         .network()
         .observe(
             (from, to, frame) -> {
-              if (from.equals(site.name) && frame.getRequest().getProcedure().equals("note")) {
+              if (from.equals(site.name)
+                  && frame.getRequest().getProcedure().equals("note")
+                  && isCountedCall.test(frame.getRequest().getCall())) {
                 told.add(to);
               }
             });
