@@ -93,6 +93,8 @@ Each case was tried in `RecoveryTest`, on the first version and on the code befo
 | Three witnesses of an idle site lose their disks, and the other five 20 s later | **the rollback was hidden**: nobody else had the note | a substitute is sent it within 2 s |
 | Contributions share a second of waiting that began before their batch was marked | rows left before the mark was on the disk | a new mark starts the second again |
 
+One more fault cost only frames. A link with rows in flight is not acknowledged in full, and passed for a cut one. Once the simulator modelled that, slow disks drew 5,687 relayed frames in `DiskBudgetsTest`, which then failed. A cut now also takes silence, or a retransmission.
+
 These were harmless:
 
 - **The signature that is skipped.** A note is filed under the name that the link proves, so a site can spoil only its own, as it always could with generation 0. A passed note is still verified.

@@ -198,7 +198,7 @@ public final class FailureDetector {
     return transport.isAcknowledged(site);
   }
 
-  boolean isBackingOff(String site) {
+  public boolean isBackingOff(String site) {
     return transport.isBackingOff(site);
   }
 

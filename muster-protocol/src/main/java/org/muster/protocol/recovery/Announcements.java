@@ -298,7 +298,7 @@ final class Announcements {
     announcement.graceIsOver = true;
     goRoundCuts(announcement);
     if (!hasQuorum(announcement)) {
-      boolean isInReach = announcement.isQuorum.test(member -> !isCutOff(member));
+      boolean isInReach = announcement.isQuorum.test(member -> !isCutOff(member, announcement));
       announcement.timer =
           loop.schedule(isInReach ? LATE_MILLIS - GRACE_MILLIS : 0, () -> becomeLate(announcement));
     }
@@ -364,7 +364,7 @@ final class Announcements {
     List<String> cutOff =
         announcement.audience.stream()
             .filter(member -> !hasAnswered(member, announcement) && !detector.isAbsent(member))
-            .filter(this::isCutOff)
+            .filter(member -> isCutOff(member, announcement))
             .toList();
     if (cutOff.isEmpty()) {
       return;
@@ -382,8 +382,10 @@ final class Announcements {
     }
   }
 
-  private boolean isCutOff(String member) {
-    return !detector.isAcknowledged(member);
+  /** A link that carries rows is seldom acknowledged in full, so that alone shows no cut. */
+  private boolean isCutOff(String member, Announcement announcement) {
+    return !detector.isAcknowledged(member)
+        && (detector.isBackingOff(member) || !detector.hasHeardSince(member, announcement.sentAt));
   }
 
   private void review() {
