@@ -291,7 +291,7 @@ class RecoveryTest {
   void sparesThatStaySlowWriteABatchAfterFiveSecondsWithoutAQuorum() {
     Site site = startPactWithSlowDisks(700);
     site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
-    long batch = site.batches.size() + 1;
+    long batch = site.batches.size() + 1L;
     everySiteIngestsFor(7);
 
     assertThat(site.nearest(32).subList(Witnesses.COUNT, 32))
