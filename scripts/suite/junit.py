@@ -1,10 +1,13 @@
 """The built test classes, as jobs for JUnit's console launcher."""
 
+import atexit
 import os
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from shutil import rmtree
+from tempfile import mkdtemp
 from xml.etree import ElementTree
 
 from costs import UNLISTED, Cost
@@ -29,6 +32,9 @@ SHARDS = {
 # In a short simulation the optimising compiler costs more than it saves. The clock is virtual, so no outcome changes.
 SIMULATIONS = "org.muster.lab.simulation."
 LONG_SIMULATIONS = ("ScenariosTest",)
+
+# A follower looks for a rotated file in the folders beside its own, where other tests may have logs like it.
+FOLLOWERS = "org.muster.ingest."
 
 
 def jobs(costs: Mapping[str, Cost]) -> Iterator[Job]:
@@ -55,6 +61,8 @@ def _command(test_class: str, module: Path, shard: int, shards: int) -> list[str
         product = module / "classes"
     if test_class.startswith(SIMULATIONS) and not test_class.endswith(LONG_SIMULATIONS):
         options += ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"]
+    if test_class.startswith(FOLLOWERS):
+        options += [f"-Djava.io.tmpdir={_own_folder()}"]
     if shards > 1:
         options += ["-Djunit.jupiter.extensions.autodetection.enabled=true", f"-Dshard={shard}", f"-Dshards={shards}"]
     libraries = (module / "classpath").read_text(encoding="utf-8")
@@ -66,6 +74,13 @@ def _command(test_class: str, module: Path, shard: int, shards: int) -> list[str
         *("org.junit.platform.console.ConsoleLauncher", "execute", f"--select-class={test_class}"),
         *("--fail-if-no-tests", "--disable-banner", "--disable-ansi-colors", "--details-theme=ascii"),
     ]
+
+
+def _own_folder() -> str:
+    folder = mkdtemp(prefix="muster-test-")
+    Path(folder).chmod(0o755)
+    atexit.register(rmtree, folder, ignore_errors=True)
+    return folder
 
 
 def _options(name: str) -> list[str]:
