@@ -108,7 +108,7 @@ The first try was four times worse at p99. A delay changes by the second, so che
 
 ## Why they were taken out
 
-The real corner, on a machine of its own, three times each in turn: eee9d6456 against an early form of the lines on top of it. The first phase lasted 15 s and the steady one 20 s. In the first pair of runs the host took a tenth of the processors' time.
+The real corner, on a machine of its own, three times each in turn: eee9d6456 against an early form of the lines on top of it. The first phase lasted 15 s and the steady one 20 s. In the first pair of runs the host took up to a sixth of the processors' time.
 
 | surge | admission | lines |
 | --- | --- | --- |

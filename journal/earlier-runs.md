@@ -318,3 +318,26 @@ The number of hops is the same at every size. What grows is a cell's merge, and 
 failure. Of two-second queries, about 2% lose an aggregator at 300 sites, 8% at 3,000 and 15% at 10,000. So the
 p99 is a query that meets one stalled site in the small pact, and in the large one that loses an aggregator
 before its blocks are out, or two in a row.
+
+## The corner before checked steps
+
+`--profile corner`, on 24 of 32 cores of a quiet machine. The peers of 3acf31bf and ff7a0a47 took turns, three times each. The rows of 15 and 30 answers were checked in each run, and none was wrong.
+**Every goal is met but that of the surge's look-ups.** There is little to spare, and on a busy host [the surge fails](the-corner.md#against-the-release).
+
+| | 3acf31bf | ff7a0a47 | goal |
+| --- | --- | --- | --- |
+| first 40 s: missed, of 280 | 36, 69, 49 | 0, 0, 0 | 0 |
+| steady: missed, of 560 | 40, 152, 97 | 0, 0, 0 | |
+| steady: p50, s | 15.3, 15.4, 15.4 | 1.4, 1.3, 1.3 | |
+| steady: p99 but for the heavy class, s | a miss | 4.0, 3.6, 3.6 | 5 |
+| steady: the heavy class's p99, s | a miss | 3.1, 3.8, 3.5 | 20 |
+| steady: healthy rows covered, % | 92.4, 96.4, 93.0 | 99.95, 100, 100 | 99.9 |
+| steady: CPU ms at the mean site for an answer | 40, 43, 43 | 18, 16, 16 | |
+| surge: answers a second | 6.3, 5.9, 5.2 | 15.9, 16.9, 17.3 | |
+| surge: missed, % | 90, 89, 92 | 0.8, 0.4, 0.5 | under 1 |
+| surge: p99, s | a miss | 19.4, 16.9, 17.1 | 20 |
+| surge: the look-ups' p99, s | a miss | **5.0, 5.8, 4.9** | 3 |
+| surge: healthy rows covered, % | 95.1, 95.0, 95.1 | 99.96, 100.00, 99.99 | 99.9 |
+| steady: resident MB of the mean peer | 997, 991, 996 | **1,072, 1,072, 1,074** | |
+
+The further aim of 25 answers a second is missed, since the slow machine's processors are full.
