@@ -17,5 +17,10 @@ public final class WhiteBox {
   /** An entry of -1 is the method's start. Returns false if the JVM declines. */
   public native boolean enqueueMethodForCompilation0(Executable method, int tier, int entry);
 
+  public native int addCompilerDirective(String d);
+ public native void removeCompilerDirective(int n);
+  public native void clearMethodState0(Executable m);
+ public native boolean isMethodCompilable0(Executable m, int tier, boolean osr);
+ public native int getMethodCompilationLevel0(Executable m, boolean osr);
   public native boolean isMethodQueuedForCompilation0(Executable method);
 }

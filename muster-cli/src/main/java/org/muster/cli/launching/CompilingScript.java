@@ -44,8 +44,8 @@ final class CompilingScript {
             found ->
                 tiers.merge(
                     new Member(found.group(2), found.group(3)),
-                    Integer.valueOf(found.group(1)),
-                    (_, later) -> later));
+                    found.group(1).equals("4") ? 4 : 1,
+                    (a, later) -> Math.max(a, later)));
     SetMultimap<String, String> methods = LinkedHashMultimap.create();
     tiers.forEach(
         (member, tier) -> {

@@ -84,6 +84,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
 
   /** Those of a small peer, but that the compilers take up a method after about twelve calls. */
   static List<String> forRecording(Path jar) {
+    if (System.getProperty("alt") != null) { return List.of(System.getProperty("rec").split(" ")); }
     List<String> options = new ArrayList<>(parse("0.5", "").compilers(jar));
     options.addAll(
         List.of(

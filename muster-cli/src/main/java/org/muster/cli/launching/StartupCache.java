@@ -32,6 +32,7 @@ public final class StartupCache {
   }
 
   private StartupCache() {}
+  public static void main(String[] a) throws Exception { make(Path.of(a[0]), Contents.CLASSES_AND_METHODS); }
 
   /** Makes the cache for a jar, unless another process has, or there already is one. */
   public static synchronized void ensure(Path jar, Contents contents)
@@ -123,11 +124,11 @@ public final class StartupCache {
   }
 
   static Path scriptOf(Path jar) {
-    return beside(jar, ".methods");
+    return beside(jar, ".methods" + System.getProperty("alt", ""));
   }
 
   static Path of(Path jar) {
-    return beside(jar, ".aot");
+    return beside(jar, ".aot" + System.getProperty("alt", ""));
   }
 
   /** The JVM knows a jar by its time, so the cache is given the same. */

@@ -111,6 +111,13 @@ public final class PeerCommandLine {
       command.addAll(sharedHeap(sites));
     }
     command.addAll(design.javaOptions());
+    var m = java.util.regex.Pattern.compile("site-0*(\\d+)").matcher(configurations.toString());
+    if (m.find()) {
+      var variants = System.getenv("VARIANTS").split(",");
+      for (String line : java.nio.file.Files.readAllLines(Path.of(variants[Integer.parseInt(m.group(1)) % variants.length]))) {
+        if (line.startsWith("!")) { command.removeIf(o -> o.startsWith(line.substring(1))); } else { command.add(line.replace("JAR", jar().toString())); }
+      }
+    }
     command.addAll(List.of("-jar", jar().toString(), "test-peer", configurations.toString()));
     return command;
   }

@@ -36,13 +36,13 @@ public final class Precompiler {
    */
   private static final int MOST_QUEUED = 48;
 
-  private static final Duration POLL_PERIOD = Duration.ofMillis(4);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(20);
   private static final int START_OF_METHOD = -1;
 
   private final WhiteBox jvm = new WhiteBox();
   private final Deque<Executable> queued = new ArrayDeque<>();
   private final Deque<String> script;
-  private int compiled;
+  private int compiled; int cleared; boolean second; List<Executable> all = new java.util.ArrayList<>();
 
   private Precompiler(List<String> script) {
     this.script = new ArrayDeque<>(script);
@@ -71,8 +71,25 @@ public final class Precompiler {
 
   /** Follows the rest of the script. Before each method it runs {@code pause}, which may wait. */
   public void compile(Runnable pause) {
+    var bean = java.lang.management.ManagementFactory.getCompilationMXBean();
     while (!script.isEmpty()) {
-      followNextLine(pause);
+      followNextLine(() -> {});
+    }
+    if (System.getProperty("wide") != null) {
+      long before = bean.getTotalCompilationTime();
+      int n = jvm.addCompilerDirective("[{match: \"*.*\", c2: {Exclude: false}}]");
+      second = true;
+      try { script.addAll(Files.readAllLines(Path.of(System.getProperty("wide")))); } catch (IOException e) { throw new RuntimeException(e); }
+      while (!script.isEmpty()) {
+        followNextLine(() -> {});
+      }
+      while (!queued.isEmpty()) { queued.removeIf(each -> !jvm.isMethodQueuedForCompilation0(each)); Uninterruptibles.sleepUninterruptibly(POLL_PERIOD); }
+      if (Boolean.getBoolean("pop")) { jvm.removeCompilerDirective(n); }
+      LOG.info("WIDE done: cleared {} of {} in {} ms", cleared, all.size(), bean.getTotalCompilationTime() - before);
+      while (true) {
+        LOG.info("WIDE optimised {}", all.stream().filter(m -> jvm.getMethodCompilationLevel0(m, false) == 4).count());
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(40));
+      }
     }
     LOG.info("Compiled {} methods ahead", compiled);
   }
@@ -107,6 +124,7 @@ public final class Precompiler {
 
   private void enqueue(Executable method, int tier, Runnable pause) {
     pause.run();
+    if (second) { all.add(method); if (!jvm.isMethodCompilable0(method, 4, false)) { cleared++; jvm.clearMethodState0(method); } }
     if (jvm.enqueueMethodForCompilation0(method, tier, START_OF_METHOD)) {
       compiled++;
       queued.add(method);
