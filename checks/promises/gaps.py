@@ -92,7 +92,7 @@ class Gaps:
                 )
                 return self.has(site, "listens", "follows") and behind
             case "silent_sender":
-                return self.was_silent(site, now)
+                return self.was_silent(site, now) or self.log_was_silent(site, gap, now)
             case "unwatched" | "missed_file":
                 # The file is empty only just after a rotation.
                 met = [
@@ -127,6 +127,30 @@ class Gaps:
             for place, pause in enumerate(pauses[4:], 4):
                 if pause > max(LEAST_SILENCE, 3 * sorted(least[:place])[-2]):
                     return True
+        return False
+
+    def log_was_silent(self, site, gap, now):
+        """The same for the pause of a followed log in which the gap begins. Time for which the peer was down is no
+        silence, and it may have forgotten the pauses from before its last start.
+        """
+        writes = [each["at"] for each in self.by_site["appended", site] if each["at"] < now]
+        starts = [each["at"] for each in self.by_site["start", site]]
+        for place, (last, end) in list(enumerate(pairwise([*writes, now])))[4:]:
+            if not self.wall(last) - SLACK <= millis(gap["from"]) < self.wall(end):
+                continue
+            down = sum(
+                min([end, *(start for start in starts if start > stop["at"])]) - stop["at"]
+                for stop in self.by_site["stop", site]
+                if last < stop["at"] < end
+            )
+            since = max(start for start in starts if start < end)
+            learned = sorted(
+                later - each - SLACK / 1000
+                for each, later in pairwise(writes[: place + 1])
+                if since < each and not self.harmed(site, each, later)
+            )
+            if end - last - down + SLACK / 1000 > max([LEAST_SILENCE, *(3 * pause for pause in learned[-2:-1])]):
+                return True
         return False
 
     def owed_for_stops(self, query, entry, era):
