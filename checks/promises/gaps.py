@@ -11,6 +11,7 @@ from workload import HOUR
 
 SLACK = 2000  # milliseconds between what the checker does and the time that it records
 LEAST_SILENCE = 60
+SAVED_WITHIN = 12  # a peer saves its senders' usual pauses every ten seconds
 
 
 def shown(entry, cause=None):
@@ -92,7 +93,7 @@ class Gaps:
                 )
                 return self.has(site, "listens", "follows") and behind
             case "silent_sender":
-                return self.was_silent(site, now) or self.log_was_silent(site, gap, now)
+                return self.was_silent(site, now) or self.log_was_silent(site, now)
             case "unwatched" | "missed_file":
                 # The file is empty only just after a rotation.
                 met = [
@@ -116,42 +117,55 @@ class Gaps:
         ]
 
     def was_silent(self, site, now):
-        """A shipper is not missed before it has sent five times, nor within a minute or three of its usual pauses.
-        A lost disk forgets what it last sent.
-        """
+        """Whether one of the site's shippers has paused for unusually long."""
         for silent in (False, True):
-            sendings = [each for each in self.shipped(site, silent) if each["replied"] < now]
-            pauses = [later["replied"] - each["sent"] for each, later in pairwise([*sendings, {"replied": now}])]
-            # The peer saw each batch between its sending and its reply, so these are the least that it can have seen.
-            least = [later["sent"] - each["replied"] for each, later in pairwise(sendings)]
-            for place, pause in enumerate(pauses[4:], 4):
-                if pause > max(LEAST_SILENCE, 3 * sorted(least[:place])[-2]):
-                    return True
+            tried = [
+                (each["sent"], each["replied"])
+                for each in self.by_site["operation", site]
+                if self.batches[each["number"]]["kind"] == "shipment"
+                and (self.batches[each["number"]]["sender"] == "silent") == silent
+            ]
+            stored = [(each["sent"], each["replied"]) for each in self.shipped(site, silent) if each["replied"] < now]
+            if self.paused_unusually(site, stored, tried, now):
+                return True
         return False
 
-    def log_was_silent(self, site, gap, now):
-        """The same for the pause of a followed log in which the gap begins. Time for which the peer was down is no
-        silence, and it may have forgotten the pauses from before its last start.
+    def log_was_silent(self, site, now):
+        times = [each["at"] for each in self.by_site["appended", site] if each["at"] < now]
+        writes = [(time, time + SLACK / 1000) for time in times]
+        return self.paused_unusually(site, writes, writes, now)
+
+    def paused_unusually(self, site, stored, tried, now):
+        """A sender is not missed before it has sent five times, nor within a minute or three of its usual pauses.
+        Each sending is the span in which the peer saw it. Time for which the peer was down is no silence.
         """
-        writes = [each["at"] for each in self.by_site["appended", site] if each["at"] < now]
         starts = [each["at"] for each in self.by_site["start", site]]
-        for place, (last, end) in list(enumerate(pairwise([*writes, now])))[4:]:
-            if not self.wall(last) - SLACK <= millis(gap["from"]) < self.wall(end):
-                continue
+        for (last, _), (_, end) in list(pairwise([*stored, (now, now)]))[4:]:
             down = sum(
                 min([end, *(start for start in starts if start > stop["at"])]) - stop["at"]
                 for stop in self.by_site["stop", site]
                 if last < stop["at"] < end
             )
-            since = max(start for start in starts if start < end)
-            learned = sorted(
-                later - each - SLACK / 1000
-                for each, later in pairwise(writes[: place + 1])
-                if since < each and not self.harmed(site, each, later)
-            )
-            if end - last - down + SLACK / 1000 > max([LEAST_SILENCE, *(3 * pause for pause in learned[-2:-1])]):
+            if end - last - down > max(LEAST_SILENCE, 3 * self.usual_pause(site, tried, last, end)):
                 return True
         return False
+
+    def usual_pause(self, site, tried, last, end):
+        """The least that the peer can take for usual between `last` and `end`. That is the second longest pause of one
+        run of its process. A crash forgets what was not yet saved, and a lost disk forgets all.
+        """
+        stops = sorted(each["at"] for each in self.by_site["stop", site] if each["at"] < end)
+        lost = max([each["at"] for each in self.by_site["disk lost", site] if each["at"] < end], default=-inf)
+        usual = 0
+        for since, until in pairwise([-inf, *stops, inf]):
+            seen = [each for each in tried if max(since, lost) < each[0] <= last and each[1] < until - SAVED_WITHIN]
+            pauses = [
+                later[0] - each[1]
+                for each, later in pairwise(seen)
+                if not self.harmed(site, each[0], later[1] + SAVED_WITHIN)
+            ]
+            usual = max([usual, *sorted(pauses)[-2:-1]])
+        return usual
 
     def owed_for_stops(self, query, entry, era):
         site, settled = entry["site"], era.accepted if era.loss else -inf
