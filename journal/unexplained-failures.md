@@ -32,3 +32,12 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | Three cases of `PostgresServerTest` missed deadlines on busy cores | All passed on one core beside three busy loops. Beside twelve, three got a right `53000` after 20 s: two while the catalogue's process started, and `coverageComesAsRowsToo` while the engine loaded its classes. Engine threads have a niceness of 10, and beside three loops one got 3.4% of the core, where other threads get 25%. Whether these are the first run's three is unknown. Nothing was changed, so it can come again |
 | A case of `StandingQuestionsIT` failed on busy cores | On one core beside three busy loops, two failed. One had [skipped ticks while it caught up](bugs/ticks-were-skipped-while-catching-up.md), which is fixed. In `itReportsScansThroughTheLossOfASiteAndACrashOfItsPeer`, two peers that had just restarted missed a deadline of 5 s, one of them slowed 17 times. The refusal was rightly posted, and the test allows none. That can come again |
 | `checks/standing` had a scan reported after 36 s, where 30 are allowed | It passed on two cores beside a busy loop. With ten sites and a loop on one core, seed 4 took 36 s again. The asker was killed twice in a row, and answered its first tick 10 s after it listened again. Every scan was reported. Two other expectations failed, since a tick lacked a second site, and the first was refused. Nothing was changed |
+
+## With the new queues and notes
+
+| what failed | what is known |
+| --- | --- |
+| `FileFollowerTest` stored 7,500 rows for 6, once | A follower looks for its rotated file in the folders beside its own, which were other tests'. That it took one of their logs is inferred from the code, and was not reproduced. Each test of ingest now has a folder of its own, and the product is unchanged |
+| `OperatingGuideIT` did not end in its five minutes, once | The machine's load was 150 to 190 on 32 cores. It takes 186 s on a quiet machine. Not traced |
+| `ReplacedReducerTest`, with the lines | Its counter includes rows that the surviving reducer does again as a checker, so it depends on who checks. It passes without the lines, by that chance |
+| `EnginesAgreeTest` with a file of 36 further shapes, at seeds 9 and 11 | The store refused the fixture's withdrawal of a batch that had taken records away. Not traced |
