@@ -100,3 +100,21 @@ So the pact is at the edge: once the first questions are turned away, their anal
 - **The release missed 7 to 27% of the steady phase here**, and up to 57% on other hosts. Its steady answers lacked 4 to 8% of the healthy rows.
 
 A test of real cuts and lost machines at 3,000 sites was to follow a corner that passes. The look-ups do not, so it has not been made.
+
+## 0.4.0 against 0.3.0
+
+620402e02 and 37ee7da48 took turns, three times each, on a quiet machine: `--profile corner --warm-up 15 --seconds 20 --load hunt --load bench/held-out.sql`. Both committed rarely, as 0.3.0 does. None of 217 checked answers was wrong, and no steady question was missed.
+
+| surge | 0.3.0 | 37ee7da48 |
+| --- | --- | --- |
+| the hunt: answers a second | 14.7, 16.3, 16.1 | 13.5, 16.2, 15.3 |
+| missed, % | 56, 0.2, 0.1 | **76, 72, 74** |
+| healthy rows covered, % | 99.19, 99.96, 99.99 | **99.85, 99.42, 99.83** |
+| CPU ms for a site and answer | 14.6, 13.6, 14.3 | **19.1, 16.2, 16.9** |
+| held-out shapes: answers a second | 16.1, 15.9, 15.1 | **13.3, 13.2, 13.9** |
+| missed, % | 0, 0.1, 0.1 | **70, 68, 51** |
+| healthy rows covered, % | 100, 99.99, 100 | **99.41, 99.52, 99.70** |
+| CPU ms for a site and answer | 13.3, 13.5, 14.2 | **17.5, 18.0, 17.2** |
+
+**The surge is worse than the release's.** An analyst who gets a 429 asks again within a second, so the share of misses jumps once any are turned away.
+Two causes are likely, and were not measured apart: checked steps double an answer's bytes, and [pacing and trains were deleted](one-queue.md) while the admission that was tuned with them has stayed.
