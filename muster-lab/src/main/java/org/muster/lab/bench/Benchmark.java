@@ -177,6 +177,7 @@ final class Benchmark {
     Files.writeString(folder.resolve("report.txt"), report.text());
     Files.writeString(folder.resolve("waits.svg"), Plot.of(report, recordings));
     Files.writeString(folder.resolve("questions.csv"), table());
+    Files.writeString(folder.resolve("sites.csv"), SiteTable.of(recordings));
     new ObjectMapper()
         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .writerWithDefaultPrettyPrinter()

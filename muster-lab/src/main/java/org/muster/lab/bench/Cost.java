@@ -30,8 +30,8 @@ record Cost(
     SortedMap<String, Long> counters) {
   static final String CPU = "process_cpu_ms";
   private static final String RESIDENT = "process_resident_bytes";
-  private static final String SENT = "bytes_sent";
-  private static final String RECEIVED = "bytes_received";
+  static final String SENT = "bytes_sent";
+  static final String RECEIVED = "bytes_received";
 
   private record Span(JsonNode before, JsonNode after, long sitesInProcess) {
     long growth(String counter) {

@@ -145,6 +145,7 @@ public final class Aggregator implements BlockStore.Listener {
     Query placed = Precedence.assign(query.get(), request.getPrecedence());
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
+    aggregator.job.trace().mark("appointed");
     if (!request.getCountedElsewhere()) {
       aggregator.leaveQueue = context.admission().aggregating(placed);
       aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
@@ -303,6 +304,7 @@ public final class Aggregator implements BlockStore.Listener {
 
   private void merge(List<ContributionTracker.Arrival> arrivals) {
     merging = true;
+    job.trace().mark("merging");
     lastMergeAt = job.now();
     List<Submission> submissions = new ArrayList<>();
     for (ContributionTracker.Arrival arrival : arrivals) {
@@ -321,6 +323,7 @@ public final class Aggregator implements BlockStore.Listener {
 
   private void seal(List<ContributionTracker.Arrival> arrivals, Merged merged) {
     merging = false;
+    job.trace().mark("sealed");
     settled += arrivals.size();
     List<Receipt> receipts = new ArrayList<>();
     // These stay in the store, since a checker may need them until the role ends.

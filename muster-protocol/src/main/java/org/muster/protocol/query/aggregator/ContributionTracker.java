@@ -505,6 +505,7 @@ final class ContributionTracker implements Cancellable {
         store.add(name, block, rows);
       }
       state = State.ARRIVED;
+      job.trace().mark(name);
       bytes = Math.max(1, rows.getSerializedSize());
       lastArrivalAt = job.now();
       arrival = new Arrival(member.get(), receipt.get(), block, bytes, lastArrivalAt - startedAt);

@@ -116,6 +116,7 @@ public final class Asking implements Cancellable {
 
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
+    job.trace().mark("asked");
     job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
     job.own(unled).add(context.admission().outsideTheQueue());
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
@@ -289,6 +290,7 @@ public final class Asking implements Cancellable {
     if (!advanceTo(State.STORING)) {
       return;
     }
+    job.trace().mark("received");
     job.cancel();
     dates.learnFrom(result);
     switch (result) {
@@ -318,6 +320,8 @@ public final class Asking implements Cancellable {
   /** The answer's memory is freed only after the caller has reserved its own. */
   private void end(QueryResult result) {
     if (advanceTo(State.ENDED)) {
+      job.trace().mark("ended");
+      job.trace().end();
       storage.cancel();
       done.accept(result);
       reception.cancel();

@@ -92,6 +92,7 @@ final class Checker implements BlockStore.Listener {
         checks.values().stream().flatMap(check -> check.verdict().stream()).toList();
     if (verdicts.size() > reported && !job.isCancelled()) {
       reported = verdicts.size();
+      job.trace().mark("verdict");
       root.report(CheckReport.newBuilder().addAllVerdicts(verdicts).build());
     }
   }

@@ -14,6 +14,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.protocol.query.role.Context;
+import org.muster.protocol.query.role.Trace;
 
 /**
  * Takes one contribution through its steps, which stand here in their order: await the lists, await
@@ -32,6 +33,7 @@ final class ContributionRun implements Cancellable {
   private final Map<String, String> checkers;
   private final Consumer<Result> done;
   private final SitePolicy.Check check;
+  private final Trace trace;
   private final Scope scope = new Scope();
 
   /** The query with its lists' contents, until the engine has it. */
@@ -57,11 +59,14 @@ final class ContributionRun implements Cancellable {
     this.aggregators = aggregators;
     this.checkers = checkers;
     this.done = done;
+    trace = new Trace(context, query);
     withLists = query;
     check = context.policy().check(query, this::scan, this::finish);
   }
 
-  void start() {
+  void start(long requestedAt) {
+    trace.mark("requested", requestedAt);
+    scope.add(trace::end);
     scope.add(context.lists().withContents(query, this::awaitTurn, this::lackLists));
   }
 
@@ -80,6 +85,7 @@ final class ContributionRun implements Cancellable {
     if (!witnesses.mayBeCounted()) {
       return context.loop().schedule(0, () -> finish(absent(Reason.RECOVERING)));
     }
+    trace.mark("seated");
     withLists = full;
     // Until the witnesses have a new batch, queries that follow closely read the snapshot before.
     witnesses.announce();
@@ -88,12 +94,14 @@ final class ContributionRun implements Cancellable {
   }
 
   private void scan() {
+    trace.mark("admitted");
     Engine.Attempts attempts =
         new Engine.Attempts() {
           @Override
           public void started() {
             check.attempts().started();
             turn.begin();
+            trace.mark("scanning");
           }
 
           @Override
@@ -110,6 +118,7 @@ final class ContributionRun implements Cancellable {
 
   /** Rows for which neither the heap nor the disk has room are given up. */
   private void hold(Contribution computed) {
+    trace.mark("scanned");
     check.workEnded();
     turn.cancel();
     if (!computed.hasRows()) {
@@ -155,6 +164,7 @@ final class ContributionRun implements Cancellable {
   }
 
   private void sign(Contribution.Rows rows, ByteString digest, SitePolicy.Permit permit) {
+    trace.mark("released");
     Contribution.Rows signed = context.attestations().signed(query, rows, digest);
     finish(new Result(Contribution.newBuilder().setRows(signed).build(), permit));
   }

@@ -127,10 +127,11 @@ public final class Contributor {
       responder.onAbandoned(emptyJob::cancel);
       return;
     }
+    long arrivedAt = context.loop().now();
     int bytes = request.getSerializedSize();
     boolean isKnown = entries.get(request.getQuery().getSignature()) != null;
     if (isKnown || bytes > MOST_UNREAD_BYTES - unreadBytes) {
-      open(request, responder);
+      open(request, responder, arrivedAt);
       return;
     }
     SiteQueue.Turn turn = queue.turnAt(Place.claimedBy(request));
@@ -143,16 +144,18 @@ public final class Contributor {
         () -> {
           // If the request is sound, its run is first in the queue, and takes this seat again.
           unread.cancel();
-          open(request, responder);
+          open(request, responder, arrivedAt);
         });
   }
 
   private void open(
-      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+      ContributeRequest request,
+      SessionResponder<ContributeRequest, ContributeReply> responder,
+      long arrivedAt) {
     context
         .signatures()
         .open(request.getQuery(), responder, absent(Reason.DECLINED), absent(Reason.OUTDATED))
-        .ifPresent(query -> consider(query, request, responder));
+        .ifPresent(query -> consider(query, request, responder, arrivedAt));
   }
 
   static ContributeReply absent(Reason reason) {
@@ -162,7 +165,8 @@ public final class Contributor {
   private void consider(
       Query query,
       ContributeRequest request,
-      SessionResponder<ContributeRequest, ContributeReply> responder) {
+      SessionResponder<ContributeRequest, ContributeReply> responder,
+      long arrivedAt) {
     Appointments appointments = context.appointments();
     Appointment appointment = request.getAppointment();
     if (!appointments.agreesOnCells(query) || appointments.isBarred(responder.caller(), query)) {
@@ -170,7 +174,7 @@ public final class Contributor {
       responder.putOff();
     } else if (appointments.isAggregator(
         responder.caller(), query, request.getQuery(), appointment)) {
-      serve(Precedence.assign(query, request.getPrecedence()), request, responder);
+      serve(Precedence.assign(query, request.getPrecedence()), request, responder, arrivedAt);
     } else if (request.hasAppointment()
         && !context.overlay().roster().knows(appointment.getRoot())) {
       // A newcomer can lead a query before the news of its admission is here.
@@ -183,7 +187,8 @@ public final class Contributor {
   private void serve(
       Query query,
       ContributeRequest request,
-      SessionResponder<ContributeRequest, ContributeReply> responder) {
+      SessionResponder<ContributeRequest, ContributeReply> responder,
+      long arrivedAt) {
     ByteString key = request.getQuery().getSignature();
     Pushed name = new Pushed(key, responder.caller(), request.getStore());
     ContributeReply lost = pushed.get(name);
@@ -201,7 +206,7 @@ public final class Contributor {
       return;
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
-    Entry entry = known == null ? start(key, admitted.orElseThrow()) : known;
+    Entry entry = known == null ? start(key, admitted.orElseThrow(), arrivedAt) : known;
     entry.work.add(lease);
     if (context.overlay().roster().knows(request.getChecker())) {
       entry.checkersByAggregator.put(responder.caller(), request.getChecker());
@@ -235,7 +240,7 @@ public final class Contributor {
         entry -> entry.result == null && entry.query.getAskingSite().equals(asker));
   }
 
-  private Entry start(ByteString key, Query query) {
+  private Entry start(ByteString key, Query query, long arrivedAt) {
     Entry entry = new Entry(query);
     entry.work.add(context.queries().hold(query));
     underWay++;
@@ -251,7 +256,7 @@ public final class Contributor {
             entry.checkersByAggregator,
             result -> computed(key, entry, result));
     entry.work.add(run);
-    run.start();
+    run.start(arrivedAt);
     return entry;
   }
 

@@ -126,6 +126,7 @@ final class PartitionRun implements Cancellable {
       return;
     }
     state = State.COMPUTING;
+    job.trace().mark("reducing");
     List<Bundle> blocks =
         inputs.stream().map(input -> store.get(input.sender(), input.name())).toList();
     long startedAt = job.now();
@@ -196,6 +197,7 @@ final class PartitionRun implements Cancellable {
   private void computed(
       List<Bundle> read, List<Bundle> made, @Nullable ByteString result, long startedAt) {
     long millis = job.now() - startedAt;
+    job.trace().mark(result == null ? "reduced" : "finished");
     job.digest(
         ImmutableList.copyOf(Iterables.concat(read, made)),
         digests -> {

@@ -40,6 +40,7 @@ public final class Job implements Cancellable {
   private final Recipients recipients;
   private final Runnable review;
   private final Consumer<Ending> onFault;
+  private final Trace trace;
   private final Scope scope = new Scope();
   private boolean reviewIsDue;
   private Cancellable alarm = Cancellable.NOTHING;
@@ -52,7 +53,13 @@ public final class Job implements Cancellable {
     this.recipients = new Recipients(this, context.self());
     this.review = review;
     this.onFault = onFault;
+    this.trace = new Trace(context, query);
     scope.add(() -> alarm.cancel());
+    scope.add(trace::end);
+  }
+
+  public Trace trace() {
+    return trace;
   }
 
   public Context context() {

@@ -139,6 +139,7 @@ final class Root implements Cancellable {
 
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
+    job.trace().mark("led");
     for (int cell = 0; cell < 1 << query.getCellBits(); cell++) {
       groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));
     }
@@ -291,6 +292,7 @@ final class Root implements Cancellable {
       } else {
         shuffle.run(choice);
         log.roundStarted();
+        job.trace().mark("chosen");
         state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
       }
     }
@@ -424,6 +426,7 @@ final class Root implements Cancellable {
             == choice.manifest().getCoveredCount(),
         "The seals do not cover each site of the manifest once");
     state = State.PACKING;
+    job.trace().mark("checked");
     answered = choice;
     // A backup would need as long again to get this far.
     packingOverdueAt = job.now() + Math.max(SHORTEST_PACKING_MILLIS, job.now() - startedAt);
