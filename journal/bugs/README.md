@@ -142,6 +142,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
 - [Withdrawing a shipped batch left its rows behind](shipped-batch-took-several-numbers.md)
 - [A webhook heard of warnings only with rows](webhook-heard-no-warnings.md)
 - [A record that was dated ahead raised its alarm twice](record-dated-ahead-alarmed-twice.md)

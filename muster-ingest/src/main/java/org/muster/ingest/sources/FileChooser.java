@@ -98,7 +98,7 @@ record FileChooser(
         && liveStart
             .map(now -> !now.bytes().isEmpty() && !now.matches(watched))
             .orElse(isOfPattern)) {
-      List<Path> copies = copiesOf(watched);
+      List<Path> copies = copiesOf(watched, file -> beginsWithARecord(file, watched));
       if (copies.isEmpty()) {
         if (!others.haveTakenOver(watched, FileProgress.getDefaultInstance(), opener)) {
           losses.accept(Loss.GONE);
@@ -158,8 +158,7 @@ record FileChooser(
         rotated.isEmpty()
             && Rotations.startingWith(last.getFile(), rotations.unfollowed(left.paths().stream()))
                 .isEmpty();
-    if ((hasDroppedOut || lacksProof)
-        && rotations.straysStartingWith(last.getFile(), history.stray()).isEmpty()) {
+    if ((hasDroppedOut || lacksProof) && ownStrays(last.getFile(), _ -> true).isEmpty()) {
       if (!others.haveTakenOver(last.getFile(), latest(), opener)) {
         losses.accept(hasDroppedOut && history.hasHadRotations() ? Loss.GONE : Loss.UNWATCHED);
         history.watch(next.get().fingerprint());
@@ -183,6 +182,53 @@ record FileChooser(
     Path namesake = stray.path().resolveSibling(Rotations.nameOf(live));
     return rotations.isArchived(stray)
         && store.position(Positions.sourceName(opener.format(), namesake)).isEmpty();
+  }
+
+  /** Tells whether a file has what is known of the one that is sought. */
+  interface Likeness {
+    boolean of(Rotated file) throws IOException;
+  }
+
+  /**
+   * Returns the log's files that begin in this way, and are not among its rotations. Another log
+   * may begin with the same lines, so those never suffice. Either the file's inode has had the
+   * log's name, or it is alike and lies where a rotation would have put it.
+   */
+  List<Rotated> ownStrays(Fingerprint wanted, Likeness isAlike) throws IOException {
+    List<Rotated> own = ownAmong(Rotations.startingWith(wanted, nearby()), isAlike);
+    return own.isEmpty()
+        ? ownAmong(Rotations.startingWith(wanted, rotations.strays()), isAlike)
+        : own;
+  }
+
+  private List<Rotated> ownAmong(List<Rotated> strays, Likeness isAlike) throws IOException {
+    List<Rotated> own = new ArrayList<>();
+    for (Rotated stray : strays) {
+      if (hasHadTheName(stray) || (liesAsARotation(stray) && isAlike.of(stray))) {
+        own.add(stray);
+      }
+    }
+    return own;
+  }
+
+  private boolean hasHadTheName(Rotated stray) throws IOException {
+    return history.inodes().anyMatch(inode -> OpenLog.hasInode(stray.path(), inode))
+        && LinuxFiles.hasBirthTime(stray.path().resolveSibling("."));
+  }
+
+  private boolean liesAsARotation(Rotated stray) throws IOException {
+    return isArchived(stray)
+        || rotations.isOrphanedArchive(stray)
+        || history.stray().filter(last -> Rotations.isSameFile(last, stray.path())).isPresent();
+  }
+
+  /** A header alone is the same in every log of its format. */
+  private boolean beginsWithARecord(Rotated file, Fingerprint known) throws IOException {
+    String beginning = file.start().bytes().substring(0, known.getLength()).toStringUtf8();
+    return opener
+        .firstRecord(file.path(), known)
+        .filter(first -> beginning.contains(first.text()))
+        .isPresent();
   }
 
   private boolean isNew(Rotated file) {
@@ -352,7 +398,7 @@ record FileChooser(
     Fingerprint its = file.start().fingerprint();
     return isNew(file)
         && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
-            || !rotations.straysStartingWith(its, Optional.empty()).isEmpty());
+            || !rotations.straysStartingWith(its).isEmpty());
   }
 
   /** Finds a file that has had the log's name. */
@@ -400,7 +446,8 @@ record FileChooser(
     for (Rotated file : changed) {
       Fingerprint its = file.start().fingerprint();
       boolean isEarlier =
-          !history.logsOf(file.start()).isEmpty()
+          (!history.logsOf(file.start()).isEmpty()
+                  && (rotated.contains(file) || hasHadTheName(file) || liesAsARotation(file)))
               || OpenLog.hasInode(file.path(), history.position().getEmptyStray())
               || (!rotated.contains(file) && left.paths().contains(file.path()))
               || (rotated.contains(file)
@@ -438,6 +485,7 @@ record FileChooser(
     Position position = history.position();
     Fingerprint wanted = position.getFile();
     boolean liveMatches = liveStart.filter(start -> start.matches(wanted)).isPresent();
+    Resumable last = load(position.getLog());
     List<Path> candidates = new ArrayList<>();
     if (liveMatches) {
       // After a power cut, a copy may have lines that the file itself has lost.
@@ -448,9 +496,14 @@ record FileChooser(
       }
       candidates.add(live);
     } else {
-      candidates.addAll(copiesOf(wanted));
+      candidates.addAll(
+          copiesOf(
+              wanted,
+              file ->
+                  last.progress().hasLast()
+                      ? opener.hasLastLine(file.path(), wanted, last.progress())
+                      : beginsWithARecord(file, wanted)));
     }
-    Resumable last = load(position.getLog());
     for (Path file : candidates) {
       Optional<FollowedFile> found =
           position.getLog().isEmpty()
@@ -600,7 +653,7 @@ record FileChooser(
   }
 
   /** While a file is being compressed there are two copies, and the older is complete. */
-  private List<Path> copiesOf(Fingerprint wanted) throws IOException {
+  private List<Path> copiesOf(Fingerprint wanted, Likeness isAlike) throws IOException {
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = new ArrayList<>();
     for (Rotated copy : Rotations.startingWith(wanted, rotated)) {
@@ -609,7 +662,7 @@ record FileChooser(
       }
     }
     if (copies.isEmpty()) {
-      copies = rotations.straysStartingWith(wanted, history.stray());
+      copies = ownStrays(wanted, isAlike);
       if (haveSuccessors(copies)) {
         losses.accept(Loss.STRAYED);
       }

@@ -641,7 +641,7 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     if (!movedTo.equals(last)
         && !LeftFiles.isDeleted(movedTo)
-        && rotations.straysStartingWith(own, Optional.empty()).isEmpty()) {
+        && rotations.straysStartingWith(own).isEmpty()) {
       history.noteStray(movedTo);
     }
     return movedTo;
@@ -793,7 +793,7 @@ final class FileFollower implements Closeable {
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = Rotations.startingWith(own, rotated);
     List<Rotated> strays =
-        copies.isEmpty() ? rotations.straysStartingWith(own, history.stray()) : List.of();
+        copies.isEmpty() ? chooser(_ -> {}).ownStrays(own, _ -> true) : List.of();
     boolean isTakenOver =
         copies.isEmpty() && strays.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
     if (!isTakenOver) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.muster.ingest.sources.Rotations.Rotated;
 
@@ -76,6 +77,14 @@ final class FileHistory {
     return position.getNamedList().stream()
         .filter(named -> start.matches(named.getFile()))
         .toList();
+  }
+
+  /** Those of the files that are known to have had the log's name. */
+  LongStream inodes() {
+    return LongStream.concat(
+        position.getNamedList().stream().mapToLong(NamedFile::getInode),
+        LongStream.of(
+            position.getLiveInode(), position.getLastSeenLive(), position.getEmptyStray()));
   }
 
   /** Notes that a file is being read as the log of that name. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.ingest.sources.LogReading.Opener;
 import org.muster.ingest.sources.Rotations.Rotated;
@@ -18,8 +17,7 @@ record PassedOverLogs(Rotations rotations, OtherSources sources, Opener opener, 
 
   /** Returns whether there is one that is later than this log, and than that time. */
   boolean existAfter(OpenLog moved, long sinceMillis) throws IOException {
-    for (Rotated copy :
-        rotations.straysStartingWith(moved.start().fingerprint(), Optional.empty())) {
+    for (Rotated copy : rotations.straysStartingWith(moved.start().fingerprint())) {
       for (Rotated file : rotations.archivedAfter(copy, sinceMillis)) {
         if (isUnread(file) && Rotations.mayHaveRecords(file, opener)) {
           return true;

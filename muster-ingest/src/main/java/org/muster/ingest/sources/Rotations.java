@@ -192,8 +192,9 @@ final class Rotations {
         .toList();
   }
 
-  List<Rotated> straysStartingWith(Fingerprint wanted, Optional<Path> lastStray) {
-    List<Rotated> found = startingWith(wanted, withStray(nearby(), lastStray));
+  /** None may be read as the log's: see {@link FileChooser#ownStrays}. */
+  List<Rotated> straysStartingWith(Fingerprint wanted) {
+    List<Rotated> found = startingWith(wanted, nearby());
     return found.isEmpty() ? startingWith(wanted, strays()) : found;
   }
 
@@ -377,6 +378,18 @@ final class Rotations {
   /** Returns whether a stray has a rotation's name, and no other log beside it to belong to. */
   boolean isArchived(Rotated stray) {
     return isRotation(stray.path()) && Files.notExists(stray.path().resolveSibling(nameOf(live)));
+  }
+
+  /**
+   * Returns whether a stray is an archive in the log's folder, with no other log to belong to. The
+   * log's name may have been a link to the file that was compressed.
+   */
+  boolean isOrphanedArchive(Rotated stray) {
+    return isInOwnFolder(stray)
+        && isPacked(stray)
+        && entries(folder, "")
+            .filter(log -> !log.equals(live) && !unpackedName(stray.path()).equals(nameOf(log)))
+            .noneMatch(log -> isRotationOf(log, stray.path()));
   }
 
   /** Returns whether a rotation's name could not be another log's, as fw-2 could beside fw. */

@@ -565,6 +565,75 @@ class ChangedFilesTest {
     assertThat(status.trouble().isEmpty()).isEqualTo(kept);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"../other/fw.log", "other/fw.log", "../other/fw.log.1", "kern.log"})
+  void anotherLogWithTheSameLinesIsNotTakenForAFileThatVanished(String name) throws Exception {
+    write(10);
+    drain();
+    restart();
+    Path other = live.resolveSibling(name).normalize();
+    Files.createDirectories(other.getParent());
+    Files.writeString(other.resolveSibling("fw.log"), "", CREATE, APPEND);
+    Files.writeString(other, lines(0, 10) + lines(100, 200));
+    Files.delete(live);
+    write(10);
+    drain();
+    assertStored(IntStream.range(0, 20));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../other/fw.log", "kern.log"})
+  void norIsThatLogsArchive(String name) throws Exception {
+    write(10);
+    drain();
+    restart();
+    Path other = live.resolveSibling(name).normalize();
+    Files.createDirectories(other.getParent());
+    Files.writeString(other, lines(200, 210));
+    compress(Files.writeString(Path.of(other + ".1"), lines(0, 10) + lines(100, 200)));
+    Files.delete(live);
+    write(10);
+    drain();
+    assertStored(IntStream.range(0, 20));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest(name = "after {0} lines")
+  @ValueSource(ints = {0, 10})
+  void norIsAnArchiveThatSharesOnlyItsBanner(int stored) throws Exception {
+    String banner = "# a line that every such log begins with\n".repeat(30);
+    Files.writeString(live, banner);
+    write(stored);
+    drain();
+    restart();
+    Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log.1");
+    Files.writeString(other, banner + lines(100, 200));
+    Files.delete(live);
+    write(10);
+    drain();
+    assertStored(IntStream.range(0, stored + 10));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"../old/fw.log.1,true", "old/fw.log.1,true", "../old/fw.log,false", "saved,false"})
+  void theFileItselfIsFoundBesideAnotherLogWithTheSameLines(String name, boolean compressed)
+      throws Exception {
+    write(10);
+    drain();
+    restart();
+    Path other = Files.createDirectory(top.resolve("another")).resolve("fw.log");
+    dated(Files.writeString(other, lines(0, 10) + lines(100, 200)));
+    write(10);
+    Path rotated = rotate(name);
+    if (compressed) {
+      compress(rotated);
+    }
+    write(10);
+    assertEachLineOnce();
+  }
+
   @Test
   void filesThatBeginAlikeAreRenumberedWhileOneIsLookedUp() throws Exception {
     String hole = "\0".repeat(2_000);
