@@ -45,6 +45,20 @@ public interface Loop {
   <T> void compute(Supplier<T> work, Consumer<T> done);
 
   /**
+   * Says that many queries are under way. For this long the loop may then gather its events into
+   * ticks, if processors are short.
+   */
+  default void allowTicksFor(long millis) {}
+
+  /** For this long the loop takes each event at once, as a link that is kept full needs. */
+  default void suspendTicksFor(long millis) {}
+
+  /** How long an event may wait for the next tick just now. Zero while there are no ticks. */
+  default long tickMillis() {
+    return 0;
+  }
+
+  /**
    * Whether a callback has thrown, and may have left a change half made. Only a restart ends that.
    */
   default boolean isInDoubt() {

@@ -44,7 +44,9 @@ final class EmulatedDownlink {
     }
     timerSet = !turns.isEmpty();
     if (timerSet) {
-      loop.schedule(pace.waitMillis(), this::serve);
+      long wait = pace.waitMillis();
+      loop.suspendTicksFor(wait);
+      loop.schedule(wait, this::serve);
     }
   }
 }

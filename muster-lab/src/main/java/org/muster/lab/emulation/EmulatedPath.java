@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.muster.core.runtime.Loop;
+import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.TrafficShaper.Receiver;
 
 /**
@@ -34,6 +35,9 @@ final class EmulatedPath extends ChannelInboundHandlerAdapter {
   private int waitingBytes;
   private boolean ended;
 
+  /** How much of its journey the chunk that passes the downlink at once has spent in the socket. */
+  private long unreadMillis;
+
   EmulatedPath(
       Channel channel, Receiver receiver, Loop loop, EmulatedDownlink downlink, long delayMillis) {
     this.channel = channel;
@@ -52,10 +56,18 @@ final class EmulatedPath extends ChannelInboundHandlerAdapter {
     waiting.add(chunk);
     waitingBytes += chunk.length;
     if (waiting.size() == 1) {
+      unreadMillis = unreadMillis();
       downlink.arrived(this, chunk.length);
+      unreadMillis = 0;
     } else if (waitingBytes > MAX_WAITING_BYTES) {
       channel.config().setAutoRead(false);
     }
+  }
+
+  /** On a real path a chunk would wait for the loop's tick only once, when it has arrived. */
+  private long unreadMillis() {
+    long most = Math.min(loop.tickMillis(), delayMillis);
+    return most == 0 ? 0 : Math.min(most, EventLoops.sinceLastReceived(channel).toMillis());
   }
 
   @Override
@@ -87,9 +99,10 @@ final class EmulatedPath extends ChannelInboundHandlerAdapter {
   }
 
   private void travel(Runnable event) {
-    travelling.add(new Event(loop.now() + delayMillis, event));
+    long millis = delayMillis - unreadMillis;
+    travelling.add(new Event(loop.now() + millis, event));
     if (travelling.size() == 1) {
-      loop.schedule(delayMillis, this::arrive);
+      loop.schedule(millis, this::arrive);
     }
   }
 

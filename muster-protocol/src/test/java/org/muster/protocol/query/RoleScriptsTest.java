@@ -259,6 +259,20 @@ class RoleScriptsTest {
     assertThat(disputes).flatMap(Disputes::culprits).allMatch(liar::equals);
   }
 
+  /** Requests and results then wait for trains, and some lose their aggregator meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 150, 250, 350})
+  void sitesThatRunTrainsGiveExactAnswersThoughAnAggregatorCrashes(int crashMillis) {
+    peers.values().forEach(peer -> peer.host().loop().claimTicksOf(40));
+    world.schedule(crashMillis, () -> play("crash", List.of("d")));
+    for (int query = 0; query < 5; query++) {
+      ask(KEY + query, "c", "h", 0.8);
+      world.runFor(30);
+    }
+    world.runFor(DEADLINE_MILLIS);
+    assertThat(answers()).hasSize(5).allMatch(RoleScriptsTest::isExact);
+  }
+
   static Stream<Arguments> lies() {
     return Sets.cartesianProduct(
             ImmutableSet.copyOf(Splitter.fixedLength(1).split(SITES)),

@@ -3,9 +3,11 @@ package org.muster.runtime.loop;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -17,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +36,9 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 4;
   private static final int MAX_OFFLOAD_THREADS = 16;
 
-  private final List<EventLoopGroup> loopThreads = new ArrayList<>();
+  private record LoopThread(EventLoopGroup group, Ticks ticks) {}
+
+  private final List<LoopThread> loopThreads = new ArrayList<>();
   private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
   private final ThreadPoolExecutor forComputing;
@@ -47,7 +52,9 @@ public final class EventLoops implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     ThreadFactory factory = new DefaultThreadFactory("loop", true);
     while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
-      loopThreads.add(new MultiThreadIoEventLoopGroup(1, factory, sockets()));
+      Ticks ticks = new Ticks(new ProcessorWait()::recentNanos);
+      var group = new MultiThreadIoEventLoopGroup(1, factory, sockets(() -> ticks));
+      loopThreads.add(new LoopThread(group, ticks));
     }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
@@ -70,7 +77,13 @@ public final class EventLoops implements AutoCloseable {
 
   /** For another group of threads, which can then serve the same kinds of channel. */
   public static IoHandlerFactory sockets() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return sockets(DefaultSelectStrategyFactory.INSTANCE);
+  }
+
+  static IoHandlerFactory sockets(SelectStrategyFactory waiting) {
+    return Epoll.isAvailable()
+        ? EpollIoHandler.newFactory(0, waiting)
+        : NioIoHandler.newFactory(SelectorProvider.provider(), waiting);
   }
 
   /** How long ago this machine got the channel's last bytes. Zero if the kernel does not say. */
@@ -96,9 +109,10 @@ public final class EventLoops implements AutoCloseable {
   }
 
   NettyLoop newLoop(Clock wallClock) {
-    EventLoopGroup thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
+    LoopThread thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
     return new NettyLoop(
-        thread.next(),
+        thread.group().next(),
+        thread.ticks(),
         forDisks,
         forComputing,
         wallClock,
@@ -120,7 +134,7 @@ public final class EventLoops implements AutoCloseable {
     forDisks.shutdown();
     forComputing.shutdown();
     loopThreads.stream()
-        .map(thread -> thread.shutdownGracefully(0, 2, SECONDS))
+        .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
         .toList()
         .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {

@@ -27,6 +27,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
+  private final Ticks ticks;
   private final Executor forDisks;
   private final Executor forComputing;
   private final Clock wallClock;
@@ -38,12 +39,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   NettyLoop(
       EventLoop eventLoop,
+      Ticks ticks,
       Executor forDisks,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
+    this.ticks = ticks;
     this.forDisks = forDisks;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
@@ -109,6 +112,21 @@ public final class NettyLoop implements Loop, AutoCloseable {
                   T result = work.get();
                   execute(() -> done.accept(result));
                 }));
+  }
+
+  @Override
+  public void allowTicksFor(long millis) {
+    ticks.allowFor(millis);
+  }
+
+  @Override
+  public void suspendTicksFor(long millis) {
+    ticks.suspendFor(millis);
+  }
+
+  @Override
+  public long tickMillis() {
+    return ticks.periodMillis();
   }
 
   /** Runs a callback now, such as a link's. */

@@ -36,6 +36,9 @@ final class Uplink {
   /** After writing this much, the uplink lets other work on the loop have a turn. */
   private static final int MAX_BYTES_AT_ONCE = 1 << 20;
 
+  /** A socket that has no room again by then is held up by the distance, and not by ticks. */
+  private static final long DRAINING_MILLIS = 10;
+
   private static final Comparator<Link> MOST_URGENT =
       Comparator.comparing(link -> link.outbox().next());
 
@@ -120,6 +123,7 @@ final class Uplink {
     if (wait == 0) {
       loop.execute(this::write);
     } else {
+      loop.suspendTicksFor(wait);
       loop.schedule(wait, this::write);
     }
   }
@@ -146,6 +150,9 @@ final class Uplink {
     for (Link link : links) {
       link.flush();
       wake(link);
+      if (!link.outbox().isEmpty()) {
+        loop.suspendTicksFor(DRAINING_MILLIS);
+      }
     }
     // The callbacks run last, because they may send or disconnect.
     callbacks.forEach(loop::run);

@@ -27,6 +27,7 @@ public final class SimulatedLoop implements Loop {
   private boolean diskStalls;
   private long diskDelayMillis;
   private boolean computingStalls;
+  private long tickMillis;
   private long stepsToFault;
   private Runnable fault = () -> {};
 
@@ -76,6 +77,16 @@ public final class SimulatedLoop implements Loop {
   /** No work that is given to {@link #compute} from now on ever ends. */
   public void stallComputing() {
     computingStalls = true;
+  }
+
+  /** Has the protocol behave as on a loop that ticks. Events still come at once. */
+  public void claimTicksOf(long millis) {
+    tickMillis = millis;
+  }
+
+  @Override
+  public long tickMillis() {
+    return tickMillis;
   }
 
   @Override

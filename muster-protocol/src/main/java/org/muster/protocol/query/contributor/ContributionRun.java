@@ -9,6 +9,7 @@ import org.muster.core.execution.Computed;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
@@ -18,8 +19,8 @@ import org.muster.protocol.query.role.Trace;
 
 /**
  * Takes one contribution through its steps, which stand here in their order: await the lists, await
- * a turn, be admitted and logged, scan, hold, hash, await the witnesses, be released and logged,
- * and sign.
+ * a turn, be admitted and logged, scan, hold, await a train, hash, await the witnesses, be released
+ * and logged, and sign.
  */
 final class ContributionRun implements Cancellable {
   /** A signed contribution, and what must be asked before each copy of its rows leaves. */
@@ -28,6 +29,7 @@ final class ContributionRun implements Cancellable {
   private final Context context;
   private final Witnesses witnesses;
   private final SiteQueue.Turn turn;
+  private final Trains trains;
   private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Map<String, String> checkers;
@@ -48,6 +50,7 @@ final class ContributionRun implements Cancellable {
       Context context,
       Witnesses witnesses,
       SiteQueue queue,
+      Trains trains,
       Query query,
       Supplier<List<String>> aggregators,
       Map<String, String> checkers,
@@ -55,6 +58,7 @@ final class ContributionRun implements Cancellable {
     this.context = context;
     this.witnesses = witnesses;
     this.turn = queue.turnAt(Place.of(query));
+    this.trains = trains;
     this.query = query;
     this.aggregators = aggregators;
     this.checkers = checkers;
@@ -109,10 +113,15 @@ final class ContributionRun implements Cancellable {
             check.attempts().stopped();
           }
         };
+    Cancellable expected = trains.expectResult();
+    scope.add(expected);
+    Consumer<Contribution> scanned =
+        computed -> {
+          expected.cancel();
+          hold(computed);
+        };
     scope.add(
-        context
-            .engine()
-            .contribute(withLists, witnesses.confirmedSequence(), attempts, this::hold));
+        context.engine().contribute(withLists, witnesses.confirmedSequence(), attempts, scanned));
     withLists = query;
   }
 
@@ -133,7 +142,12 @@ final class ContributionRun implements Cancellable {
                 query,
                 List.of(rows.getBundle()),
                 orAbsent(
-                    Reason.OVERLOADED, held -> hash(rows.toBuilder().setBundle(held).build()))));
+                    Reason.OVERLOADED,
+                    held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
+  }
+
+  private void awaitTrain(Contribution.Rows rows) {
+    scope.add(trains.release(Precedence.of(query), () -> hash(rows)));
   }
 
   private void hash(Contribution.Rows rows) {

@@ -46,11 +46,10 @@ public final class Contributor {
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
-  /**
-   * Unread requests are in no account of memory. Any beyond this much are read at once, and wait in
-   * their askers' accounts.
-   */
-  private static final int MOST_UNREAD_BYTES = 4 << 20;
+  /** With the kept ones, that is four a second. Fewer have no waking to share. */
+  private static final int MANY_QUERIES = 32;
+
+  private static final long TICKING_MILLIS = 1_000;
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
@@ -84,11 +83,12 @@ public final class Contributor {
   private final SoftTable<Pushed, ContributeReply> pushed;
 
   private final SiteQueue queue;
+  private final Trains trains;
+  private final UnreadRequests unread;
   private final DeltaQueue forLink;
 
   private final MemoryAccount kept;
   private IntConsumer counter = _ -> {};
-  private int unreadBytes;
   private int underWay;
 
   public Contributor(
@@ -102,6 +102,8 @@ public final class Contributor {
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.forLink = new DeltaQueue(context, codec);
     this.queue = new SiteQueue(context.loop());
+    this.trains = new Trains(context.loop());
+    this.unread = new UnreadRequests(queue, trains);
     context.admission().watch(queue::backlogMillis);
     context.admission().watch(forLink::backlogMillis);
   }
@@ -128,24 +130,15 @@ public final class Contributor {
       return;
     }
     long arrivedAt = context.loop().now();
-    int bytes = request.getSerializedSize();
-    boolean isKnown = entries.get(request.getQuery().getSignature()) != null;
-    if (isKnown || bytes > MOST_UNREAD_BYTES - unreadBytes) {
-      open(request, responder, arrivedAt);
-      return;
+    if (entries.size() + queue.waiting() >= MANY_QUERIES) {
+      context.loop().allowTicksFor(TICKING_MILLIS);
     }
-    SiteQueue.Turn turn = queue.turnAt(Place.claimedBy(request));
-    Scope unread = new Scope();
-    unread.add(turn);
-    unreadBytes += bytes;
-    unread.add(() -> unreadBytes -= bytes);
-    responder.onAbandoned(unread::cancel);
-    turn.await(
-        () -> {
-          // If the request is sound, its run is first in the queue, and takes this seat again.
-          unread.cancel();
-          open(request, responder, arrivedAt);
-        });
+    Runnable read = () -> open(request, responder, arrivedAt);
+    if (entries.get(request.getQuery().getSignature()) == null) {
+      unread.add(request, responder::onAbandoned, read);
+    } else {
+      read.run();
+    }
   }
 
   private void open(
@@ -251,6 +244,7 @@ public final class Contributor {
             context,
             witnesses,
             queue,
+            trains,
             query,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             entry.checkersByAggregator,

@@ -25,10 +25,12 @@ import org.muster.core.runtime.Loop;
  */
 final class SiteQueue {
   /** Enough to keep the engine busy if a sync takes a quarter of a second. */
-  static final int SEATS = 16;
+  static final int SEATS = 24;
 
-  /** The engine works on so many while the next ones are read and logged. */
-  static final int LOW_WATER = 2;
+  /**
+   * The engine works on so many while the next ones are read and logged, which may take two ticks.
+   */
+  static final int LOW_WATER = 8;
 
   /** The engine's order, which is the same at every site. */
   private static final Comparator<Turn> ORDER =

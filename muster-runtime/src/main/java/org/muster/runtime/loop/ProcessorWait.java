@@ -1,0 +1,32 @@
+package org.muster.runtime.loop;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** How long one thread waits for a processor each time that it could run, as Linux counts it. */
+final class ProcessorWait {
+  /** Nanoseconds of running, nanoseconds of waiting, and the number of runs. */
+  private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
+
+  private long waitedNanos;
+  private long runs;
+  private long meanNanos;
+
+  /** A moving average, to which each call adds the time since the last. Zero if it is unknown. */
+  long recentNanos() {
+    try {
+      List<String> counts = Splitter.on(' ').splitToList(Files.readString(OF_THIS_THREAD).strip());
+      long waited = Long.parseLong(counts.get(1));
+      long ran = Long.parseLong(counts.get(2));
+      meanNanos = (meanNanos + (waited - waitedNanos) / Math.max(1, ran - runs)) / 2;
+      waitedNanos = waited;
+      runs = ran;
+      return meanNanos;
+    } catch (IOException notLinux) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster.runtime.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.SelectStrategy;
+import io.netty.util.IntSupplier;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Has an event loop wake at a fixed period instead of for each event, as a network card coalesces
+ * interrupts. Each waking finds the processor's caches cold, so ten events cost little more than
+ * three. Frames, timers and other threads' results all wait for the next tick.
+ *
+ * <p>That pays only if processors are short. So the period follows how long the loop has to wait
+ * for one anyway, and on a machine with time to spare there are no ticks. Only the loop's own
+ * thread may call this. journal/ticks.md has the measurements.
+ */
+final class Ticks implements SelectStrategy {
+  /** Well below the 100 ms after which a late timer is taken for a stall. */
+  static final long LONGEST_MILLIS = 40;
+
+  /** A shorter period would seldom gather two events. */
+  private static final long SHORTEST_MILLIS = 10;
+
+  /** The wait for a processor is 0.5 ms on cores that are two thirds busy, and 5 at nine tenths. */
+  private static final int WAITS_IN_A_PERIOD = 10;
+
+  private static final long REVIEW_GAP_NANOS = MILLISECONDS.toNanos(500);
+
+  private final LongSupplier waitNanos;
+  private long allowedUntilNanos = System.nanoTime();
+  private long hurriedUntilNanos = allowedUntilNanos;
+  private long reviewAtNanos = allowedUntilNanos;
+  private long tickedAtNanos = allowedUntilNanos;
+  private long periodMillis;
+
+  /**
+   * @param waitNanos gives how long the calling thread has lately waited for a processor
+   */
+  Ticks(LongSupplier waitNanos) {
+    this.waitNanos = waitNanos;
+  }
+
+  void allowFor(long millis) {
+    long now = System.nanoTime();
+    allowedUntilNanos = now + MILLISECONDS.toNanos(millis);
+    if (now - reviewAtNanos >= 0) {
+      reviewAtNanos = now + REVIEW_GAP_NANOS;
+      long wanted = NANOSECONDS.toMillis(WAITS_IN_A_PERIOD * waitNanos.getAsLong());
+      periodMillis = wanted < SHORTEST_MILLIS ? 0 : Math.min(wanted, LONGEST_MILLIS);
+    }
+  }
+
+  void suspendFor(long millis) {
+    long until = System.nanoTime() + MILLISECONDS.toNanos(millis);
+    if (until - hurriedUntilNanos > 0) {
+      hurriedUntilNanos = until;
+    }
+  }
+
+  long periodMillis() {
+    return periodMillis > 0 && System.nanoTime() - allowedUntilNanos < 0 ? periodMillis : 0;
+  }
+
+  @Override
+  public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
+    if (hasTasks) {
+      return poll.get();
+    }
+    if (periodMillis() == 0 || System.nanoTime() - hurriedUntilNanos < 0) {
+      return SELECT;
+    }
+    // What has come during the work finds the caches warm.
+    int ready = poll.get();
+    if (ready > 0) {
+      return ready;
+    }
+    LockSupport.parkNanos(tickedAtNanos + MILLISECONDS.toNanos(periodMillis) - System.nanoTime());
+    tickedAtNanos = System.nanoTime();
+    return poll.get();
+  }
+}
