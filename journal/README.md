@@ -34,6 +34,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [earlier-runs.md](earlier-runs.md): every benchmark's runs up to the first release
 - [committing-as-collectors-do.md](committing-as-collectors-do.md): the benchmark commits as often as collectors do
 - [a-quarter-of-the-pact.md](a-quarter-of-the-pact.md): the new controls on a quarter of the pact
+- [where-the-time-goes.md](where-the-time-goes.md): each step of a question at 3,000 sites, and what the machines do meanwhile
 
 **The protocol**
 - [pushed-dataflow.md](pushed-dataflow.md): the present dataflow, what it gained over the first, and what was lost
