@@ -2,7 +2,7 @@
 
 ## The question
 
-The hunt last ran at 3,000 sites before [one commit log](one-commit-log.md), [the site's queue](one-queue.md) and [checked steps](checking-steps.md), and never with a record of its steps.
+The hunt last ran at 3,000 sites before [one commit log](commit-log.md), [the site's queue](one-queue.md) and [checked steps](checking-steps.md), and never with a record of its steps.
 **At full size, when does each step of a question end, what do the machines do meanwhile, and why are the last sites last?**
 One host holds 72 sites in two cells. It cannot show the slowest of 125 unequal machines, 64 cells, or two starts a second.
 A site needs a third of a core, so the smallest cluster is 125 machines of eight cores, and one for the clients.
@@ -19,3 +19,117 @@ The simulator needs a quarter of an hour for 3,000 sites, so this is of 752: `si
 | the median machine's idle time, % | 23 | 26 | 13 |
 
 I expect 3,000 real sites to be worse: a steady p50 of 5 s with some misses, 7 answers a second in the surge, and a tail that the fullest few machines set.
+
+## The answer: 90% of the sites take 0.9 s, and the last takes 5.9
+
+This is [one run](../bench/results/hunt-3000-bb053481.txt) of `--profile hunt --seed 2027` at bb0534819, with the usual phases of 40, 180 and 90 s. [Its whole timeline](../bench/results/hunt-3000-bb053481-timeline.md) has more rows.
+It is **much worse than predicted, and than [the last run](does-the-corner-predict.md)**, which had rare commits and no checked steps. None of 54 answers whose rows were checked was wrong, and 500 IDs gave the same bytes.
+The machines were virtual, and their speeds differed by a factor of 1.2 between the 10th and the 90th percentile of a fixed piece of work, in the surge 1.3.
+
+| | first 40 s | steady | surge | the limit | at 71595edc |
+| --- | --- | --- | --- | --- | --- |
+| p50, s | 18.4 | **13.7** | a miss | 1.1 | 3.7 |
+| missed, % | 45 | **37** | 95 | 0 | 0.2 |
+| answers a second | 3.5 | 4.1 | **5.9** | 16; 170 by CPU alone | 5.2 |
+| CPU ms for a site and answer | 60 | 48 | 30 | 2 | 21 |
+| MB for an answer | 1,581 | 1,317 | 656 | 330 | 351 |
+| healthy rows covered, % | 99.97 | 99.50 | 99.55 | 100 | 99.95 |
+
+The last column is of that run's steady phase, but for the surge's rate.
+
+**The limits are counted, not measured.**
+
+- **The wait** is the round trips of this protocol, with nothing computed. They take 30 to 250 ms, and 140 on average. To the root and back is one, the farthest site by way of its aggregator is two of 250, and a reducer, its checker and the replicas are one each. That is 1.06 s.
+- **CPU.** In small programs a request and its reply, two syncs, the signatures and hashes, a scan of 300,000 rows and its share of the merging took about 2 ms together. 1,000 cores then give 170 answers a second.
+- **Links.** The busiest thin site's mean contribution was 153 kB, so its 20 Mbit/s carry 16 a second, unless [gateways](gateway.md) or fewer rows save some. The mean site's was 54 kB, and moving that twice is 330 MB.
+
+### When each step ended
+
+These are seconds after the question was sent, when half, 90% and the last of the sites or holders had finished. Each is the median over the answered questions of its column, and is of the question's last pass. The slowest 1% are 8 and 6 questions.
+
+| | steady, typical | steady, slowest 1% | surge, typical | surge, slowest 1% |
+| --- | --- | --- | --- | --- |
+| asked | 0.07 | 0.20 | 0.09 | 0.14 |
+| an aggregator has it | 0.42, 0.59, 4.1 | 0.60, 7.0, 13.6 | 0.52, 0.73, 2.3 | 0.46, 0.72, 6.4 |
+| the request is at a site | 0.49, 0.60, 5.4 | 0.65, 0.94, 16.3 | 0.63, 0.89, 7.7 | 0.55, 0.67, 12.8 |
+| it has left the site's queues | 0.51, 0.67, 5.0 | 0.68, 1.07, 15.8 | 0.68, 1.01, 7.0 | 0.59, 0.95, 12.1 |
+| the site's stage is done | 0.53, 0.71, 5.1 | 0.71, 1.15, 15.9 | 0.73, 1.09, 7.2 | 0.69, 1.36, 10.3 |
+| **the contribution has arrived** | **0.64, 0.89, 5.9** | 0.89, 1.79, 16.4 | **0.88, 1.40, 7.9** | 0.96, 1.93, 11.4 |
+| the cell is sealed | 1.44, 3.3, 5.9 | 5.8, 11.4, 16.5 | 2.5, 5.0, 7.9 | 4.2, 6.7, 11.4 |
+| the manifest is chosen | 6.3 | 16.6 | 8.1 | 13.1 |
+| the rows are reduced | 7.0 | 17.7 | 8.7 | 11.2 |
+| every step is checked | 7.7 | 18.4 | 9.0 | 17.9 |
+| the asker has checked it | 8.1 | 18.8 | 9.3 | 18.3 |
+| it is stored | 8.9 | 19.5 | 10.1 | 19.3 |
+
+Only steps before the manifest was chosen count for the sites. So the last to get a request can be later than the last to finish.
+
+### What the machines did
+
+These are percentages of the mean machine's eight cores, over the whole phase. Questions overlap, so there is no separate stretch before the 90%.
+
+| | steady | surge |
+| --- | --- | --- |
+| **computing** | **76** | **74** |
+| the engine, of which half is the site's own stage and half merging and reducing | 22 | 21 |
+| the event loop | 21 | 20 |
+| storing batches | 5.1 | 5.0 |
+| commits and the tripwire | 3.3 | 3.1 |
+| the collector | 3.1 | 2.5 |
+| compilers, and the peers' other threads | 3 | 4 |
+| peers in their first 30 s | 4.4 | 5.2 |
+| the virtual machine's tunnel, relay and kernel threads | 14 | 13 |
+| **taken by the host** | 2.3; at most 15 | 2.4; at most 15 |
+| **idle, awaiting the disk** | 2.7 | 2.2 |
+| **idle** | 19; the fullest machine 9 | 21; the fullest machine 9 |
+| **sending**: the use of the median thin link, and of the busiest | 12, 49 | 12, 35 |
+| **on disk**: the time for which it was busy, at 22 MB and 600 flushes a second | 21 | 19 |
+
+All of a machine's peers get a question at the same moment. So although a fifth of the time is idle, the loop waits for a core 2.3 times as long as it runs, and the engine 3.8 times.
+
+A single contribution mostly waits for distance, and its tail is at every step. These are ms in the steady phase.
+
+| a site waits for | median | 90% | 99% | 99.9% |
+| --- | --- | --- | --- | --- |
+| its queue | 1 | 1 | 14 | 496 |
+| the policy and the audit's sync | 8 | 27 | 134 | 492 |
+| the engine | 1 | 37 | 393 | 2,340 |
+| its stage | 4 | 54 | 314 | 873 |
+| hashing and the witnesses | 0 | 1 | 176 | 777 |
+| the link, and the aggregator's loop | 97 | 184 | 993 | 8,391 |
+
+### Why the last were last
+
+Each pass's time from the 90% to the last arrival is charged to its last site, by the first line that holds.
+
+| % of that time | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| waiting for others: its aggregator came late, or was a successor | 16 | 18 | 4 |
+| a fault: it had been struck or started in the 40 s before | 0 | **37** | **61** |
+| more work: it is among the 2% that send most | 1 | 1 | 0 |
+| a slower machine: it or its aggregator is on the fullest tenth | 26 | 12 | 28 |
+| a thin link | 0 | 1 | 1 |
+| none of these | **57** | **32** | 6 |
+
+The fullest tenth would have a fifth by chance. In the surge, attaching the profiler stopped the peers of three machines for seconds, and one of those has 10 of the 28.
+
+- **The rest is probably the collector.** The JVMs' counters show 18,400 full collections of 0.52 s each, which is about 25 peers stopped at any moment. One such site replied to nothing for seconds at a time, with every step slow at once.
+  Of the profiles' full collections, 63% had been asked for, and `Spool.tidy` is the one caller that is due under load. This run did not record when each pause fell, and `record` now does.
+- **Starts are too slow.** A restarted peer listened after 11 s and had joined after 20, where 15 are allowed. Four fifths of the missing healthy sites were `recovering`.
+- **Backups feed on themselves.** Roots appointed 22,500 further aggregators in about 2,000 passes. Only 1,700 count as speculation, and the other way to a backup is for a holder that says it is starved, which has no budget.
+  Each one makes 47 sites send again, and is checked. The steady phase moved 878 GB for 145 GB of contributions, spilled 132 GB and made 476,000 connections. That fills heaps, whose pauses look like starvation.
+- **Budgets ran out.** Within five minutes, 499 sites declined one analyst by `disclosed_bytes`, which should last for an hour.
+- **On the hour every peer sorted and compressed its audit log at once**, which was a tenth of the surge's profile.
+
+**So the tail comes first**: pauses, starts and backups. Without it a typical answer would take about 3.5 s. Then come the 2.6 s from the manifest to the stored answer, and only then the cost of a site.
+
+## How it was measured
+
+[bench/README.md](../bench/README.md#where-the-time-goes) has the commands. Every role logged one line for each pass. Each machine kept its roles' lines, a sixteenth of its sites', and those of its last sites, which came to 0.2 MB.
+The recorder took 0.4% of each machine. No run was made without the tracing, so its own cost is not known. The clocks agree within tens of milliseconds.
+
+## Wrong guesses
+
+- **I expected the fullest machines and the largest sites to be last**, as they are in the corner. Together they have an eighth of the steady tail, which is no more than chance. The last site is a different one each time.
+- **The simulator has no collector**, only short freezes at random, and its restarts all take 9.5 s. It gave a steady p50 of 2.5 s, at a quarter of the size.
+- The site's queue, which the last round built for the surge, was nearly always empty. Admission turned the questions away first, and a quarter of the steady ones too.
