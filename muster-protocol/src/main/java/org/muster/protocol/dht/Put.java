@@ -57,6 +57,11 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
      * A holder has ended or changed its state, or the redialling of a suspected owner has ended.
      */
     void changed();
+
+    /** Whether the item has done its job, as things stand. A lost holder is then not replaced. */
+    default boolean hasServed() {
+      return false;
+    }
   }
 
   private final Dht dht;
@@ -125,7 +130,10 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
    * goes on while it holds the item. Call this at the start, and then now and then.
    */
   public void review() {
-    if (cancelled || isHeldByAnother() || (addHolder("failover", _ -> true) && isHeldByAnother())) {
+    if (cancelled
+        || isHeldByAnother()
+        || listener.hasServed()
+        || (addHolder("failover", _ -> true) && isHeldByAnother())) {
       return;
     }
 

@@ -68,9 +68,12 @@ public final class Patience {
     return Math.min(Math.max(leastLagMillis(query), ranMillis), leftMillis / 3);
   }
 
-  /** A checker gets longer in a busy pact, since more checkers would add to the queues. */
-  public static long forBusyCheckerMillis(Query query, long leftMillis) {
-    return Math.max(2 * leastLagMillis(query), leftMillis / 2);
+  /**
+   * The same, for a peer that says that it is working. It is then in a queue, which a backup would
+   * only lengthen. But it may be lying, so half of the time is kept for a backup.
+   */
+  public static long forWorkingPeerMillis(Query query, long leftMillis) {
+    return Math.max(query.getTerms().getDeadlineMillis() / 5, leftMillis / 2);
   }
 
   /** How long an engine may finish nothing. One large merge also finishes nothing for a while. */

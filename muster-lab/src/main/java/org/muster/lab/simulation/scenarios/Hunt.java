@@ -1,5 +1,7 @@
 package org.muster.lab.simulation.scenarios;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import java.util.List;
 import org.muster.lab.fleet.Churn;
 import org.muster.lab.simulation.model.Catalogue;
@@ -91,11 +93,18 @@ final class Hunt {
     MachineCosts machines = new MachineCosts(trial, deployment, churn);
     Costs traffic = new Costs(trial);
     CriticalPaths paths = new CriticalPaths(trial, deployment, churn);
+    Map<String, Long> before = trial.pact.counters();
     asking.run();
     figures.close();
     figures.report(phase);
     machines.report(figures.answers());
     traffic.reportFrames(figures.answers(), "answer");
+    Map<String, Long> after = trial.pact.counters();
+    trial.note(
+        "  among the peers that still run: %s",
+        Maps.toMap(
+            List.of("cells_collected", "backups", "aggregator_failovers", "reducer_failovers"),
+            name -> after.getOrDefault(name, 0L) - before.getOrDefault(name, 0L)));
     paths.report();
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.query.root;
 
+import org.muster.protocol.dht.Holder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -90,6 +91,7 @@ final class CheckTracker implements Cancellable {
 
   private final RootContext rootContext;
   private final Job job;
+  private final Holder held;
   private final String holder;
   private final long slot;
   private final Listener listener;
@@ -105,10 +107,11 @@ final class CheckTracker implements Cancellable {
   /**
    * @param slot that of the holder's role
    */
-  CheckTracker(RootContext rootContext, String holder, long slot, Listener listener) {
+  CheckTracker(RootContext rootContext, Holder held, long slot, Listener listener) {
     this.rootContext = rootContext;
     this.job = rootContext.job();
-    this.holder = holder;
+    this.held = held;
+    this.holder = held.site();
     // The asking peer must be able to tell who is first in line for the root's own steps.
     this.slot = holder.equals(job.context().self()) ? job.query().getKey() : slot;
     this.listener = listener;
@@ -158,11 +161,16 @@ final class CheckTracker implements Cancellable {
   }
 
   void review() {
-    List<Destination> before = checkers();
-    if (!isCancelled) {
-      relieveSlowCheckers();
+    // A role that starting peers keep turning down has many such holders.
+    if (held.state() == Holder.State.ENDED && steps.isEmpty()) {
+      cancel();
     }
-    if (!isCancelled && steps.isEmpty()) {
+    if (isCancelled) {
+      return;
+    }
+    List<Destination> before = checkers();
+    relieveSlowCheckers();
+    if (steps.isEmpty()) {
       keepOneReady();
     }
     for (Signed step : List.copyOf(steps.values())) {

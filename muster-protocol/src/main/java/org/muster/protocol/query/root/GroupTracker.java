@@ -85,7 +85,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void review() {
     put.review();
     // Such a peer holds the role only for want of a better, and would leave even the asker out.
-    if (isLeftToStarvedPeers()) {
+    if (isLeftToStarvedPeers() && !hasServed()) {
       var _ = put.backUp();
     }
     boolean hasEarlier = false;
@@ -146,9 +146,18 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   private boolean isLeftToStarvedPeers() {
-    return put.isHeld()
-        && workers().stream().allMatch(this::isStarved)
-        && !job.context().admission().isBusy();
+    return put.isHeld() && workers().stream().allMatch(this::isStarved);
+  }
+
+  /** Whether the reducers have all that an aggregator will give, so that a successor has no use. */
+  @Override
+  public boolean hasServed() {
+    return !wantsMoreSites
+        && best()
+            .filter(attempt -> attempt.report.getComplete() && !isAsker(attempt))
+            .filter(attempt -> attempt.progress(assignment) == AggregatorAttempt.DELIVERED)
+            .filter(attempt -> !attempt.isStuck(assignment))
+            .isPresent();
   }
 
   /**
@@ -351,7 +360,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       attempts
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
-      checks.add(new CheckTracker(rootContext, holder.site(), key.slot(), new Checked(holder)));
+      checks.add(new CheckTracker(rootContext, holder, key.slot(), new Checked(holder)));
       attempts.put(holder, new AggregatorAttempt(holder, checks.getLast()));
       firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();

@@ -130,11 +130,11 @@ final class Root implements Cancellable {
 
     this.mayResign = request.getMayResign();
     this.askersRoster = request.getRosterSummaryList();
-    this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.forAggregators = new Speculation(rootContext, timetable.replyBy());
     this.turn = new Turn(job, timetable);
     this.log = new SlowPassLog(job);
     this.vanished = new VanishedSites(job);
-    this.forReducers = new Speculation(job, timetable.replyBy());
+    this.forReducers = new Speculation(rootContext, timetable.replyBy());
   }
 
   void start() {
@@ -200,8 +200,7 @@ final class Root implements Cancellable {
    * gets short it also says who has been reached, in case its refusal does not arrive.
    */
   private void reportNews() {
-    boolean isStuck =
-        !wantsBackup && job.hasReached(packingOverdueAt) && !context.admission().isBusy();
+    boolean isStuck = !wantsBackup && job.hasReached(packingOverdueAt);
     boolean isTimeShort = !hasToldWhoIsReached && job.hasReached(timetable.chooseBy());
     if (isStuck || isTimeShort) {
       wantsBackup |= isStuck;

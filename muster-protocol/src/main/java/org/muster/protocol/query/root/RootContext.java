@@ -151,12 +151,16 @@ final class RootContext {
 
   /** Whether a live checker that could begin at that moment has had long enough. */
   boolean isCheckOverdue(String checker, long since) {
+    return stuck.contains(checker) || job.hasReached(since + patienceWith(List.of(checker), since));
+  }
+
+  /** How long these peers have for work that has been due since that moment. */
+  long patienceWith(List<String> sites, long since) {
     long left = timetable.replyBy() - since;
-    long patience =
-        job.context().admission().isBusy()
-            ? Patience.forBusyCheckerMillis(job.query(), left)
-            : Patience.forLagMillis(job.query(), since - startedAt, left);
-    return stuck.contains(checker) || job.hasReached(since + patience);
+    return sites.stream()
+            .anyMatch(site -> job.context().admission().isWorking(site) && !stuck.contains(site))
+        ? Patience.forWorkingPeerMillis(job.query(), left)
+        : Patience.forLagMillis(job.query(), since - startedAt, left);
   }
 
   /** Takes the role from a holder whose step two checkers could not reproduce. */

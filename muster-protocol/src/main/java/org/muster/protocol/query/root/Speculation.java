@@ -15,8 +15,7 @@ import org.muster.protocol.scheduling.Patience;
  * wins. A backup that is lost is replaced.
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
- * far. It gets its backup after {@link Patience#forLagMillis}. While the pact is busy, falling
- * behind earns no backup, since that would add to the queues that are the likely cause.
+ * far. It gets its backup after {@link RootContext#patienceWith} its holders.
  *
  * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
  * comparison. It gets a backup whatever the others do.
@@ -27,17 +26,17 @@ final class Speculation {
 
   private record Lag(int progress, long since) {}
 
+  private final RootContext rootContext;
   private final Job job;
-  private final long startedAt;
   private final long deadline;
   private final long leastLagMillis;
   private final Map<Role, Lag> lags = new HashMap<>();
   private final Set<Role> backedUp = new HashSet<>();
 
-  Speculation(Job job, long deadline) {
+  Speculation(RootContext rootContext, long deadline) {
+    this.rootContext = rootContext;
     this.deadline = deadline;
-    this.job = job;
-    this.startedAt = job.now();
+    this.job = rootContext.job();
     this.leastLagMillis = Patience.leastLagMillis(job.query());
   }
 
@@ -66,10 +65,8 @@ final class Speculation {
         lag = new Lag(least, job.now());
         lags.put(role, lag);
       }
-      long patience =
-          Patience.forLagMillis(job.query(), lag.since() - startedAt, deadline - lag.since());
-      long due = Math.max(lag.since(), role.appointedAt()) + patience;
-      if (job.hasReached(due) && !job.context().admission().isBusy()) {
+      long patience = rootContext.patienceWith(role.workers(), lag.since());
+      if (job.hasReached(Math.max(lag.since(), role.appointedAt()) + patience)) {
         backUp(role, budget);
       }
     }

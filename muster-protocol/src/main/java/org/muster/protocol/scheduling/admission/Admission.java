@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling.admission;
 
+import org.muster.protocol.scheduling.Patience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -218,7 +219,17 @@ public final class Admission {
    * For how long the site's engine has finished nothing that its roles wait for, by its own word.
    */
   public long standstillMillisOf(String site) {
-    return (site.equals(overlay.self()) ? report() : pact.reportOf(site)).getStandstillMillis();
+    return reportOf(site).getStandstillMillis();
+  }
+
+  /** Whether the site has lately said that its engine keeps finishing work, or has none. */
+  public boolean isWorking(String site) {
+    LoadReport said = reportOf(site);
+    return said.hasStandstillMillis() && said.getStandstillMillis() < Patience.LEAST_LAG_MILLIS;
+  }
+
+  private LoadReport reportOf(String site) {
+    return site.equals(overlay.self()) ? report() : pact.reportOf(site);
   }
 
   private static long placeOf(Query query) {
