@@ -14,6 +14,7 @@ import org.muster.client.lists.ListTable;
  * SQL, the lists that it may read as tables, and the terms on which an answer is wanted.
  *
  * @param untilAsOf whether it reads no record that is dated after {@code asOf}
+ * @param allChecked whether every step is checked, even if the question is large
  */
 public record Question(
     String sql,
@@ -24,7 +25,8 @@ public record Question(
     Optional<Duration> maxLag,
     Map<String, ListTable> tables,
     Addressees addressees,
-    boolean untilAsOf) {
+    boolean untilAsOf,
+    boolean allChecked) {
   /** Makes a question without lists. */
   public Question(
       String sql,
@@ -42,6 +44,7 @@ public record Question(
         maxLag,
         Map.of(),
         new Addressees.All(),
+        false,
         false);
   }
 
@@ -53,17 +56,44 @@ public record Question(
 
   public Question withSql(String newSql) {
     return new Question(
-        newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
+        newSql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        addressees,
+        untilAsOf,
+        allChecked);
   }
 
   public Question withMinCoverage(double share) {
     return new Question(
-        sql, share, deadline, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
+        sql,
+        share,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        addressees,
+        untilAsOf,
+        allChecked);
   }
 
   public Question withDeadline(Duration limit) {
     return new Question(
-        sql, minCoverage, limit, asOf, requiredSites, maxLag, tables, addressees, untilAsOf);
+        sql,
+        minCoverage,
+        limit,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        addressees,
+        untilAsOf,
+        allChecked);
   }
 
   public Question withAsOf(Instant instant) {
@@ -76,12 +106,36 @@ public record Question(
         maxLag,
         tables,
         addressees,
-        untilAsOf);
+        untilAsOf,
+        allChecked);
   }
 
   public Question withUntilAsOf(boolean until) {
     return new Question(
-        sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees, until);
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        addressees,
+        until,
+        allChecked);
+  }
+
+  public Question withAllChecked(boolean all) {
+    return new Question(
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        addressees,
+        untilAsOf,
+        all);
   }
 
   public Question withTables(Map<String, ListTable> lists) {
@@ -94,12 +148,22 @@ public record Question(
         maxLag,
         ImmutableMap.copyOf(lists),
         addressees,
-        untilAsOf);
+        untilAsOf,
+        allChecked);
   }
 
   public Question addressedTo(Addressees others) {
     return new Question(
-        sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others, untilAsOf);
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        tables,
+        others,
+        untilAsOf,
+        allChecked);
   }
 
   /** That answer's question, over the logs until the same instant, for the sites that it lacks. */
@@ -125,6 +189,9 @@ public record Question(
     asOf.ifPresent(instant -> body.put("as_of", instant.toString()));
     if (untilAsOf) {
       body.put("until_as_of", true);
+    }
+    if (allChecked) {
+      body.put("checks", "all");
     }
     maxLag.ifPresent(lag -> body.put("max_lag_ms", lag.toMillis()));
     if (!tables.isEmpty()) {

@@ -55,6 +55,13 @@ final class TermsOptions {
       description = "Leave out, as stale, a site whose newest record is older.")
   private @Nullable Duration maxLag;
 
+  // No one member can then change an answer. It is off because a pact gives fewer large answers a
+  // second that way. Turn it on if a member may be compromised. See journal/sampling-checks.md.
+  @Option(
+      names = "--check-all",
+      description = "Have every step checked by a second member, even of a large question.")
+  private boolean allChecked;
+
   // Gives real addresses with no budget, also while the site is cut off. It is off because the rows
   // are then of one site alone, and it needs a right of its own. Turn it on to investigate your own
   // hosts. See journal/scopes.md.
@@ -97,6 +104,7 @@ final class TermsOptions {
             requiredSites,
             Optional.ofNullable(maxLag))
         .withUntilAsOf(untilAsOf)
+        .withAllChecked(allChecked)
         .addressedTo(addressees());
   }
 

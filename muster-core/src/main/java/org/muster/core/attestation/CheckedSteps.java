@@ -9,6 +9,9 @@ import org.muster.core.query.Warnings;
 
 /** How many of an answer's seals and steps another member has confirmed, and of how many. */
 public record CheckedSteps(int steps, int of) {
+  /** The code of the warning that only a sample was checked. */
+  public static final String SAMPLED = "sampled";
+
   public static CheckedSteps of(Manifest manifest) {
     int checked = 0;
     int all = 0;
@@ -29,6 +32,11 @@ public record CheckedSteps(int steps, int of) {
     return manifest.getCoveredList().stream().anyMatch(site -> !site.getSite().equals(holder));
   }
 
+  /** Among two sites, a step is unchecked only where nobody could check it. */
+  public static boolean mayBeSampled(Manifest manifest) {
+    return manifest.getCoveredCount() > 2;
+  }
+
   public boolean areAll() {
     return steps == of;
   }
@@ -37,11 +45,20 @@ public record CheckedSteps(int steps, int of) {
    * What a reader must be told, since few clients show these numbers. The root that writes it may
    * be the liar, so answers are verified against these very words, which must not change.
    */
-  public List<Warning> warnings() {
-    return areAll()
-        ? List.of()
-        : List.of(
-            Warnings.of(
+  public List<Warning> warnings(Manifest manifest) {
+    if (areAll()) {
+      return List.of();
+    }
+    return List.of(
+        mayBeSampled(manifest)
+            ? Warnings.of(
+                SAMPLED,
+                "This question is large, so only "
+                    + steps
+                    + " of its "
+                    + of
+                    + " steps were checked. A compromised peer that did another could have changed rows. To rule that out, ask with checks set to all.")
+            : Warnings.of(
                 "unchecked",
                 "No other member could check "
                     + (of - steps)

@@ -29,6 +29,7 @@ import org.muster.peer.policy.AnnouncedBytes;
 import org.muster.peer.policy.AnnouncedRows;
 import org.muster.protocol.query.question.AnnouncedSize;
 import org.muster.protocol.query.question.QuestionPlanner;
+import org.muster.protocol.query.question.Sampling;
 import org.muster.protocol.query.role.HeldQueries;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 import org.muster.protocol.scheduling.AskerTimetable;
@@ -211,17 +212,24 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
               ? new AnnouncedSize(
                   AnnouncedRows.guess(plan, estimator, asOf), AnnouncedBytes.guess(plan))
               : AnnouncedSize.NONE;
-      loop.execute(() -> handOn(pass, size));
+      boolean isSampled =
+          Sampling.suits(
+              pass,
+              question.terms(),
+              members,
+              () -> estimator.estimate(plan, asOf).perSite().rows());
+      loop.execute(() -> handOn(pass, size, isSampled));
     }
 
-    private void handOn(Pass pass, AnnouncedSize size) {
+    private void handOn(Pass pass, AnnouncedSize size, boolean isSampled) {
       if (verdict.isDone()) {
         return;
       }
       if (supplyLists(pass.plan())) {
         hasPlanned = true;
         Cautions ofPlan = cautioner.about(pass.plan(), question.asOfMillis());
-        done.accept(new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan)));
+        done.accept(
+            new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan), isSampled));
       } else {
         overloaded("Too many long lists are in use at this peer. Ask again soon, or ask another.");
       }

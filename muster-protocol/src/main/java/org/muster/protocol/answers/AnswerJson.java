@@ -66,7 +66,7 @@ public final class AnswerJson {
       CheckedSteps checked = CheckedSteps.of(manifest);
       json.writeArrayFieldStart("warnings");
       for (Warning warning :
-          Iterables.concat(AnswerWarnings.of(query, manifest), checked.warnings())) {
+          Iterables.concat(AnswerWarnings.of(query, manifest), checked.warnings(manifest))) {
         json.writeStartObject();
         json.writeStringField("code", warning.getCode());
         json.writeStringField("message", warning.getMessage());

@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling;
 
+import com.google.common.primitives.Longs;
 import org.muster.core.query.Query;
 
 /** How long one role waits for another, as a share of the query's time. */
@@ -70,10 +71,13 @@ public final class Patience {
 
   /**
    * The same, for a peer that says that it is working. It is then in a queue, which a backup would
-   * only lengthen. But it may be lying, so half of the time is kept for a backup.
+   * only lengthen. But it may be lying, so a backup still gets over half of the time.
    */
-  public static long forWorkingPeerMillis(Query query, long leftMillis) {
-    return Math.max(query.getTerms().getDeadlineMillis() / 5, leftMillis / 2);
+  public static long forWorkingPeerMillis(Query query, long ranMillis, long leftMillis) {
+    return Longs.max(
+        forLagMillis(query, ranMillis, leftMillis),
+        query.getTerms().getDeadlineMillis() / 5,
+        (leftMillis - LEAST_LAG_MILLIS) / 2);
   }
 
   /** How long an engine may finish nothing. One large merge also finishes nothing for a while. */

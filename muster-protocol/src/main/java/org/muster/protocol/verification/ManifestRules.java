@@ -169,7 +169,7 @@ public final class ManifestRules {
     CheckedSteps checked = CheckedSteps.of(answer.manifest());
     if (mustSay && !answer.checked().equals(Optional.of(checked))) {
       problems.add("It does not say truly how many of its steps were checked.");
-    } else if (mustSay && !answer.warnings().containsAll(checked.warnings())) {
+    } else if (mustSay && !answer.warnings().containsAll(checked.warnings(answer.manifest()))) {
       problems.add("It does not warn that some of its steps were not checked.");
     }
   }

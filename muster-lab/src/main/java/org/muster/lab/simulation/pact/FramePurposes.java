@@ -18,6 +18,7 @@ public final class FramePurposes implements Network.Observer {
       ImmutableSet.of(
           "run",
           "aggregate",
+          "draw",
           "contribute",
           "reduce",
           "check",

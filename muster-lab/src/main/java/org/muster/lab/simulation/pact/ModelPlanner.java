@@ -2,6 +2,7 @@ package org.muster.lab.simulation.pact;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.plan.Pass;
 import org.muster.core.query.Cautions;
@@ -13,7 +14,8 @@ import org.muster.protocol.query.question.QuestionPlanner;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /** Gives a model question's passes. Only on a timed machine does that take any time. */
-record ModelPlanner(Site asker, Passes passes) implements QuestionPlanner {
+record ModelPlanner(Site asker, Passes passes, Predicate<Pass> isSampled)
+    implements QuestionPlanner {
   @Override
   public Cancellable planFirst(Consumer<Planned> done) {
     return plan(passes.first(), done);
@@ -31,7 +33,9 @@ record ModelPlanner(Site asker, Passes passes) implements QuestionPlanner {
         costs -> costs.engineFactor() * passes.planMillis(pass),
         () -> {
           if (!planning.isCancelled()) {
-            done.accept(new Planned(pass, AnnouncedSize.NONE, Cautions.getDefaultInstance()));
+            done.accept(
+                new Planned(
+                    pass, AnnouncedSize.NONE, Cautions.getDefaultInstance(), isSampled.test(pass)));
           }
         });
     return planning;

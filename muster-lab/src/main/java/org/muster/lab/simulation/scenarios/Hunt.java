@@ -1,8 +1,8 @@
 package org.muster.lab.simulation.scenarios;
 
 import com.google.common.collect.Maps;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.muster.lab.fleet.Churn;
 import org.muster.lab.simulation.model.Catalogue;
 import org.muster.lab.simulation.pact.Deployment;
@@ -45,6 +45,7 @@ final class Hunt {
         run.prepare(
             new PactSize(
                 Enrolment.withFewFounders(sites), 1, 1 / costs.engineFactor(), network::isThin));
+    trial.clients.sampleChecks();
     trial.world.setThreads(conditions.threads());
     deployment =
         new Deployment(

@@ -53,6 +53,7 @@ public final class Settings {
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
   private static final String UNTIL_AS_OF = "muster.until_as_of";
+  private static final String CHECK_ALL = "muster.check_all";
   private static final String LOCAL = "muster.local";
   private static final String SITES = "muster.sites";
   private static final String KINDS = "muster.kinds";
@@ -67,6 +68,7 @@ public final class Settings {
           .put(MAX_LAG, "")
           .put(AS_OF, "")
           .put(UNTIL_AS_OF, "off")
+          .put(CHECK_ALL, "off")
           .put(LOCAL, "off")
           .put(SITES, "")
           .put(KINDS, "")
@@ -217,6 +219,7 @@ public final class Settings {
                 timeout == 0
                     ? Questions.DEFAULT_DEADLINE_MILLIS
                     : Math.min(timeout, Questions.MAX_DEADLINE_MILLIS))
+            .setAllChecked(isOn(show(CHECK_ALL)))
             .addAllRequireSites(sites(show(REQUIRE_SITES)));
     if (!show(MAX_LAG).isEmpty()) {
       terms.setMaxLagMillis(millis(show(MAX_LAG)));
@@ -258,7 +261,7 @@ public final class Settings {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
-      } else if (key.equals(LOCAL) || key.equals(UNTIL_AS_OF)) {
+      } else if (key.equals(LOCAL) || key.equals(UNTIL_AS_OF) || key.equals(CHECK_ALL)) {
         isOn(value);
       } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
         millis(value);

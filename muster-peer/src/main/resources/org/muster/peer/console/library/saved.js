@@ -11,7 +11,13 @@ import { dialogForm, field, showDialog } from "../widgets.js";
 import { contains, item } from "./item.js";
 
 /** The terms that guard an answer, each with what the form has unless another is chosen. */
-const GUARDS = { min_coverage: 0.9, deadline_ms: 20_000, require_sites: undefined, max_lag_ms: undefined };
+const GUARDS = {
+  min_coverage: 0.9,
+  deadline_ms: 20_000,
+  require_sites: undefined,
+  max_lag_ms: undefined,
+  checks: undefined,
+};
 
 export function startSaving() {
   byId("save").onclick = () => {

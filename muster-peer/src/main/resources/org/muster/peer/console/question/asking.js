@@ -33,7 +33,7 @@ let newest = new AbortController();
 /** The answer on the screen and its question, from which every follow-up starts. */
 let shown = null;
 
-/** A coverage or deadline that has been typed since the last asking. It is meant for the next, whatever that is. */
+/** The terms that have been typed since the last asking. They are meant for the next, whatever that is. */
 let typed = {};
 
 /** Whether the newest asking was of our own logs. */
@@ -49,6 +49,7 @@ export function startAsking() {
   };
   byId("coverage").oninput = () => (typed.min_coverage = readForm().min_coverage);
   byId("deadline").oninput = () => (typed.deadline_ms = readForm().deadline_ms);
+  byId("check-all").oninput = () => (typed.checks = readForm().checks);
   byId("question").oninput = byId("question").onchange = keepDraft;
   byId("cancel").onclick = cancel;
   byId("explain").onclick = explain;

@@ -111,7 +111,7 @@ final class ContributionTracker implements Cancellable {
             .setPrecedence(order.getPrecedence())
             .addAllRosterSummary(order.getRosterSummaryList())
             .setStore(storeNumber)
-            .setChecker(order.getCheckersCount() == 0 ? "" : order.getCheckers(0).getSite())
+            .setChecker(order.getFirstChecker())
             .setMayWaitMillis(
                 LookUps.isLookUp(job.query().getPlan())
                     ? 0

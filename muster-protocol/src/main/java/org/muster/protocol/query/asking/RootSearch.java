@@ -42,7 +42,8 @@ final class RootSearch {
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
-  private final Map<Holder, Confirmations> confirmations = new HashMap<>();
+  private final Map<Holder, String> firstCheckers = new HashMap<>();
+  private final Draws.OfQuery draws;
 
   /**
    * This peer, in a pact that is large enough for the others to refuse to follow it. It leads its
@@ -58,6 +59,7 @@ final class RootSearch {
   RootSearch(
       Job job,
       AskerTimetable timetable,
+      Draws draws,
       BiConsumer<Holder, RootReport> reported,
       BiConsumer<Holder, RootReport> replied) {
     this.job = job;
@@ -68,6 +70,7 @@ final class RootSearch {
     this.reported = reported;
     this.replied = replied;
     adoptRoster();
+    this.draws = job.own(draws.open(query.getKey(), this::mayHaveADraw));
     job.own(() -> progressCall.cancel());
   }
 
@@ -92,15 +95,25 @@ final class RootSearch {
     return roster;
   }
 
-  /** Whose confirmations that root's answer needs. It is fixed when the root is appointed. */
+  /** Whose confirmations that root's answer needs. */
   Confirmations confirmationsOf(Holder root) {
-    return confirmations.computeIfAbsent(
+    return new Confirmations(
+        query, root.site(), firstCheckerOf(root), draws.sparedFor(root.site()));
+  }
+
+  /** It is fixed when the root is appointed. */
+  private String firstCheckerOf(Holder root) {
+    return firstCheckers.computeIfAbsent(
         root,
-        _ -> {
-          CheckerPool pool = new CheckerPool(context, query, root.site());
-          String first = pool.next(query.getKey(), root.site(), _ -> true).orElse("");
-          return new Confirmations(query, root.site(), first);
-        });
+        _ ->
+            new CheckerPool(context, query, root.site())
+                .next(query.getKey(), root.site(), _ -> true)
+                .orElse(""));
+  }
+
+  private boolean mayHaveADraw(String site) {
+    return query.getTerms().getSampled()
+        && put.holders().stream().anyMatch(root -> root.site().equals(site));
   }
 
   void review() {
@@ -194,7 +207,7 @@ final class RootSearch {
       long collectingMillis = Timetable.of(0, remainingMillis, query.getCellBits()).sealBy();
       return RunRequest.newBuilder()
           .setQuery(signed)
-          .setChecker(confirmationsOf(root).expected())
+          .setChecker(firstCheckerOf(root))
           .setRemainingMillis(remainingMillis)
           .addAllRosterSummary(roster.summary())
           .setMayResign(!oneHasResigned)

@@ -109,7 +109,9 @@ public final class Inquiry implements Cancellable {
             question.sql(),
             pass.plan(),
             question.asOfMillis(),
-            size.addTo(PassRules.termsFor(pass, question.terms())),
+            size.addTo(PassRules.termsFor(pass, question.terms())).toBuilder()
+                .setSampled(planned.isSampled())
+                .build(),
             question.analyst(),
             pass instanceof Pass.Scout,
             series,

@@ -1,6 +1,7 @@
 package org.muster.protocol.query.root;
 
-import org.muster.protocol.dht.Holder;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Verdict;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dht.Holder;
 import org.muster.protocol.health.PeerHealth;
 import org.muster.protocol.overlay.Session;
 import org.muster.protocol.query.role.CheckerPool;
@@ -46,6 +48,9 @@ import org.muster.protocol.query.wire.Step;
  * disagrees, or is alive and gives no verdict, the root cannot tell whether it or the holder is at
  * fault. It then counts against the step, and two more are asked. So a checker cannot stop an
  * honest holder, and a holder gains nothing by keeping its rows from an honest checker.
+ *
+ * <p>In a sampled pass nobody is appointed until a round needs a step that the {@link Sample} has
+ * not spared. From then on, all of the holder's steps are checked.
  */
 final class CheckTracker implements Cancellable {
   /** So many members cannot all be lying. */
@@ -100,7 +105,9 @@ final class CheckTracker implements Cancellable {
   /** By their holder's signature. */
   private final Map<ByteString, Signed> steps = new LinkedHashMap<>();
 
-  private boolean hasCandidates;
+  private final String firstChecker;
+  private boolean isChecking;
+  private boolean hasCandidates = true;
   private boolean hasBackup;
   private boolean isCancelled;
 
@@ -116,9 +123,14 @@ final class CheckTracker implements Cancellable {
     this.slot = holder.equals(job.context().self()) ? job.query().getKey() : slot;
     this.listener = listener;
     job.own(this);
-    if (isWanted()) {
-      var _ = appoint();
-    }
+    isChecking = isWanted() && !rootContext.sample().maySpare(holder);
+    firstChecker =
+        (isChecking ? appoint() : isWanted() ? nextInLine() : Optional.<String>empty()).orElse("");
+  }
+
+  /** Who is first in line, even if it has not been appointed. Empty if nobody is. */
+  String firstChecker() {
+    return firstChecker;
   }
 
   /** Where the holder is to show its steps. */
@@ -141,7 +153,16 @@ final class CheckTracker implements Cancellable {
   /** Whether the holder is no longer needed for the check of this step. */
   boolean hasPassed(Step step) {
     Signed signed = steps.get(step.getAttestation().getSignature());
-    return !isWanted() || (signed != null && signed.hasPassed);
+    return !isWanted() || (signed != null && (signed.hasPassed || isLeftAlone()));
+  }
+
+  /** The digest of what the holder has signed for a step that is expected. */
+  ByteString claimOf(Step step) {
+    return requireNonNull(steps.get(step.getAttestation().getSignature())).claim.digest();
+  }
+
+  private boolean isLeftAlone() {
+    return !isChecking && !isCancelled;
   }
 
   /** The step with its confirmations, once it may be part of an answer with this manifest. */
@@ -149,6 +170,13 @@ final class CheckTracker implements Cancellable {
     Signed signed = steps.get(step.getAttestation().getSignature());
     if (!isWanted() || !CheckedSteps.needsCheck(holder, manifest)) {
       return Optional.of(step);
+    }
+    if (signed != null && isLeftAlone() && rootContext.sample().isDrawn()) {
+      if (rootContext.sample().spares(holder, signed.claim.digest())) {
+        return Optional.of(step);
+      }
+      isChecking = true;
+      job.reviewSoon();
     }
     if (signed == null || !(signed.hasPassed || isBeyondChecking(signed, manifest))) {
       return Optional.empty();
@@ -165,7 +193,8 @@ final class CheckTracker implements Cancellable {
     if (held.state() == Holder.State.ENDED && steps.isEmpty()) {
       cancel();
     }
-    if (isCancelled) {
+    isChecking |= isWanted() && !rootContext.sample().maySpare(holder);
+    if (isCancelled || !isChecking) {
       return;
     }
     List<Destination> before = checkers();

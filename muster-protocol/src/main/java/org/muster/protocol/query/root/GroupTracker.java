@@ -326,6 +326,11 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   @Override
+  public boolean mayAwaitSites() {
+    return progress() == 0 && workers().stream().anyMatch(rootContext::isWorking);
+  }
+
+  @Override
   public long appointedAt() {
     return appointedAt;
   }
@@ -366,10 +371,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
+    CheckTracker checked = requireNonNull(attempts.get(holder)).checks;
     return rootContext
         .forAggregator(holder)
         .setGroup(group)
-        .addAllCheckers(requireNonNull(attempts.get(holder)).checks.checkers())
+        .addAllCheckers(checked.checkers())
+        .setFirstChecker(checked.firstChecker())
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)

@@ -164,8 +164,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   public ReduceRequest itemFor(Holder holder) {
     if (reports.putIfAbsent(holder, ReduceReport.getDefaultInstance()) == null) {
       job.context().counters().add(Counter.REDUCER_FAILOVERS, put.appointed() > 1 ? 1 : 0);
-      checks.put(
-          holder, new CheckTracker(rootContext, holder, key.slot(), new Checked(holder)));
+      checks.put(holder, new CheckTracker(rootContext, holder, key.slot(), new Checked(holder)));
     }
     return rootContext
         .forReducer(holder)

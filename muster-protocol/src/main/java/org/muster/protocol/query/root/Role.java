@@ -10,6 +10,11 @@ interface Role {
   /** How far its furthest holder has got. It is comparable only among roles of one kind. */
   int progress();
 
+  /** Whether it may only be waiting for sites, as any other holder would have to. */
+  default boolean mayAwaitSites() {
+    return false;
+  }
+
   /** When its newest holder was given its present work. */
   long appointedAt();
 

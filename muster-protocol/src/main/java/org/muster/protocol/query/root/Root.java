@@ -320,6 +320,10 @@ final class Root implements Cancellable {
     if (shuffle != null) {
       shuffle.close();
     }
+    if (layout.getPartitions() == 1) {
+      // The pass is smaller than the asking peer expected.
+      rootContext.sample().forgo();
+    }
     shuffle = new Shuffle(rootContext, forReducers, layout, assignment);
     state = State.COLLECTING;
   }

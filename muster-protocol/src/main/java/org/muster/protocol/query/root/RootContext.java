@@ -48,6 +48,7 @@ final class RootContext {
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
   private final Confirmations confirmations;
+  private final Sample sample;
   private final Consumer<Ending> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
   private final Set<String> stuck = new HashSet<>();
@@ -68,6 +69,7 @@ final class RootContext {
     this.rosterSummary = job.context().overlay().roster().summary();
     this.failures = job.context().failures().tally(job.query());
     this.confirmations = new Confirmations(job.query(), job.context().self(), request.getChecker());
+    this.sample = new Sample(job);
     this.onFailure = onFailure;
   }
 
@@ -145,6 +147,10 @@ final class RootContext {
     stuck.addAll(sites);
   }
 
+  Sample sample() {
+    return sample;
+  }
+
   Confirmations confirmations() {
     return confirmations;
   }
@@ -157,10 +163,16 @@ final class RootContext {
   /** How long these peers have for work that has been due since that moment. */
   long patienceWith(List<String> sites, long since) {
     long left = timetable.replyBy() - since;
-    return sites.stream()
-            .anyMatch(site -> job.context().admission().isWorking(site) && !stuck.contains(site))
-        ? Patience.forWorkingPeerMillis(job.query(), left)
+    return sites.stream().anyMatch(this::isWorking)
+        ? Patience.forWorkingPeerMillis(job.query(), since - startedAt, left)
         : Patience.forLagMillis(job.query(), since - startedAt, left);
+  }
+
+  /** Whether the site says that its queues move, and nothing tells against that. */
+  boolean isWorking(String site) {
+    return job.context().admission().isWorking(site)
+        && !job.context().health().isStarved(site)
+        && !stuck.contains(site);
   }
 
   /** Takes the role from a holder whose step two checkers could not reproduce. */

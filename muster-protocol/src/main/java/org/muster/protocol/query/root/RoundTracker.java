@@ -1,8 +1,11 @@
 package org.muster.protocol.query.root;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +50,9 @@ final class RoundTracker {
    */
   private record Producer(
       List<ByteString> outputs, Consumer<String> dismissal, Consumer<String> contradiction) {}
+
+  /** A signed step, and the checks of its holder. */
+  private record Held(Step step, CheckTracker checks) {}
 
   private static final String OTHER_BLOCK = "a block was not read as it was written";
 
@@ -144,14 +150,14 @@ final class RoundTracker {
    * dismisses the reducer, and the producer too unless that is an aggregator: see {@link
    * #producerOf}.
    */
-  Optional<Result> result() {
+  Optional<Result> result(Sample sample) {
     ByteString rows =
         partitions.getFirst().reportOf(reducers.getFirst()).getRowsMap().get(round.getNumber());
     if (rows == null || broken) {
       return Optional.empty();
     }
-    boolean isConfirmed = true;
     List<Seal> seals = new ArrayList<>();
+    List<Held> signed = new ArrayList<>();
     ListMultimap<Integer, Producer> byStage = ArrayListMultimap.create();
     for (Choice.Offer offer : choice.offers()) {
       // Seals are only ever added to a report, and signed later.
@@ -160,14 +166,11 @@ final class RoundTracker {
         if (!seal.hasStep() || !seal.getLayout().equals(assignment.getLayout())) {
           return Optional.empty();
         }
-        Optional<Step> confirmed =
-            offer.attempt().checks.confirmed(seal.getStep(), choice.manifest());
-        isConfirmed &= confirmed.isPresent();
-        confirmed.ifPresent(step -> seals.add(seal.toBuilder().setStep(step).build()));
+        seals.add(seal);
+        signed.add(new Held(seal.getStep(), offer.attempt().checks));
         byStage.put(0, producerOf(seal, offer));
       }
     }
-    List<Step> steps = new ArrayList<>();
     for (int stage = 1; stage <= topology.lastStage(); stage++) {
       for (int partition = 0; partition < topology.width(stage); partition++) {
         Optional<Step> step = stepOf(stage, partition);
@@ -175,26 +178,47 @@ final class RoundTracker {
         if (step.isEmpty() || !hasReadWhatWasWritten(step.get(), byStage, dismissal)) {
           return Optional.empty();
         }
-        Optional<Step> confirmed =
-            partitions
-                .get(partition)
-                .checksOf(reducers.get(partition))
-                .confirmed(step.get(), choice.manifest());
-        isConfirmed &= confirmed.isPresent();
-        steps.add(confirmed.orElse(step.get()));
+        signed.add(
+            new Held(step.get(), partitions.get(partition).checksOf(reducers.get(partition))));
         byStage.put(
             stage,
             new Producer(
                 step.get().getOutputsList(), dismissal, _ -> dismissal.accept(OTHER_BLOCK)));
       }
     }
-    if (!steps.getLast().getOutputsList().equals(List.of(Digests.ofResult(rows)))) {
+    if (!signed.getLast().step().getOutputsList().equals(List.of(Digests.ofResult(rows)))) {
       blame(dismissalOf(0), "its rows are not those that it has signed for");
       return Optional.empty();
     }
-    return isConfirmed
-        ? Optional.of(new Result(choice, assignment.getLayout(), seals, steps, rows))
-        : Optional.empty();
+    sample.drawAmong(choice.manifest(), () -> claimsOf(signed));
+    List<Step> steps =
+        signed.stream()
+            .flatMap(held -> held.checks().confirmed(held.step(), choice.manifest()).stream())
+            .toList();
+    if (steps.size() < signed.size()) {
+      return Optional.empty();
+    }
+    List<Seal> confirmed =
+        Streams.zip(
+                seals.stream(),
+                steps.stream(),
+                (seal, step) -> seal.toBuilder().setStep(step).build())
+            .toList();
+    return Optional.of(
+        new Result(
+            choice,
+            assignment.getLayout(),
+            confirmed,
+            steps.subList(seals.size(), steps.size()),
+            rows));
+  }
+
+  private static SetMultimap<String, ByteString> claimsOf(List<Held> steps) {
+    return steps.stream()
+        .collect(
+            ImmutableSetMultimap.toImmutableSetMultimap(
+                held -> held.step().getAttestation().getSite(),
+                held -> held.checks().claimOf(held.step())));
   }
 
   /**

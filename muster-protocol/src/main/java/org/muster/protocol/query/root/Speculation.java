@@ -15,7 +15,8 @@ import org.muster.protocol.scheduling.Patience;
  * wins. A backup that is lost is replaced.
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
- * far. It gets its backup after {@link RootContext#patienceWith} its holders.
+ * far. It gets its backup after {@link RootContext#patienceWith} its holders. An aggregator that is
+ * working and has sealed nothing gets none. If it lies, it could as well call its sites missing.
  *
  * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
  * comparison. It gets a backup whatever the others do.
@@ -66,7 +67,8 @@ final class Speculation {
         lags.put(role, lag);
       }
       long patience = rootContext.patienceWith(role.workers(), lag.since());
-      if (job.hasReached(Math.max(lag.since(), role.appointedAt()) + patience)) {
+      if (job.hasReached(Math.max(lag.since(), role.appointedAt()) + patience)
+          && !role.mayAwaitSites()) {
         backUp(role, budget);
       }
     }

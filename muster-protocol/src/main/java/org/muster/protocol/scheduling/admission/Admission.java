@@ -1,6 +1,5 @@
 package org.muster.protocol.scheduling.admission;
 
-import org.muster.protocol.scheduling.Patience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.query.engine.WatchedEngine;
 import org.muster.protocol.query.wire.Standing;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.admission.OwnLoad.Kind;
 import org.slf4j.LoggerFactory;
 
