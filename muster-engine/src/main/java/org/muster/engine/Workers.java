@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -48,6 +49,7 @@ public final class Workers implements AutoCloseable {
   private final MemoryAccount operators;
   private final Path spillDirectory;
   private final Spool spool;
+  private final AtomicBoolean wasGivenWork = new AtomicBoolean();
   private final Lanes lanes;
   private final ScanThreads scanThreads;
 
@@ -86,6 +88,7 @@ public final class Workers implements AutoCloseable {
 
   /** An urgent job is one that other sites wait for, or a look-up. See {@link Lanes}. */
   Cancellable submit(Query query, boolean isUrgent, Work work) {
+    wasGivenWork.set(true);
     return lanes.submit(
         Precedence.of(query),
         query.getKey(),
@@ -156,7 +159,7 @@ public final class Workers implements AutoCloseable {
   public void tidy() {
     memory.tidy();
     lists.tidy();
-    spool.tidy();
+    spool.tidy(!wasGivenWork.getAndSet(false));
     synchronized (this) {
       idleWorkspaces.forEach(Workspace::tidy);
     }

@@ -6,7 +6,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ public final class Spool {
   private final Path directory;
   private final LongSupplier freeBytes;
   private final AtomicLong heldBytes = new AtomicLong();
-  private final AtomicBoolean wasUsed = new AtomicBoolean();
   private @Nullable SpillFile current;
 
   public Spool(Path directory) {
@@ -58,10 +56,12 @@ public final class Spool {
   }
 
   /**
-   * Has the space of finished queries given back, if nothing has been spilled since the last call.
+   * Has the space of finished queries given back. That takes a full collection, which stops the
+   * whole peer, so a busy one does it only if the disk is getting short.
    */
-  public void tidy() {
-    if (!wasUsed.getAndSet(false) && heldBytes.get() > 0) {
+  public void tidy(boolean isIdle) {
+    long held = heldBytes.get();
+    if (held > 0 && (isIdle || !hasRoomFor(held))) {
       System.gc();
     }
   }
@@ -72,7 +72,6 @@ public final class Spool {
     if (size == 0) {
       return data;
     }
-    wasUsed.set(true);
     if (!hasRoomFor(size)) {
       // Much of what is held may be garbage, and the next query can then have its room.
       System.gc();
@@ -89,7 +88,7 @@ public final class Spool {
   }
 
   /** Spilled rows leave the site's own logs at least as much room as they take. */
-  private boolean hasRoomFor(int size) {
+  private boolean hasRoomFor(long size) {
     long held = heldBytes.get() + size;
     long left = Math.min(AMPLE_BYTES, StoreLimits.DEFAULT.reservedDiskBytes() + held);
     return held <= MOST_BYTES && freeBytes.getAsLong() - size >= left;

@@ -22,6 +22,9 @@ final class AggregatorAttempt {
   final Holder holder;
   final CheckTracker checks;
 
+  /** Whether it was known to be starved when it was chosen. */
+  final boolean wasStarved;
+
   /** The last report whose sites' records have been fetched from this aggregator. */
   @Nullable AggregateReport lookedUp;
 
@@ -39,7 +42,8 @@ final class AggregatorAttempt {
   /** Whether it is gone, and a reducer lacks a block that it took for delivered. */
   boolean hasLostBlocks;
 
-  AggregatorAttempt(Holder holder, CheckTracker checks) {
+  AggregatorAttempt(Holder holder, CheckTracker checks, boolean wasStarved) {
+    this.wasStarved = wasStarved;
     this.checks = checks;
     this.holder = holder;
   }

@@ -145,8 +145,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return job.context().health().isStarved(site);
   }
 
+  /** A holder that has become starved since it was chosen is replaced only if it lags. */
   private boolean isLeftToStarvedPeers() {
-    return put.isHeld() && workers().stream().allMatch(this::isStarved);
+    return put.isHeld()
+        && attempts.values().stream()
+            .filter(attempt -> attempt.holder.isLive())
+            .allMatch(attempt -> attempt.wasStarved && isStarved(attempt.holder.site()));
   }
 
   /** Whether the reducers have all that an aggregator will give, so that a successor has no use. */
@@ -366,7 +370,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
       checks.add(new CheckTracker(rootContext, holder, key.slot(), new Checked(holder)));
-      attempts.put(holder, new AggregatorAttempt(holder, checks.getLast()));
+      attempts.put(
+          holder, new AggregatorAttempt(holder, checks.getLast(), isStarved(holder.site())));
       firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);

@@ -191,14 +191,7 @@ public final class Admission {
     return window.wasLongSince(moment);
   }
 
-  /**
-   * Whether many peers have lately been behind. A role that is slow is then most likely waiting in
-   * a queue, and a backup would only lengthen the queues.
-   */
-  public boolean isBusy() {
-    return wasBusySince(loop.now());
-  }
-
+  /** Whether many peers have been behind since that moment. */
   public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
