@@ -111,12 +111,12 @@ Each pass's time from the 90% to the last arrival is charged to its last site, b
 | a thin link | 0 | 1 | 1 |
 | none of these | **57** | **32** | 6 |
 
-The fullest tenth would have a fifth by chance. In the surge, attaching the profiler stopped the peers of three machines for seconds, and one of those has 10 of the 28.
+By chance, the fullest tenth would have a fifth of what the lines above it leave. In the surge, attaching the profiler stopped the peers of three machines for seconds, and one of those has 10 of the 28.
 
 - **The rest is probably the collector.** The JVMs' counters show 18,400 full collections of 0.52 s each, which is about 25 peers stopped at any moment. One such site replied to nothing for seconds at a time, with every step slow at once.
   Of the profiles' full collections, 63% had been asked for, and `Spool.tidy` is the one caller that is due under load. This run did not record when each pause fell, and `record` now does.
 - **Starts are too slow.** A restarted peer listened after 11 s and had joined after 20, where 15 are allowed. Four fifths of the missing healthy sites were `recovering`.
-- **Backups feed on themselves.** Roots appointed 22,500 further aggregators in about 2,000 passes. Only 1,700 count as speculation, and the other way to a backup is for a holder that says it is starved, which has no budget.
+- **Backups feed on themselves.** Roots appointed 22,500 further aggregators in about 2,300 passes. Under a tenth of them count as speculation, and the other way to a backup is for a holder that says it is starved, which has no budget.
   Each one makes 47 sites send again, and is checked. The steady phase moved 878 GB for 145 GB of contributions, spilled 132 GB and made 476,000 connections. That fills heaps, whose pauses look like starvation.
 - **Budgets ran out.** Within five minutes, 499 sites declined one analyst by `disclosed_bytes`, which should last for an hour.
 - **On the hour every peer sorted and compressed its audit log at once**, which was a tenth of the surge's profile.
@@ -130,6 +130,6 @@ The recorder took 0.4% of each machine. No run was made without the tracing, so 
 
 ## Wrong guesses
 
-- **I expected the fullest machines and the largest sites to be last**, as they are in the corner. Together they have an eighth of the steady tail, which is no more than chance. The last site is a different one each time.
+- **I expected the fullest machines and the largest sites to be last**, as they are in the corner. Together they have an eighth of the steady tail, and no one site has over 5% of it.
 - **The simulator has no collector**, only short freezes at random, and its restarts all take 9.5 s. It gave a steady p50 of 2.5 s, at a quarter of the size.
-- The site's queue, which the last round built for the surge, was nearly always empty. Admission turned the questions away first, and a quarter of the steady ones too.
+- The site's queue, which was built for the surge, was nearly always empty. Admission turned the questions away first, and a quarter of the steady ones too.
