@@ -77,7 +77,7 @@ final class Benchmark {
 
   void measure(Load.Together load, Health health) throws IOException, InterruptedException {
     newcomers.expect(health.members(Long.MAX_VALUE));
-    if (workload.steadySeconds() > 0) {
+    if (workload.steadySeconds() > 0 && load.hasSteadyPhase()) {
       steady("steady", workload.steadySeconds(), load, health);
     }
     if (workload.surgeSeconds() > 0) {

@@ -20,25 +20,32 @@ import org.muster.testkit.synthetic.QuestionMix;
 /** Some questions, and how they are put to a pact. One life of a pact can carry several loads. */
 public sealed interface Load {
   String ALONE = "alone:";
+  String SURGE = "surge:";
 
   /** As it was given on the command line. */
   String name();
 
   /** Asked by many analysts in the workload's phases, under churn. */
-  record Together(String name, Supplier<? extends BenchQuestion> questions) implements Load {}
+  record Together(String name, Supplier<? extends BenchQuestion> questions) implements Load {
+    boolean hasSteadyPhase() {
+      return !name.startsWith(SURGE);
+    }
+  }
 
   /** Asked one after another in a calm pact. Each inner list has the spellings of one shape. */
   record Alone(String name, List<List<BenchQuestion>> questions) implements Load {}
 
   /**
    * Reads {@code attack}, {@code hunt}, the name of a file of shapes, or several of the last two
-   * joined by {@code +}. Those may also follow {@code alone:}.
+   * joined by {@code +}. Those may also follow {@code alone:}, and any may follow {@code surge:}.
    *
    * @param only the names of the shapes and classes to keep, or none for all
    */
   static Load parse(String name, List<String> only, LogDesign logs, int sites, long seed)
       throws IOException {
-    if (name.equals("attack")) {
+    boolean alone = name.startsWith(ALONE);
+    String sources = alone || name.startsWith(SURGE) ? name.substring(name.indexOf(':') + 1) : name;
+    if (!alone && sources.equals("attack")) {
       List<QuestionKind> kinds =
           only.isEmpty()
               ? List.copyOf(QuestionKind.ofAttack(logs))
@@ -47,10 +54,9 @@ public sealed interface Load {
                   .toList();
       return new Together(name, new QuestionMix(logs, sites, someOf(kinds, name), seed));
     }
-    boolean alone = name.startsWith(ALONE);
     HuntQuestions hunt = new HuntQuestions(logs, sites);
     List<Shape> shapes = new ArrayList<>();
-    for (String source : Splitter.on('+').split(alone ? name.substring(ALONE.length()) : name)) {
+    for (String source : Splitter.on('+').split(sources)) {
       try {
         shapes.addAll(
             source.equals("hunt")

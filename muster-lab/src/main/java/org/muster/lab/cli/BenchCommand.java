@@ -49,7 +49,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--load",
       description = {
         "The questions: attack, hunt, a file of shapes, or a blend such as hunt+FILE. After alone:"
-            + " they are asked one at a time. May be repeated. The default is the profile's."
+            + " they are asked one at a time, and after surge: the steady phase is left out. May be"
+            + " repeated. The default is the profile's."
       })
   private List<String> loadNames = new ArrayList<>();
 
