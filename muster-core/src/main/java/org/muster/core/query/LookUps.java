@@ -1,13 +1,16 @@
 package org.muster.core.query;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.muster.core.plan.Call;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Table;
@@ -45,20 +48,30 @@ public final class LookUps {
 
   private LookUps() {}
 
+  /** Every site asks this of every plan, on its loop, where a stream costs more than its work. */
   public static boolean isLookUp(Plan plan) {
     if (plan.getStagesCount() == 0) {
       return false;
     }
     LookUps atSites = new LookUps();
-    plan.getStages(0).getSharedList().forEach(each -> atSites.shared.add(atSites.rowsOf(each)));
-    return plan.getExchangesList().stream()
-        .filter(exchange -> exchange.getStage() == 0)
-        .allMatch(exchange -> atSites.rowsOf(exchange.getSource()).compareTo(Rows.FEW) <= 0);
+    for (Relation relation : plan.getStages(0).getSharedList()) {
+      atSites.shared.add(atSites.rowsOf(relation));
+    }
+    for (Exchange exchange : plan.getExchangesList()) {
+      if (exchange.getStage() == 0
+          && atSites.rowsOf(exchange.getSource()).compareTo(Rows.FEW) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Rows rowsOf(Relation relation) {
-    List<Rows> inputs = RelationTrees.inputs(relation).stream().map(this::rowsOf).toList();
-    Rows dearest = inputs.stream().max(Rows::compareTo).orElse(Rows.MANY);
+    List<Rows> inputs = new ArrayList<>(2);
+    for (Relation input : RelationTrees.inputs(relation)) {
+      inputs.add(rowsOf(input));
+    }
+    Rows dearest = inputs.isEmpty() ? Rows.MANY : Collections.max(inputs);
     Rows computed = dearest.compareTo(Rows.FEW) <= 0 ? Rows.FEW : Rows.MANY;
     return switch (relation.getKindCase()) {
       case SCAN -> rowsOf(relation.getScan().getTable());
@@ -78,11 +91,7 @@ public final class LookUps {
                   && pins(relation.getFilter().getCondition())
               ? Rows.FEW
               : dearest;
-      case PROJECT ->
-          relation.getProject().getExpressionsList().stream()
-                  .allMatch(output -> !isAddress(output) || isColumn(output))
-              ? dearest
-              : computed;
+      case PROJECT -> keepsAddresses(relation.getProject()) ? dearest : computed;
       case JOIN ->
           keepsOnlyListed(relation.getJoin(), inputs) || consultsBlocklist(inputs)
               ? Rows.FEW
@@ -142,19 +151,34 @@ public final class LookUps {
   private static boolean pins(Expression condition) {
     Call call = condition.getCall();
     List<Expression> arguments = call.getArgumentsList();
-    if (call.getOperator() == Call.Operator.AND) {
-      return arguments.stream().anyMatch(LookUps::pins);
+    boolean isAnd = call.getOperator() == Call.Operator.AND;
+    if (isAnd || call.getOperator() == Call.Operator.OR) {
+      for (Expression argument : arguments) {
+        if (pins(argument) == isAnd) {
+          return isAnd;
+        }
+      }
+      return !isAnd;
     }
-    if (call.getOperator() == Call.Operator.OR) {
-      return arguments.stream().allMatch(LookUps::pins);
+    if (!isMatch(call) || arguments.size() < 2) {
+      return false;
     }
-    List<Expression> others =
-        arguments.stream().filter(argument -> !isSmallNetwork(argument)).toList();
-    return isMatch(call)
-        && arguments.size() > 1
-        && others.size() == 1
-        && isAddress(others.getFirst())
-        && isColumn(others.getFirst());
+    List<Expression> others = new ArrayList<>(1);
+    for (Expression argument : arguments) {
+      if (!isSmallNetwork(argument)) {
+        others.add(argument);
+      }
+    }
+    return others.size() == 1 && isAddress(others.getFirst()) && isColumn(others.getFirst());
+  }
+
+  private static boolean keepsAddresses(Project project) {
+    for (Expression output : project.getExpressionsList()) {
+      if (isAddress(output) && !isColumn(output)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isMatch(Call call) {

@@ -2,8 +2,6 @@ package org.muster.peer.audit;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -22,7 +20,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -42,7 +39,6 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.Commit;
@@ -61,11 +57,8 @@ import org.slf4j.LoggerFactory;
  * leaves both, it is plain that the file is not to be read.
  */
 public final class AuditFiles {
-  private static final String CLOSED = ".jsonl.gz";
+  static final String CLOSED = ".jsonl.gz";
   private static final String UNFINISHED = "closing";
-
-  /** While an hour is closed, at most about this many characters of it are held in memory. */
-  private static final int BUFFERED_CHARACTERS = 4 << 20;
 
   /** The files of an hour with more askers share one sync. */
   private static final int MOST_SYNCED_ONE_BY_ONE = 4;
@@ -170,7 +163,7 @@ public final class AuditFiles {
     for (Path closed : folders) {
       readOpenOrClosed(
           closed,
-          (entry, _) -> {
+          entry -> {
             entries.add(entry);
             int length =
                 entry.asked().sql().length() + Strings.nullToEmpty(entry.packedSql()).length();
@@ -294,7 +287,7 @@ public final class AuditFiles {
     Files.createDirectories(unfinished);
     try (FileSystemSync syncer = new FileSystemSync(unfinished, MOST_SYNCED_ONE_BY_ONE)) {
       MoreFiles.deleteDirectoryContents(unfinished, ALLOW_INSECURE);
-      splitByAsker(file, unfinished);
+      HourSplitter.split(file, unfinished);
       List<Path> written = new ArrayList<>(list(unfinished));
       written.add(unfinished);
       if (!syncer.trySyncTogether(written)) {
@@ -310,43 +303,9 @@ public final class AuditFiles {
     DurableFiles.move(unfinished, closed);
   }
 
-  private static void splitByAsker(Path file, Path unfinished) throws IOException {
-    Map<String, StringBuilder> linesByAsker = new HashMap<>();
-    AtomicInteger buffered = new AtomicInteger();
-    readEntries(
-        file,
-        (entry, line) -> {
-          linesByAsker
-              .computeIfAbsent(entry.asked().site(), _ -> new StringBuilder())
-              .append(line)
-              .append('\n');
-          if (buffered.addAndGet(line.length()) > BUFFERED_CHARACTERS) {
-            compress(linesByAsker, unfinished);
-            buffered.set(0);
-          }
-        });
-    compress(linesByAsker, unfinished);
-  }
-
-  /** Appends each site's lines to its file, and forgets them. */
-  private static void compress(Map<String, StringBuilder> linesByAsker, Path closed)
-      throws IOException {
-    for (Map.Entry<String, StringBuilder> lines : linesByAsker.entrySet()) {
-      Path file = closed.resolve(lines.getKey() + CLOSED);
-      try (OutputStream output =
-          new GZIPOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
-        output.write(lines.getValue().toString().getBytes(UTF_8));
-      }
-    }
-    linesByAsker.clear();
-  }
-
-  private interface EntryReader {
-    void accept(AuditEntry entry, String line) throws IOException;
-  }
-
   /** Reads a closed folder, or else the open file that it will replace. */
-  private static void readOpenOrClosed(Path closed, EntryReader reader) throws IOException {
+  private static void readOpenOrClosed(Path closed, Consumer<AuditEntry> reader)
+      throws IOException {
     Path open = closed.resolveSibling(closed.getFileName() + OpenFiles.SUFFIX);
     if (Files.isDirectory(closed) || !readEntries(open, reader)) {
       for (Path file : list(closed)) {
@@ -372,7 +331,7 @@ public final class AuditFiles {
   }
 
   /** Returns false if there is no such file. */
-  private static boolean readEntries(Path file, EntryReader reader) throws IOException {
+  private static boolean readEntries(Path file, Consumer<AuditEntry> reader) throws IOException {
     try (InputStream stored = Files.newInputStream(file);
         InputStream plain =
             file.toString().endsWith(CLOSED) ? new GZIPInputStream(stored) : stored;
@@ -380,7 +339,7 @@ public final class AuditFiles {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         try {
           if (!line.isBlank()) {
-            reader.accept(JSON.readValue(line, AuditEntry.class), line);
+            reader.accept(JSON.readValue(line, AuditEntry.class));
           }
         } catch (JsonProcessingException e) {
           LOG.warn("Skipped a damaged line of {}", file);

@@ -156,6 +156,26 @@ class AuditFilesTest {
   }
 
   @Test
+  void closingAnHourKeepsLinesOfAnyLengthAndThoseAfterADamagedOne() throws IOException {
+    List<String> written = new ArrayList<>();
+    for (int length = 1; length < 6_000_000; length *= 3) {
+      now = now.plusSeconds(1);
+      written.add("é".repeat(length));
+      appendOnly("site-" + length % 4, written.getLast());
+    }
+    List<String> lines = new ArrayList<>(Files.readAllLines(openFile()));
+    lines.addAll(3, List.of("\0\0\0\0\0", " ", "[]", lines.getFirst().substring(0, 70)));
+    Files.writeString(openFile(), String.join("\n", lines));
+
+    start();
+    files.tidy(1 << 30);
+
+    assertThat(files.folder()).isDirectoryNotContaining("glob:**.jsonl");
+    assertThat(texts().stream().map(String::hashCode))
+        .containsExactlyElementsOf(written.stream().map(String::hashCode).toList());
+  }
+
+  @Test
   void everyAppendIsSyncedAndSoIsTheNameOfANewFile() throws IOException {
     files.tidy(KEPT_BYTES);
     List<Path> synced =

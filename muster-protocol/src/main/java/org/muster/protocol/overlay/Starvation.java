@@ -46,6 +46,9 @@ final class Starvation {
   private long stalledAt = Contact.NEVER;
   private long starvedAt = Contact.NEVER;
   private long onsetAt = Contact.NEVER;
+  private long countedAt = Contact.NEVER;
+  private int othersInReach;
+  private long othersStarved;
 
   Starvation(Loop loop, Supplier<List<String>> sitesInReach) {
     this.loop = loop;
@@ -74,10 +77,8 @@ final class Starvation {
 
   /** What the site's newest frame has said. */
   void told(String site, boolean isStarved) {
-    if (isStarved) {
-      starved.add(site);
-    } else {
-      starved.remove(site);
+    if (isStarved ? starved.add(site) : starved.remove(site)) {
+      countedAt = Contact.NEVER;
     }
   }
 
@@ -90,10 +91,16 @@ final class Starvation {
     return isStarvedHere() && areFewStarved();
   }
 
+  /** A root asks about every site of a query in one review, so a count serves for its moment. */
   private boolean areFewStarved() {
-    List<String> others = sitesInReach.get();
-    long count = others.stream().filter(starved::contains).count() + (isStarvedHere() ? 1 : 0);
-    return count <= Math.ceil(OUTLIER_SHARE * (others.size() + 1));
+    if (countedAt != loop.now()) {
+      countedAt = loop.now();
+      List<String> others = sitesInReach.get();
+      othersInReach = others.size();
+      othersStarved = others.stream().filter(starved::contains).count();
+    }
+    return othersStarved + (isStarvedHere() ? 1 : 0)
+        <= Math.ceil(OUTLIER_SHARE * (othersInReach + 1));
   }
 
   private void stalled(long millis, Runnable onOnset) {

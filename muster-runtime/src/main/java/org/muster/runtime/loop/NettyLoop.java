@@ -3,8 +3,6 @@ package org.muster.runtime.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -32,7 +30,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Executor forComputing;
   private final Clock wallClock;
   private final Runnable taskLost;
-  private final RandomGenerator random = unsharedSecureRandom();
+  private final RandomGenerator random = new BufferedSecureRandom();
   private final long startNanos = System.nanoTime();
   private final LongAdder failedCallbacks = new LongAdder();
   private volatile boolean closed;
@@ -157,17 +155,5 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-  }
-
-  /**
-   * Makes a secure generator for this loop alone. The default one takes a lock that all threads of
-   * the process share.
-   */
-  private static SecureRandom unsharedSecureRandom() {
-    try {
-      return SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK has DRBG", e);
-    }
   }
 }

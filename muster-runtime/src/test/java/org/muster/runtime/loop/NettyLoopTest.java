@@ -32,6 +32,11 @@ class NettyLoopTest {
   }
 
   @Test
+  void randomNumbersDoNotRepeatWhenMoreAreDrawn() {
+    assertThat(loop.random().longs(1_000).distinct()).hasSize(1_000);
+  }
+
+  @Test
   void aTimerThatThrowsPutsThePeersStateInDoubt() throws Exception {
     Runnable failing =
         () -> {

@@ -62,13 +62,14 @@ final class Delivery implements Cancellable {
     Roster roster = context.overlay().roster();
     this.isGiant = roster.find(context.self()).filter(Member::giant).isPresent();
     List<String> otherMembers = roster.namesBeyond(request.getRosterSummaryList());
-    this.reply =
-        ContributeReply.newBuilder()
-            .setContribution(result.contribution())
-            .addAllOtherMembers(otherMembers)
-            .addAllOtherGenerations(otherMembers.stream().map(roster::generationOf).toList())
-            .addAllNewcomers(roster.enclosuresFor(otherMembers))
-            .build();
+    ContributeReply.Builder made =
+        ContributeReply.newBuilder().setContribution(result.contribution());
+    if (!otherMembers.isEmpty()) {
+      made.addAllOtherMembers(otherMembers)
+          .addAllOtherGenerations(otherMembers.stream().map(roster::generationOf).toList())
+          .addAllNewcomers(roster.enclosuresFor(otherMembers));
+    }
+    this.reply = made.build();
   }
 
   void start(DeltaQueue queue) {
