@@ -12,7 +12,9 @@ A site tells its eight [witnesses](witnesses.md) of each batch, and real collect
 
 `NotePace` damped some of that by guessing how late the next note would be. It is gone.
 
-## What is done now
+## What was done
+
+Four of these rules narrowed what 0.3.0 had noticed, and have been undone: those for [resting spares](bugs/resting-spares-were-not-told.md), [passing notes on](bugs/silent-witness-was-not-passed-the-note.md), [new connections](bugs/most-new-connections-were-overlooked.md) and [absent witnesses](bugs/idle-site-kept-absent-witnesses.md).
 
 | rule | where |
 | --- | --- |

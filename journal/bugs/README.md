@@ -57,6 +57,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A repeated erasure took batches that came after it](repeated-erasure-took-later-batches.md)
 - [Relayed Palo Alto lines were skipped](relayed-palo-alto-lines-were-skipped.md)
 - [The `pid_file` went before the store had closed](pid-file-went-before-the-store-closed.md)
+- [Resting spares were not told of a batch that was confirmed without a quorum](resting-spares-were-not-told.md)
+- [A witness that had lost a note in transit was not passed it](silent-witness-was-not-passed-the-note.md)
 - [A peer that was set back with its memory was counted without its later batches](peer-set-back-with-its-memory.md)
 - [A pattern lost the files that were rotated while the peer was down](pattern-forgot-its-files.md)
 - [One unreadable line stopped syslog-ng for good](one-bad-line-stopped-syslog-ng.md)
@@ -150,6 +152,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An `OR` with `IS NOT TRUE` lost rows, and a null-safe equality gave false for NULL](or-with-a-test-for-null-lost-rows.md)
 - [A waiver of lost withdrawals covered a backup that turned up later](waiver-covered-a-later-backup.md)
 - [An erasure did not keep out the records that had been dropped before it](erasure-missed-dropped-records.md)
+- [A machine that was set back with its memory overlooked most new connections](most-new-connections-were-overlooked.md)
 - [Once its witnesses had been slow, a site told quick members too late](quick-members-were-told-too-late.md)
 - [An error of two lines replaced a short blocklist](error-of-two-lines-replaced-a-short-blocklist.md)
 - [A blocklist's range or network was read as one address](blocklist-range-was-read-as-one-address.md)
@@ -598,6 +601,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [After one heavy question, a healthy site was left out of a light one](heavy-question-made-a-site-mute.md)
 - [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
 - [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
+- [An idle site went on naming witnesses that were away](idle-site-kept-absent-witnesses.md)
 - [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
 - [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)

@@ -8,7 +8,7 @@
 
 **Fix.** All are told after 0.4 s again. `NotePace` remembers which were slow, and those get a notice, which needs no reply or renewal.
 
-Since [notes have a fixed cost](../notes-at-a-fixed-cost.md), members that were slow take turns instead, with calls, so one that has become quick is found.
+Since [notes have a fixed cost](../notes-at-a-fixed-cost.md), slow members say when they are resting, and when they have become quick.
 
 **Test.** `RecoveryTest.evenIfTheyAreFewAndTheWitnessesHaveLongBeenSlow` and `andEvenIfTheyHaveOnceBeenLate`. An older test demanded that only the witnesses be told, and now that only they be called.
 

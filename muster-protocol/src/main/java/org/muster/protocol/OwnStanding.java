@@ -1,6 +1,5 @@
 package org.muster.protocol;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.recovery.Recovery;
@@ -24,7 +23,7 @@ record OwnStanding(BooleanSupplier hasStarted, Recovery recovery) implements Wit
   }
 
   @Override
-  public void whenNoted(long sequence, List<String> readers, Runnable task) {
-    recovery.whenNoted(sequence, readers, task);
+  public void whenNoted(long sequence, Runnable task) {
+    recovery.whenNoted(sequence, task);
   }
 }

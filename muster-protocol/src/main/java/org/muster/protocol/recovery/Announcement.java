@@ -1,6 +1,7 @@
 package org.muster.protocol.recovery;
 
-import java.util.LinkedHashSet;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
@@ -25,13 +26,16 @@ final class Announcement {
 
   final long sentAt;
 
-  /** The witnesses through which it has gone to others. */
-  final Set<String> relays = new LinkedHashSet<>();
+  /** The witnesses through which it has gone to each of the others. */
+  final SetMultimap<String, String> relays = HashMultimap.create(0, 1);
 
   Cancellable timer = Cancellable.NOTHING;
   Cancellable lastCall = Cancellable.NOTHING;
   boolean graceIsOver;
   boolean isLate;
+
+  /** Whether its batches have been confirmed, or are about to be, with or without a quorum. */
+  boolean isDue;
 
   /** When a client or a question began to wait for it, if one has. */
   long awaitedSince = Long.MAX_VALUE;

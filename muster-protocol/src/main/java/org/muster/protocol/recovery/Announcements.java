@@ -27,8 +27,11 @@ final class Announcements {
   /** A note without a quorum goes to the {@link Spares} after this time. */
   private static final long LATE_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS / 2;
 
-  /** An awaited note stops waiting for its witnesses' lines just before its waiters give up. */
-  private static final long LAST_CALL_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS - 20;
+  /**
+   * An awaited note then goes to all that have not been sent it. It must arrive before its waiters
+   * give up, since a crash loses frames that are under way.
+   */
+  private static final long LAST_CALL_MILLIS = Recovery.ACKNOWLEDGE_WITHIN_MILLIS - 200;
 
   /** If no note reaches a quorum for this long, the witnesses are not merely slow. */
   private static final long STALLED_MILLIS = 10_000;
@@ -235,6 +238,9 @@ final class Announcements {
             if (!announcement.audience.contains(member)) {
               spares.replied(member, !reply.getUnsaved() && loop.now() - toldAt <= LATE_MILLIS);
             }
+            if (reply.getResting()) {
+              spares.rests(member);
+            }
             heard(member, announcement, reply);
           }
 
@@ -323,7 +329,12 @@ final class Announcements {
   /** The note's batches are about to be confirmed, and the site may not outlive that by much. */
   private void hurry(Announcement announcement) {
     announcement.lastCall.cancel();
+    announcement.isDue = true;
     announcement.audience.forEach(member -> lines.hurry(member, announcement.note));
+    if (announcement.graceIsOver) {
+      goRoundCuts(announcement);
+    }
+    tellRestingSpares(announcement, NoteRequest.newBuilder().setSpare(true));
   }
 
   private void tellSpares(Announcement late) {
@@ -337,7 +348,8 @@ final class Announcements {
         tell(member, newest);
         lines.hurry(member, late.note);
       } else {
-        overlay.calls().notice(member, Witness.NOTE, request(newest, member));
+        NoteRequest request = request(newest, member).toBuilder().setAsksOfRest(true).build();
+        overlay.calls().notice(member, Witness.NOTE, request);
       }
       spares.told(member, newest);
     }
@@ -345,11 +357,16 @@ final class Announcements {
 
   /** Has the resting spares write the note now, as they would if they had been sent it at first. */
   private void rouseSpares(Announcement late) {
+    tellRestingSpares(late, NoteRequest.newBuilder());
+  }
+
+  /** The newest note covers every batch so far, so this happens about once a second at most. */
+  private void tellRestingSpares(Announcement late, NoteRequest.Builder terms) {
     if (!needsHelp(late)) {
       return;
     }
     Announcement newest = recent.getLast();
-    NoteRequest request = NoteRequest.newBuilder().setNote(newest.note).setDurable(true).build();
+    NoteRequest request = terms.setNote(newest.note).setDurable(true).build();
     for (String member : spares.untoldOf(late)) {
       overlay.calls().notice(member, Witness.NOTE, request);
       spares.told(member, newest);
@@ -358,26 +375,28 @@ final class Announcements {
 
   /**
    * Sends the note through a witness that has it, to those whose machines are not taking what this
-   * site sends. That may complete the quorum, or leave a note that outlasts the quorum's disks.
+   * site sends, and in the end to those that are merely silent. That may complete the quorum, or
+   * leave a note that outlasts the quorum's disks.
    */
   private void goRoundCuts(Announcement announcement) {
-    List<String> cutOff =
-        announcement.audience.stream()
-            .filter(member -> !hasAnswered(member, announcement) && !detector.isAbsent(member))
-            .filter(member -> isCutOff(member, announcement))
-            .toList();
-    if (cutOff.isEmpty()) {
-      return;
+    List<String> cutOff = new ArrayList<>();
+    for (String member : announcement.audience) {
+      if (hasAnswered(member, announcement) || detector.isAbsent(member)) {
+        continue;
+      }
+      if (isCutOff(member, announcement)) {
+        detector.check(member, GRACE_MILLIS);
+        cutOff.add(member);
+      } else if (announcement.isDue && !detector.hasHeardSince(member, announcement.sentAt)) {
+        cutOff.add(member);
+      }
     }
-    cutOff.forEach(member -> detector.check(member, GRACE_MILLIS));
-    for (String relay : announcement.audience) {
-      boolean isNeeded = announcement.relays.isEmpty() || !hasQuorum(announcement);
-      if (isNeeded && has(relay, announcement) && announcement.relays.add(relay)) {
-        cutOff.forEach(
-            member ->
-                overlay
-                    .calls()
-                    .noticeThrough(relay, member, Witness.NOTE, request(announcement, member)));
+    for (String member : cutOff) {
+      for (String relay : announcement.audience) {
+        boolean isNeeded = !announcement.relays.containsKey(member) || !hasQuorum(announcement);
+        if (isNeeded && has(relay, announcement) && announcement.relays.put(member, relay)) {
+          overlay.calls().noticeThrough(relay, member, Witness.NOTE, request(announcement, member));
+        }
       }
     }
   }

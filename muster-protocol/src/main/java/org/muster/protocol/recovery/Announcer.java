@@ -1,6 +1,5 @@
 package org.muster.protocol.recovery;
 
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +20,8 @@ import org.muster.protocol.overlay.Overlay;
  * <p>A change of witnesses takes effect when a quorum of the old ones has a note that names the new
  * ones. So a site that asks the old ones is led to the new. If too few of the old are left, half of
  * them and their reserves together will do, since a {@link WitnessInquiry} never overlooks that
- * many. While most witnesses are in reach, such a change waits for a note that goes anyway.
+ * many. A witness that is away is replaced at once. One that is back waits for a note that goes
+ * anyway.
  */
 final class Announcer {
   /** A batch that neither a client nor a query waits for is announced within this time. */
@@ -46,7 +46,6 @@ final class Announcer {
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
   private final Announcements announcements;
-  private final Overtaking overtaking;
 
   /** The witnesses for which the note was repeated at once. None can have that done more often. */
   private final Set<String> renewedSinceReview = new HashSet<>();
@@ -59,6 +58,13 @@ final class Announcer {
 
   /** The witnesses that notes name now. */
   private Witnesses named;
+
+  /**
+   * The first announcement after the last sign that the witnesses may hold a later note than this
+   * peer knows of: from a twin, or from a machine that has since been set back with its memory.
+   * Only the replies to that one, or to a later one, rule it out.
+   */
+  private long firstTrusted;
 
   private long revision;
   private Note lastSigned = Note.getDefaultInstance();
@@ -86,7 +92,6 @@ final class Announcer {
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
     announcements = new Announcements(overlay, replies, this::reachedQuorum);
-    overtaking = new Overtaking(overlay.detector(), announcements);
     settled = inquiry.witnesses();
     named = settled;
     revision = inquiry.revision() + 1;
@@ -122,18 +127,15 @@ final class Announcer {
 
   /** Asks the witnesses what they hold. Until they have said so, every contribution waits. */
   void suspectOvertaking() {
-    overtaking.suspect();
+    firstTrusted = announcements.nextNumber();
     var _ = whenAllHaveNoted(() -> {});
   }
 
+  /** A machine that was set back has lost every connection that it used afterwards. */
   void madeConnection(String member) {
+    firstTrusted = announcements.nextNumber();
     // Its word that it has stopped resting may have been lost with the last connection.
     announcements.setResting(member, false);
-    if (named.sites().contains(member)) {
-      overtaking.suspect();
-    } else {
-      overtaking.suspectIfReaderIs(member);
-    }
   }
 
   /** It may be called from any thread. */
@@ -141,20 +143,19 @@ final class Announcer {
     return lastNoted.getSequence();
   }
 
-  /** Whether these members may be sent rows of the batches up to this one without a wait. */
-  boolean isNoted(long sequence, Collection<String> readers) {
-    return sequence <= lastNoted.getSequence() && !mayBeOvertakenFor(readers);
+  /** Whether rows of the batches up to this one may leave without a wait. */
+  boolean isNoted(long sequence) {
+    return sequence <= lastNoted.getSequence() && !mayBeOvertaken();
   }
 
-  boolean mayBeOvertakenFor(Collection<String> readers) {
-    return !announcements.hasQuorumSince(overtaking.firstTrustedFor(readers));
+  boolean mayBeOvertaken() {
+    return !announcements.hasQuorumSince(firstTrusted);
   }
 
   /** Returns the note that {@link #isNoted} depends on, and sends it unless it is under way. */
-  Announcement announce(long sequence, Collection<String> readers) {
-    long first = overtaking.firstTrustedFor(readers);
+  Announcement announce(long sequence) {
     return announcements
-        .first(each -> each.number >= first && each.note.getSequence() >= sequence)
+        .first(each -> each.number >= firstTrusted && each.note.getSequence() >= sequence)
         .orElseGet(this::announce);
   }
 
@@ -165,12 +166,12 @@ final class Announcer {
   void announceForQuestion(LongSupplier newest) {
     boolean isAmidOthers = loop.now() < questionsEndAt;
     questionsEndAt = loop.now() + LONGEST_GAP_AMID_QUESTIONS_MILLIS;
-    if (isGathering || isNoted(newest.getAsLong(), List.of())) {
+    if (isNoted(newest.getAsLong())) {
       return;
     }
-    if (!isAmidOthers || mayBeOvertakenFor(List.of())) {
-      var _ = announce(newest.getAsLong(), List.of());
-    } else if (newest.getAsLong() > announcements.newestSequence()) {
+    if (!isAmidOthers || mayBeOvertaken()) {
+      var _ = announce(newest.getAsLong());
+    } else if (!isGathering && newest.getAsLong() > announcements.newestSequence()) {
       isGathering = true;
       loop.schedule(
           GATHERING_MILLIS,
@@ -197,7 +198,7 @@ final class Announcer {
     Announcement newest = announcements.newest();
     boolean serves =
         newest != null
-            && newest.number >= overtaking.firstTrustedForAll()
+            && newest.number >= firstTrusted
             && Notes.withoutEdition(newest.note).equals(Notes.withoutEdition(unsigned()));
     return announcements.await(newest != null && serves ? newest : announce(), true, task);
   }
@@ -211,10 +212,12 @@ final class Announcer {
   private void review() {
     loop.schedule(REVIEW_EVERY_MILLIS, this::review);
     renewedSinceReview.clear();
-    overtaking.tidy();
     announcements.tidy();
     if (hasNothingToProtect()) {
       return;
+    }
+    if (loop.now() >= repeatAt || (needsOtherWitnesses() && chooseWitnesses())) {
+      announce();
     }
     started.forEach(this::repeatFor);
     started.clear();
@@ -226,9 +229,7 @@ final class Announcer {
     } else {
       outdatedSince = Math.min(outdatedSince, loop.now());
     }
-    if (loop.now() >= repeatAt || (needsOtherWitnesses() && chooseWitnesses())) {
-      announce();
-    } else if (loop.now() - outdatedSince >= ANNOUNCE_EVERY_MILLIS - REVIEW_EVERY_MILLIS) {
+    if (loop.now() - outdatedSince >= ANNOUNCE_EVERY_MILLIS - REVIEW_EVERY_MILLIS) {
       if (Notes.withoutEdition(note).equals(Notes.withoutEdition(lastSigned))) {
         announcements.sendLazily(sign(), named.sites());
       } else {
@@ -237,11 +238,10 @@ final class Announcer {
     }
   }
 
-  /** Whether the roster has changed who the witnesses should be, or a start would have to wait. */
+  /** Whether a witness is away, or the roster has changed who they should be. */
   private boolean needsOtherWitnesses() {
-    Predicate<String> isInReach = site -> !overlay.detector().suspects(site);
     return named.sites().stream().anyMatch(overlay.roster()::hasDeparted)
-        || !named.haveReadQuorum(isInReach)
+        || named.sites().stream().anyMatch(overlay.detector()::suspects)
         || named.count() < Witnesses.COUNT
         || !Witnesses.candidatesOf(overlay.self(), overlay).containsAll(named.sites());
   }

@@ -22,16 +22,12 @@ import org.muster.protocol.overlay.RenewalPolicy;
  * Passes the notes of absent sites to the members that are now nearest to them. Those may have
  * joined since, taken the place of witnesses that departed, or missed the note. Such a site will
  * ask them when it returns, and the note leads it to its witnesses.
- *
- * <p>Most absences are short, and the witnesses that a note names have it already. So for the first
- * two minutes, one of those is passed the note only if it has been away or has started since.
  */
 final class HandOver {
   static final Procedure<PassedNote, Empty> PASS =
       new Procedure<>("note.pass", PassedNote.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
   private static final long REVIEW_EVERY_MILLIS = 5_000;
-  private static final long SHORT_ABSENCE_MILLIS = 120_000;
 
   private record Passing(String site, String taker) {}
 
@@ -45,12 +41,6 @@ final class HandOver {
   private final Map<String, Set<String>> passedTo = new HashMap<>();
 
   private final Map<Passing, Cancellable> outstanding = new LinkedHashMap<>();
-
-  /** When each site sent its present note, unless that came from a witness or an earlier run. */
-  private final Map<String, Long> notedAt = new HashMap<>();
-
-  private final Map<String, Long> startedAt = new HashMap<>();
-  private final Map<String, Long> absentSince = new HashMap<>();
 
   /**
    * @param sites gives those whose notes may be passed on now
@@ -71,29 +61,15 @@ final class HandOver {
   /** This witness has a newer note of the site. */
   void noteChanged(String site) {
     passedTo.remove(site);
-    notedAt.remove(site);
-  }
-
-  /** The site has just sent its note to all its witnesses. */
-  void heardNoteOf(String site) {
-    notedAt.putIfAbsent(site, loop.now());
   }
 
   void heardStartOf(String member) {
-    startedAt.put(member, loop.now());
     passedTo.values().forEach(takers -> takers.remove(member));
   }
 
   private void review() {
     loop.schedule(REVIEW_EVERY_MILLIS, this::review);
-    for (String site : sites.get()) {
-      if (detector.isReachable(site)) {
-        absentSince.remove(site);
-      } else {
-        absentSince.putIfAbsent(site, loop.now());
-        handOver(site);
-      }
-    }
+    sites.get().stream().filter(site -> !detector.isReachable(site)).forEach(this::handOver);
   }
 
   /** A member that loses its disk tells only its own vicinity that it has started. */
@@ -126,17 +102,7 @@ final class HandOver {
       // Such notes are many, so they follow only the changes that this run sees.
       passedTo.putIfAbsent(site, new HashSet<>(takers));
     }
-    takers.stream()
-        .filter(taker -> !named.contains(Member.idOf(taker)) || mayLackNote(site, taker))
-        .forEach(taker -> pass(new Passing(site, taker), passed));
-  }
-
-  private boolean mayLackNote(String site, String witness) {
-    Long noted = notedAt.get(site);
-    return noted == null
-        || loop.now() - absentSince.getOrDefault(site, loop.now()) >= SHORT_ABSENCE_MILLIS
-        || startedAt.getOrDefault(witness, Long.MIN_VALUE) >= noted
-        || detector.hasJustArrived(witness, loop.now() - noted);
+    takers.forEach(taker -> pass(new Passing(site, taker), passed));
   }
 
   private void pass(Passing passing, PassedNote passed) {

@@ -1,7 +1,9 @@
 package org.muster.protocol.recovery;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,16 +16,19 @@ import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Carries this site's notes to other members. Each member has one call outstanding, which is never
- * repeated or cancelled for being late. A note that comes meanwhile waits for the reply, and gives
- * way to any newer one. So a slow member gets fewer calls, and never more. A note whose batches are
- * about to be confirmed waits no longer, and leaves as a notice.
+ * Carries this site's notes to other members. A call is never repeated or cancelled for being late.
+ * A note that comes meanwhile waits for the reply, and gives way to any newer one. Only a call that
+ * has taken half a second may have a second one beside it, which keeps a slow disk busy. So a slow
+ * member gets fewer calls, and never more. A note whose batches are about to be confirmed waits no
+ * longer, and leaves as a notice.
  */
 final class NoteLines {
   private static final Procedure<NoteRequest, NoteReply> TO_SLOW = Witness.note(RenewalPolicy.RARE);
 
   /** A frame that was lost is put again sooner, so a later reply shows a slow disk. */
   private static final long SLOW_MILLIS = 3_000;
+
+  private static final long SECOND_CALL_AFTER_MILLIS = 500;
 
   private record Letter(NoteRequest request, ReplyListener<NoteReply> listener) {}
 
@@ -39,13 +44,11 @@ final class NoteLines {
 
   /** The listener hears nothing if a newer request takes this one's place before it has left. */
   void send(String member, NoteRequest request, ReplyListener<NoteReply> listener) {
-    Letter letter = new Letter(request, listener);
-    Line line = busy.get(member);
-    if (line == null) {
-      new Line(member, letter).call();
-    } else if (line.next == null || request.getDurable() || !line.next.request().getDurable()) {
-      line.next = letter;
+    Line line = busy.computeIfAbsent(member, Line::new);
+    if (line.next == null || request.getDurable() || !line.next.request().getDurable()) {
+      line.next = new Letter(request, listener);
     }
+    line.goOn();
   }
 
   /** Sends the note that waits for this line as a notice, unless the member has had that one. */
@@ -69,42 +72,68 @@ final class NoteLines {
         .forEach(Line::close);
   }
 
-  private final class Line implements ReplyListener<NoteReply> {
+  private final class Line {
     private final String member;
-    private final Letter sent;
-    private Cancellable call = Cancellable.NOTHING;
+    private final List<Call> open = new ArrayList<>(2);
     private @Nullable Letter next;
-    private Note lastSent;
-    private long awaitedSince = overlay.loop().now();
+    private Note lastSent = Note.getDefaultInstance();
 
-    Line(String member, Letter sent) {
+    Line(String member) {
       this.member = member;
-      this.sent = sent;
-      lastSent = sent.request().getNote();
     }
 
-    void call() {
-      busy.put(member, this);
-      var procedure = slow.contains(member) ? TO_SLOW : Witness.NOTE_PATIENTLY;
-      call = overlay.calls().call(member, procedure, sent.request(), Calls.URGENT, this);
+    void goOn() {
+      if (next != null && hasRoom()) {
+        Call call = new Call(this, next);
+        lastSent = next.request().getNote();
+        next = null;
+        open.add(call);
+        call.make();
+      } else if (open.isEmpty()) {
+        busy.remove(member);
+      }
+    }
+
+    private boolean hasRoom() {
+      return open.isEmpty()
+          || (open.size() == 1 && open.getFirst().waitedMillis() >= SECOND_CALL_AFTER_MILLIS);
     }
 
     void close() {
       busy.remove(member);
-      call.cancel();
+      open.forEach(call -> call.handle.cancel());
+    }
+  }
+
+  private final class Call implements ReplyListener<NoteReply> {
+    private final Line line;
+    private final Letter sent;
+    private Cancellable handle = Cancellable.NOTHING;
+    private long awaitedSince = overlay.loop().now();
+
+    Call(Line line, Letter sent) {
+      this.line = line;
+      this.sent = sent;
+    }
+
+    void make() {
+      var procedure = slow.contains(line.member) ? TO_SLOW : Witness.NOTE_PATIENTLY;
+      handle = overlay.calls().call(line.member, procedure, sent.request(), Calls.URGENT, this);
+    }
+
+    long waitedMillis() {
+      return overlay.loop().now() - awaitedSince;
     }
 
     @Override
     public void replied(NoteReply reply) {
-      busy.remove(member);
-      if (overlay.loop().now() - awaitedSince > SLOW_MILLIS) {
-        slow.add(member);
+      line.open.remove(this);
+      if (waitedMillis() > SLOW_MILLIS) {
+        slow.add(line.member);
       } else if (sent.request().getDurable()) {
-        slow.remove(member);
+        slow.remove(line.member);
       }
-      if (next != null) {
-        new Line(member, next).call();
-      }
+      line.goOn();
       sent.listener().replied(reply);
     }
 

@@ -347,10 +347,8 @@ public final class Recovery {
   /**
    * Runs the task once a quorum has noted the batches up to this one, or their note has been
    * awaited for a second. It may run before this returns. Only an intact site may call it.
-   *
-   * @param readers the members that are to get rows of those batches
    */
-  public void whenNoted(long sequence, List<String> readers, Runnable task) {
+  public void whenNoted(long sequence, Runnable task) {
     Announcer started = requireNonNull(announcer);
     boolean isUnmarked = sequence > Math.max(markedNote.sequence(), atStart.sequence());
     if (isUnmarked) {
@@ -358,17 +356,17 @@ public final class Recovery {
     }
     Once once = new Once(task);
     long deadline = loop.now() + ACKNOWLEDGE_WITHIN_MILLIS;
-    if (started.isNoted(sequence, readers)) {
+    if (started.isNoted(sequence)) {
       afterLookUps(once);
     } else {
-      Announcement announcement = started.announce(sequence, readers);
+      Announcement announcement = started.announce(sequence);
       once.waits.add(started.whenQuorumHas(announcement, () -> afterLookUps(once)));
       if (isUnmarked) {
         // The mark may be this batch's only trace, so it gets a whole second to reach the disk.
         announcement.awaitedSince = loop.now();
       }
       // An earlier answer or acknowledgement that gave up has confirmed these batches already.
-      if (beingLookedUp.isEmpty() && !started.mayBeOvertakenFor(readers)) {
+      if (beingLookedUp.isEmpty() && !started.mayBeOvertaken()) {
         deadline = Math.min(announcement.awaitedSince, loop.now()) + ACKNOWLEDGE_WITHIN_MILLIS;
       }
     }

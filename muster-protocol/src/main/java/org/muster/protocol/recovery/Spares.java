@@ -10,8 +10,8 @@ import org.muster.protocol.overlay.Overlay;
 /**
  * Chooses the members of this site's vicinity that are told of a note which is late. Every one is
  * told that would write it at once. A spare whose disk is behind says that it is resting, and says
- * so again when it no longer is. Until then it is told only of a note that has had no quorum for as
- * long as it would have put the write off.
+ * so again when it no longer is. Until then it is told only of a note whose batches are about to be
+ * confirmed without a quorum, or that has had none for as long as it would have put the write off.
  */
 final class Spares {
   /** What is known of a spare's disk expires, since the news of a change may have been lost. */

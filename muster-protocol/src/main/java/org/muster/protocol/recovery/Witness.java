@@ -233,7 +233,6 @@ final class Witness {
     NoteReply.Builder reply = replyTo(site);
     if (request.hasNote()) {
       keep(site, request.getNote());
-      handOver.heardNoteOf(site);
       firstHand.add(site);
       if (incomplete && renewed.add(site)) {
         file.changed(site);
@@ -259,7 +258,10 @@ final class Witness {
       file.saveSpare(site, replyOnceSaved);
       if (file.isResting()) {
         toldOfRest.add(site);
-        tellWhetherResting(site, true);
+        responder.reply(reply.setUnsaved(true).setResting(true).build());
+        if (request.getAsksOfRest()) {
+          tellWhetherResting(site, true);
+        }
       }
     } else if (request.getDurable()) {
       file.save(site, replyOnceSaved);

@@ -543,7 +543,7 @@ class RoleScriptsTest {
     }
 
     @Override
-    public void whenNoted(long sequence, List<String> readers, Runnable task) {
+    public void whenNoted(long sequence, Runnable task) {
       task.run();
     }
   }

@@ -217,7 +217,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aSlowWitnessHasOneNoteOutstandingAndThenGetsTheNewest() {
+  void aSlowWitnessHasTwoNotesOutstandingAndThenGetsTheNewest() {
     Site site = startPact();
     // The editions that follow the start have been announced by then.
     world.runFor(20_000);
@@ -232,7 +232,7 @@ class RecoveryTest {
     assertThat(site.recovery.isNoted(8)).isTrue();
     world.runFor(5_000);
 
-    assertThat(called.count(slow.name)).isEqualTo(2);
+    assertThat(called.count(slow.name)).isEqualTo(3);
     // Each batch in between leaves as a notice at most, and has no reply.
     assertThat(told.count(slow.name)).isLessThanOrEqualTo(2 + 9);
     assertThat(slow.lastBatchOnDiskOf(site)).isEqualTo(10);
@@ -309,7 +309,7 @@ class RecoveryTest {
     Backup old = site.backUp();
     if (byAnAnswer) {
       site.batches.add(++contents);
-      site.contribute(List.of());
+      site.contribute();
     } else {
       site.ingest();
     }
@@ -386,9 +386,9 @@ class RecoveryTest {
     world.runFor(30_000);
     site.batches.add(++contents);
     site.recovery.announce();
-    site.recovery.whenNoted(1, List.of(), () -> {});
+    site.recovery.whenNoted(1, () -> {});
     world.runFor(1_000);
-    site.contribute(List.of());
+    site.contribute();
     site.host.losePower();
     site.batches.removeLast();
 
@@ -415,11 +415,11 @@ class RecoveryTest {
     Site site = startPact();
     site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
     site.batches.add(++contents);
-    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
-    assertThat(site.contribute(List.of())).isZero();
+    assertThat(site.contribute()).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    assertThat(site.contribute()).isZero();
 
     site.batches.add(++contents);
-    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    assertThat(site.contribute()).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
   }
 
   @Test
@@ -430,7 +430,7 @@ class RecoveryTest {
     site.recovery.wasDisplaced();
     world.runFor(1_000);
 
-    assertThat(site.contribute(List.of())).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    assertThat(site.contribute()).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
   }
 
   @Test
@@ -452,21 +452,20 @@ class RecoveryTest {
   }
 
   @Test
-  void aNewConnectionDelaysOnlyTheRowsThatWouldLeaveByIt() {
+  void newConnectionsShareOneRoundOfNotes() {
     Site site = startPact();
     site.ingest();
-    List<String> others = names(site.nearest(Witnesses.COUNT + 2)).reversed();
     Multiset<String> told = notesFrom(site);
-    site.recovery.madeConnection(others.get(0));
+    site.nearest(2 * Witnesses.COUNT).forEach(other -> site.recovery.madeConnection(other.name));
 
-    assertThat(site.contribute(List.of(others.get(1)))).isZero();
-    assertThat(told).isEmpty();
-    assertThat(site.contribute(List.of(others.get(0)))).isPositive();
-    assertThat(site.contribute(List.of(others.get(0)))).isZero();
+    assertThat(site.contribute()).isPositive();
+    assertThat(site.contribute()).isZero();
+    world.runFor(500);
+    assertThat(told).hasSize(Witnesses.COUNT);
   }
 
   @Test
-  void aShortAbsenceAndItsEndEachRepeatANoteOnce() {
+  void aShortAbsenceTakesOneRoundOfNotesAndItsEndNone() {
     roster = SeededPact.of(48).roster();
     Site site = startPact();
     world.runFor(Announcer.REPEAT_EVERY_MILLIS + 5_000);
@@ -476,10 +475,11 @@ class RecoveryTest {
     long before = writes();
     site.host.crash();
     world.runFor(30_000);
-    // Each site that it witnessed tells one substitute.
-    assertThat(writes() - before).isEqualTo(witnessed);
-    assertThat((long) requests.count("note")).isEqualTo(witnessed);
-    assertThat(requests).doesNotContain("note.pass");
+    // Each site that it witnessed names a substitute. That raises each witness's edition once.
+    assertThat(writes() - before).isLessThanOrEqualTo(2 * Witnesses.COUNT * witnessed);
+    assertThat((long) requests.count("note")).isLessThanOrEqualTo(4 * Witnesses.COUNT * witnessed);
+    // Each of its sixteen candidates that holds its note passes that to eight at most.
+    assertThat(requests.count("note.pass")).isLessThanOrEqualTo(16 * Witnesses.COUNT);
 
     requests.clear();
     site.boot();
@@ -524,6 +524,108 @@ class RecoveryTest {
               }
             });
     return told;
+  }
+
+  /** One spare outlives the site and all its witnesses, and was resting until then. */
+  @ParameterizedTest
+  @CsvSource({"8, false", "31, false", "8, true", "31, true"})
+  void anyRestingSpareExposesTheLossOfABatchThatWasConfirmedUnnoted(int rank, boolean byAnAnswer) {
+    Site site = startPactWithSlowDisks(700);
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    sites.values().stream().filter(each -> !each.equals(site)).forEach(Site::beginToIngest);
+    Backup old = site.backUp();
+    if (byAnAnswer) {
+      site.batches.add(++contents);
+      site.contribute();
+    } else {
+      site.ingest();
+    }
+    List<Site> others = new ArrayList<>(site.nearest(32));
+    others.remove(rank);
+    site.restore(old);
+    others.forEach(other -> other.host.losePower());
+    sites.values().forEach(each -> each.host.loop().slowDisk(0));
+    others.forEach(Site::boot);
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** The question then comes on a connection between two sites of that machine, which survives. */
+  @Test
+  void aPeerThatIsSetBackWithItsMemoryFindsThatOutAtAConnectionToAnyMember() {
+    Site site = startPact();
+    site.ingest();
+    site.hasForgottenItsNoteOf(new Mark(2, ByteString.copyFromUtf8("a batch after the snapshot")));
+    site.recovery.madeConnection(site.nearest(2 * Witnesses.COUNT).getLast().name);
+    site.contribute();
+
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void anIdleSiteThatHasLostThreeWitnessesDoesNotWaitForAFourth() {
+    Site site = startPact();
+    site.ingest();
+    List<Site> witnesses = site.witnesses();
+    witnesses.subList(0, 3).forEach(witness -> witness.host.crash());
+    world.runFor(10_000);
+    witnesses.get(3).host.crash();
+
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  /** Its machine takes the note, as a proxy does that has stopped forwarding. */
+  @Test
+  void aWitnessThatDoesNotReplyIsPassedTheNoteThoughItsLinkSeemsSound() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(130));
+    List<Site> reached = loseAllButTheFirstNoteOf(site);
+    site.ingest();
+    world.runFor(300);
+    site.restore(old);
+    assertThat(reached).hasSize(1);
+    reached.getFirst().wipe();
+    reached.getFirst().boot();
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNoteThatWasUnderWayWhenItsSiteCrashedIsPassedToTheOtherWitnesses() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(130));
+    List<Site> reached = loseAllButTheFirstNoteOf(site);
+    site.batches.add(++contents);
+    site.contribute();
+    site.restore(old);
+    world.runFor(20_000);
+    assertThat(reached).hasSize(1);
+    reached.getFirst().wipe();
+    reached.getFirst().boot();
+
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** Returns a list that will hold the witness that is reached. No reply may take under 130 ms. */
+  private List<Site> loseAllButTheFirstNoteOf(Site site) {
+    List<Site> reached = new ArrayList<>();
+    Cancellable observer =
+        world
+            .network()
+            .observe(
+                (from, to, frame) -> {
+                  if (from.equals(site.name) && frame.hasRequest()) {
+                    reached.add(sites.get(to));
+                    world.network().setFlakiness(new Flakiness(1, 0, 0, 0));
+                  }
+                });
+    site.host.loop().schedule(130, observer::cancel);
+    site.host.loop().schedule(130, world.network()::heal);
+    return reached;
   }
 
   @Test
@@ -662,8 +764,10 @@ class RecoveryTest {
     for (int batch = 0; batch < 9; batch++) {
       site.batches.add(++contents);
       world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 500);
+      assertThat(site.witnesses())
+          .allMatch(witness -> witness.lastBatchOnDiskOf(site) == site.batches.size());
     }
-    assertThat(replies[0]).isLessThanOrEqualTo(10 * Witnesses.COUNT);
+    assertThat(replies[0]).isEqualTo(9 * Witnesses.COUNT);
     site.batches.removeLast();
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
@@ -2227,9 +2331,7 @@ class RecoveryTest {
     site.recovery.wasDisplaced();
 
     Standing whenItAnswers =
-        world.await(
-            5_000,
-            done -> site.recovery.whenNoted(1, List.of(), () -> done.accept(site.standing())));
+        world.await(5_000, done -> site.recovery.whenNoted(1, () -> done.accept(site.standing())));
     assertThat(whenItAnswers).isEqualTo(RECOVERING);
   }
 
@@ -2245,14 +2347,11 @@ class RecoveryTest {
     for (int batch = 0; batch < batchesSince; batch++) {
       site.batches.add(++contents);
     }
-    String reader = site.nearest(2 * Witnesses.COUNT).getLast().name;
-    site.recovery.madeConnection(isWitness ? site.witnesses().getFirst().name : reader);
+    site.recovery.madeConnection(site.nearest(isWitness ? 1 : 2 * Witnesses.COUNT).getLast().name);
 
     Standing whenItAnswers =
         world.await(
-            5_000,
-            done ->
-                site.recovery.whenNoted(100, List.of(reader), () -> done.accept(site.standing())));
+            5_000, done -> site.recovery.whenNoted(100, () -> done.accept(site.standing())));
     assertThat(whenItAnswers).isEqualTo(RECOVERING);
     assertThat(site.accept()).isTrue();
     assertThat(site.restart()).isEqualTo(INTACT);
@@ -2791,12 +2890,11 @@ class RecoveryTest {
     }
 
     /** Returns how long rows of the newest batch waited for the witnesses. */
-    long contribute(List<String> readers) {
+    long contribute() {
       long start = world.now();
       return world.<Long>await(
           5_000,
-          done ->
-              recovery.whenNoted(batches.size(), readers, () -> done.accept(world.now() - start)));
+          done -> recovery.whenNoted(batches.size(), () -> done.accept(world.now() - start)));
     }
 
     List<Boolean> unconfirmedReboots() {

@@ -160,8 +160,7 @@ final class ContributionRun implements Cancellable {
 
   /** An answer confirms a snapshot just as an acknowledgement does. */
   private void awaitWitnesses(Contribution.Rows rows, ByteString digest) {
-    witnesses.whenNoted(
-        rows.getSnapshot().getSequence(), aggregators.get(), () -> release(rows, digest));
+    witnesses.whenNoted(rows.getSnapshot().getSequence(), () -> release(rows, digest));
   }
 
   private void release(Contribution.Rows rows, ByteString digest) {

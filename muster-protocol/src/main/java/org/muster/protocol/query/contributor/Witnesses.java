@@ -1,7 +1,5 @@
 package org.muster.protocol.query.contributor;
 
-import java.util.List;
-
 /**
  * Says whether this site's own rows may be counted, and has others remember how far its logs had
  * got.
@@ -18,10 +16,6 @@ public interface Witnesses {
    */
   long confirmedSequence();
 
-  /**
-   * Runs the task once the batches up to this one are noted, or that has taken too long.
-   *
-   * @param readers the members that are to get rows of those batches
-   */
-  void whenNoted(long sequence, List<String> readers, Runnable task);
+  /** Runs the task once the batches up to this one are noted, or that has taken too long. */
+  void whenNoted(long sequence, Runnable task);
 }
