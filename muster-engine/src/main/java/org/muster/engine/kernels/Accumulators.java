@@ -1,10 +1,21 @@
 package org.muster.engine.kernels;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * Loops that add rows into arrays of totals. Row {@code i} belongs to the group {@code groups[i]}.
  * The caller must see to it that no sum wraps round.
  */
 public final class Accumulators {
+  private static final VarHandle EIGHT_MARKS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** A product with this has the lowest bits of eight bytes in its highest byte. */
+  private static final long GATHERING = 0x0102040810204080L;
+
   private Accumulators() {}
 
   public static void count(int[] groups, int rows, long[] counts) {
@@ -13,10 +24,24 @@ public final class Accumulators {
     }
   }
 
-  public static void countMarked(int[] groups, int rows, boolean[] marks, long[] counts) {
+  public static void countUnless(int[] groups, int rows, boolean[] nulls, long[] counts) {
     for (int row = 0; row < rows; row++) {
-      int mark = marks[row] ? 1 : 0;
-      counts[groups[row]] += mark;
+      int isNull = nulls[row] ? 1 : 0;
+      counts[groups[row]] += isNull ^ 1;
+    }
+  }
+
+  /** Unlike a count, a mark is only stored, so no row waits for another of its group. */
+  public static void mark(int[] groups, int rows, byte[] marks) {
+    for (int row = 0; row < rows; row++) {
+      marks[groups[row]] = 1;
+    }
+  }
+
+  public static void markUnless(int[] groups, int rows, boolean[] nulls, byte[] marks) {
+    for (int row = 0; row < rows; row++) {
+      int isNull = nulls[row] ? 1 : 0;
+      marks[groups[row]] |= (byte) (isNull ^ 1);
     }
   }
 
@@ -50,16 +75,19 @@ public final class Accumulators {
     }
   }
 
-  /**
-   * Both in one loop. Neighbouring rows often share a group, and each then waits for the one before
-   * it, so a second total costs next to nothing.
-   */
-  public static void countAndSum(
-      int[] groups, int rows, long[] values, long[] counts, long[] sums) {
+  public static void markAndSum(int[] groups, int rows, long[] values, byte[] marks, long[] sums) {
     for (int row = 0; row < rows; row++) {
       int group = groups[row];
       sums[group] += values[row];
-      counts[group]++;
+      marks[group] = 1;
+    }
+  }
+
+  public static void markAndSum(int[] groups, int rows, long value, byte[] marks, long[] sums) {
+    for (int row = 0; row < rows; row++) {
+      int group = groups[row];
+      sums[group] += value;
+      marks[group] = 1;
     }
   }
 
@@ -83,6 +111,14 @@ public final class Accumulators {
       sum += values[row];
     }
     return sum;
+  }
+
+  public static long greatestOfAll(int rows, long[] values, long inversion) {
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < rows; row++) {
+      greatest = Math.max(greatest, values[row] ^ inversion);
+    }
+    return greatest;
   }
 
   /** Values are compared and kept with these bits inverted. Inverting all reverses the order. */
@@ -109,19 +145,49 @@ public final class Accumulators {
     }
   }
 
-  /** Writes the groups from one to just before another that have rows, and says how many do. */
-  public static int selectCounted(long[] counts, int from, int to, int[] groups, int first) {
-    int next = first;
-    for (int group = from; group < to; group++) {
-      groups[next] = group;
-      next += (int) (-counts[group] >>> 63);
+  /** The length of an array of marks for so many groups. */
+  public static int roomForMarks(int groups) {
+    return Math.ceilDiv(groups, Long.SIZE) * Long.SIZE;
+  }
+
+  /** Writes the groups that are marked, all of which are below the limit, and counts them. */
+  public static int selectMarked(byte[] marks, int limit, int[] groups) {
+    int count = 0;
+    for (int first = 0; first < limit; first += Long.SIZE) {
+      long bits = 0;
+      for (int next = 0; next < Long.SIZE; next += Long.BYTES) {
+        bits |= ((long) EIGHT_MARKS.get(marks, first + next) * GATHERING >>> 56) << next;
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        groups[count++] = first + Long.numberOfTrailingZeros(bits);
+      }
     }
-    return next - first;
+    return count;
+  }
+
+  /** The groups must include all that are marked. */
+  public static void unmark(int[] groups, int count, byte[] marks) {
+    if (count > marks.length / Long.SIZE) {
+      Arrays.fill(marks, (byte) 0);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      marks[groups[i]] = 0;
+    }
   }
 
   /** Moves some groups' totals to a vector, with some bits inverted, and leaves them empty. */
   public static void drain(
       int[] groups, int count, long[] totals, long empty, long inversion, long[] target, int at) {
+    // With an offset the compiled loop takes twice as long.
+    if (at == 0 && (empty | inversion) == 0) {
+      for (int i = 0; i < count; i++) {
+        int group = groups[i];
+        target[i] = totals[group];
+        totals[group] = 0;
+      }
+      return;
+    }
     for (int i = 0; i < count; i++) {
       int group = groups[i];
       target[at + i] = totals[group] ^ inversion;
@@ -129,42 +195,13 @@ public final class Accumulators {
     }
   }
 
-  /** Subtracts some groups' totals from a vector, and leaves them zero. */
-  public static void drainFrom(int[] groups, int count, long[] totals, long[] target, int at) {
+  /** Makes NULL the results of the groups that are not marked. */
+  public static void nullUnless(
+      int[] groups, int count, byte[] marks, long[] values, boolean[] nulls, int at) {
     for (int i = 0; i < count; i++) {
-      int group = groups[i];
-      target[at + i] -= totals[group];
-      totals[group] = 0;
-    }
-  }
-
-  /** Makes NULL the results of the groups that have only NULLs, and leaves their counts zero. */
-  public static void drainNulls(
-      int[] groups,
-      int count,
-      long[] nullCounts,
-      long[] counts,
-      long[] values,
-      boolean[] nulls,
-      int at) {
-    for (int i = 0; i < count; i++) {
-      int group = groups[i];
-      long present = (nullCounts[group] - counts[group]) >> 63;
-      nulls[at + i] = present == 0;
-      values[at + i] &= present;
-      nullCounts[group] = 0;
-    }
-  }
-
-  public static void copy(int[] groups, int count, long[] totals, long[] target, int at) {
-    for (int i = 0; i < count; i++) {
-      target[at + i] = totals[groups[i]];
-    }
-  }
-
-  public static void clear(int[] groups, int count, long[] totals) {
-    for (int i = 0; i < count; i++) {
-      totals[groups[i]] = 0;
+      int mark = marks[groups[i]];
+      nulls[at + i] = mark == 0;
+      values[at + i] &= -mark;
     }
   }
 }

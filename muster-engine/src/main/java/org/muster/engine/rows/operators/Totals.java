@@ -22,9 +22,6 @@ import org.muster.engine.rows.Vector;
 public final class Totals {
   private static final long MOST_CARRY = 1L << 62;
 
-  /** The JDK compares arrays with vector instructions, even under the quick compiler. */
-  private static final long[] NO_ROWS = new long[256];
-
   enum Kind {
     COUNT,
     SUM,
@@ -47,10 +44,14 @@ public final class Totals {
   private final Accumulator[] accumulators;
 
   private final long bytesPerGroup;
-  private long[] rowCounts = {};
 
-  /** Whether the rows that are being added have yet to be counted. */
-  private boolean uncounted;
+  /** One for each group that has rows. */
+  private byte[] used = {};
+
+  private int capacity;
+
+  /** Whether the groups of the rows that are being added have yet to be marked as used. */
+  private boolean unmarked;
 
   Totals(List<Step> steps, List<Further> further) {
     this.further = further;
@@ -68,28 +69,29 @@ public final class Totals {
 
   /** What to reserve before making room for so many groups. */
   public long bytesWithRoomFor(int groups) {
-    return bytes() + bytesPerGroup * (capacityFor(groups) - rowCounts.length);
+    return bytes() + bytesPerGroup * (capacityFor(groups) - capacity);
   }
 
   private int capacityFor(int groups) {
-    return groups > rowCounts.length ? Math.max(groups, 2 * rowCounts.length) : rowCounts.length;
+    return groups > capacity ? Math.max(groups, 2 * capacity) : capacity;
   }
 
   public void makeRoom(int groups) {
-    if (groups > rowCounts.length) {
-      rowCounts = Arrays.copyOf(rowCounts, capacityFor(groups));
+    if (groups > capacity) {
+      capacity = capacityFor(groups);
+      used = Arrays.copyOf(used, Accumulators.roomForMarks(capacity));
       for (Total total : totals) {
-        total.resize(rowCounts.length);
+        total.resize(capacity);
       }
       for (Accumulator accumulator : accumulators) {
-        accumulator.resize(rowCounts.length);
+        accumulator.resize(capacity);
       }
     }
   }
 
   /** With the values of DISTINCT measures. */
   private long bytes() {
-    long bytes = (long) rowCounts.length * Long.BYTES * (1 + 2 * totals.length);
+    long bytes = capacity * (1 + (2L * Long.BYTES + 1) * totals.length);
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
     }
@@ -103,34 +105,26 @@ public final class Totals {
   public void add(int[] groups, int count, Rows input) {
     // Adding to one element again and again would have each row wait for the one before it.
     boolean isOneGroup = count > 0 && Arrays.mismatch(groups, 0, count - 1, groups, 1, count) < 0;
-    uncounted = !isOneGroup;
     for (Total total : totals) {
-      if (total.step.field >= 0) {
-        total.add(groups, count, total.argument(groups, count, input), isOneGroup);
-      }
+      total.prepare(groups, count, input);
+    }
+    unmarked = !isOneGroup;
+    for (Total total : totals) {
+      total.add(groups, count, isOneGroup);
     }
     for (Accumulator accumulator : accumulators) {
       accumulator.add(groups, count, input);
     }
     if (isOneGroup) {
-      rowCounts[groups[0]] += count;
-    } else if (uncounted) {
-      Accumulators.count(groups, count, rowCounts);
+      used[groups[0]] = 1;
+    } else if (unmarked) {
+      Accumulators.mark(groups, count, used);
     }
   }
 
   /** Writes those of the first so many groups that have any rows, and says how many they are. */
   public int withRows(int groupCount, int[] groups) {
-    int count = 0;
-    for (int from = 0; from < groupCount; from += NO_ROWS.length) {
-      int to = Math.min(groupCount, from + NO_ROWS.length);
-      int empty =
-          rowCounts[from] != 0 ? 0 : Arrays.mismatch(rowCounts, from, to, NO_ROWS, 0, to - from);
-      if (empty >= 0) {
-        count += Accumulators.selectCounted(rowCounts, from + empty, to, groups, count);
-      }
-    }
-    return count;
+    return Accumulators.selectMarked(used, groupCount, groups);
   }
 
   /**
@@ -147,7 +141,7 @@ public final class Totals {
     for (int measure = 0; measure < totals.length; measure++) {
       totals[measure].drain(groups, count, rest.get(measure));
     }
-    Accumulators.clear(groups, count, rowCounts);
+    Accumulators.unmark(groups, count, used);
     for (Total total : totals) {
       if (total.firstOccurrences != null) {
         total.firstOccurrences.clear();
@@ -180,7 +174,13 @@ public final class Totals {
     /** No sum is further from zero than this, so until it saturates no row need be checked. */
     private long reach;
 
-    private long @Nullable [] nullCounts;
+    private @Nullable Vector argument;
+
+    /** Until a NULL comes, every group that is used has a value. */
+    private boolean hasHadNull;
+
+    /** From then on, one for each group that has a value. */
+    private byte[] valued = {};
 
     Total(Step step) {
       this.step = step;
@@ -190,42 +190,77 @@ public final class Totals {
       empty = step.kind == Kind.LEAST || step.kind == Kind.GREATEST ? Long.MIN_VALUE : 0;
     }
 
-    Vector argument(int[] groups, int count, Rows input) {
-      return firstOccurrences == null
-          ? input.vector(step.field)
-          : firstOccurrences.of(
-              groups,
-              rowCounts.length,
-              count,
-              input.vectors().subList(step.field, step.field + step.distinct.size()));
+    /** Must come before any of these rows' groups is marked as used. */
+    void prepare(int[] groups, int count, Rows input) {
+      if (step.field < 0) {
+        return;
+      }
+      argument =
+          firstOccurrences == null
+              ? input.vector(step.field)
+              : firstOccurrences.of(
+                  groups,
+                  capacity,
+                  count,
+                  input.vectors().subList(step.field, step.field + step.distinct.size()));
+      if (argument.nulls() != null && step.kind != Kind.COUNT && !hasHadNull) {
+        hasHadNull = true;
+        valued = valued.length < used.length ? new byte[used.length] : valued;
+        System.arraycopy(used, 0, valued, 0, used.length);
+      }
     }
 
     void resize(int groups) {
       int known = results.length;
-      results = step.kind == Kind.COUNT ? results : Arrays.copyOf(results, groups);
+      results = Arrays.copyOf(results, groups);
       if (empty != 0) {
         ValueCopies.fill(results, known, groups, empty);
       }
       carries = carries == null ? null : Arrays.copyOf(carries, groups);
-      nullCounts = nullCounts == null ? null : Arrays.copyOf(nullCounts, groups);
+      valued = hasHadNull ? Arrays.copyOf(valued, used.length) : valued;
     }
 
-    void add(int[] groups, int count, Vector input, boolean isOneGroup) {
-      boolean[] nulls = input.nulls();
+    void add(int[] groups, int count, boolean isOneGroup) {
+      Vector input = argument;
+      argument = null;
+      boolean[] nulls = input == null ? null : input.nulls();
+      if (input == null || step.kind == Kind.COUNT) {
+        count(groups, count, nulls, isOneGroup);
+        return;
+      }
       if (nulls != null) {
-        nullCounts = nullCounts == null ? new long[rowCounts.length] : nullCounts;
-        if (isOneGroup) {
-          nullCounts[groups[0]] += Accumulators.countMarked(count, nulls);
-        } else {
-          Accumulators.countMarked(groups, count, nulls, nullCounts);
-        }
+        Accumulators.markUnless(groups, count, nulls, valued);
+      } else if (hasHadNull) {
+        Accumulators.mark(groups, isOneGroup ? 1 : count, valued);
       }
       if (step.kind == Kind.SUM) {
         sum(groups, count, input, isOneGroup);
-      } else if (step.kind != Kind.COUNT && nulls == null) {
-        Accumulators.greatest(groups, count, input.values(), inversion, results);
-      } else if (step.kind != Kind.COUNT && nulls != null) {
+      } else if (nulls != null) {
         Accumulators.greatest(groups, count, input.values(), nulls, inversion, results);
+      } else if (isOneGroup) {
+        long greatest = Accumulators.greatestOfAll(count, input.values(), inversion);
+        results[groups[0]] = Math.max(results[groups[0]], greatest);
+      } else {
+        Accumulators.greatest(groups, count, input.values(), inversion, results);
+      }
+    }
+
+    private void count(int[] groups, int count, boolean @Nullable [] nulls, boolean isOneGroup) {
+      if (isOneGroup) {
+        results[groups[0]] += count - (nulls == null ? 0 : Accumulators.countMarked(count, nulls));
+      } else if (nulls == null) {
+        addToEach(groups, count, 1);
+      } else {
+        Accumulators.countUnless(groups, count, nulls, results);
+      }
+    }
+
+    private void addToEach(int[] groups, int count, long value) {
+      if (unmarked) {
+        unmarked = false;
+        Accumulators.markAndSum(groups, count, value, used, results);
+      } else {
+        Accumulators.sum(groups, count, value, results);
       }
     }
 
@@ -241,12 +276,13 @@ public final class Totals {
       if (reach == Long.MAX_VALUE) {
         sumWithCarries(groups, count, input.values());
       } else if (isOneGroup) {
-        results[groups[0]] += Accumulators.sumOfAll(count, input.values());
+        results[groups[0]] +=
+            input.repeats() ? count * input.value(0) : Accumulators.sumOfAll(count, input.values());
       } else if (input.repeats()) {
-        Accumulators.sum(groups, count, input.value(0), results);
-      } else if (uncounted) {
-        uncounted = false;
-        Accumulators.countAndSum(groups, count, input.values(), rowCounts, results);
+        addToEach(groups, count, input.value(0));
+      } else if (unmarked) {
+        unmarked = false;
+        Accumulators.markAndSum(groups, count, input.values(), used, results);
       } else {
         Accumulators.sum(groups, count, input.values(), results);
       }
@@ -265,7 +301,7 @@ public final class Totals {
     }
 
     private void carry(int group, long carry) {
-      carries = carries == null ? new long[rowCounts.length] : carries;
+      carries = carries == null ? new long[capacity] : carries;
       carries[group] += carry;
       if (carry >= MOST_CARRY || carry <= -MOST_CARRY || Math.abs(carries[group]) >= MOST_CARRY) {
         throw new QueryException(Problem.OUT_OF_RANGE, "a sum is out of range");
@@ -275,11 +311,7 @@ public final class Totals {
     void drain(int[] groups, int count, Vector target) {
       int first = target.grow(count);
       long[] values = target.values();
-      if (step.kind == Kind.COUNT) {
-        Accumulators.copy(groups, count, rowCounts, values, first);
-      } else {
-        Accumulators.drain(groups, count, results, empty, inversion, values, first);
-      }
+      Accumulators.drain(groups, count, results, empty, inversion, values, first);
       for (int i = 0; carries != null && i < count; i++) {
         if (carries[groups[i]] != 0 && step.result == Field.BIGINT) {
           throw new QueryException(Problem.OUT_OF_RANGE, "bigint out of range");
@@ -288,24 +320,13 @@ public final class Totals {
       }
       carries = null;
       reach = 0;
-      // Only the one group of an aggregate without keys can have no rows.
-      if (nullCounts != null || count == 1) {
-        drainNulls(groups, count, target, first);
-      }
-    }
-
-    private void drainNulls(int[] groups, int count, Vector target, int first) {
-      long[] values = target.values();
-      long[] counts = nullCounts;
-      if (counts == null) {
-        if (step.kind != Kind.COUNT && rowCounts[groups[0]] == 0) {
-          target.setNull(first);
-        }
-      } else if (step.kind == Kind.COUNT) {
-        Accumulators.drainFrom(groups, count, counts, values, first);
-      } else {
-        Accumulators.drainNulls(groups, count, counts, rowCounts, values, target.allNulls(), first);
+      if (hasHadNull) {
+        hasHadNull = false;
+        Accumulators.nullUnless(groups, count, valued, values, target.allNulls(), first);
         target.dropUnusedMarks();
+      } else if (count == 1 && step.kind != Kind.COUNT && used[groups[0]] == 0) {
+        // Only the one group of an aggregate without keys can have no rows.
+        target.setNull(first);
       }
     }
   }
