@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Bounds;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -121,6 +122,13 @@ final class CodedRows {
         return found == null
             ? null
             : new Combinations(found.ofRows(), found.count(), blockOf(found.values()));
+      }
+
+      @Override
+      public @Nullable Bounds boundsOf(int field) {
+        return field < fields.size() && fields.get(field).form() == Form.AS_HELD
+            ? held.boundsOf(fields.get(field).vector())
+            : null;
       }
 
       @Override

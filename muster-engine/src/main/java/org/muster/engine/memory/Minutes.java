@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,11 +85,8 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
           } else {
             for (int from = 0; from < places.size(); from += Segment.MOST_ROWS) {
               int to = Math.min(places.size(), from + Segment.MOST_ROWS);
-              add(
-                  rows.only(Arrays.copyOfRange(places.elements(), from, to)),
-                  minute,
-                  nowSealed,
-                  format);
+              Floods.split(rows.only(Arrays.copyOfRange(places.elements(), from, to)), format)
+                  .forEach(part -> add(part, minute, nowSealed, format));
             }
           }
           if (pooled.size() >= LEAST_ROWS
@@ -131,9 +130,10 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   /** Adds rows of one minute, together with that minute's last segment unless it is much larger. */
   private static void add(
       SegmentInput rows, long minute, List<Segment> sealed, SegmentFormat format) {
+    boolean isFlood = Floods.isFlood(rows, format);
     List<Segment> absorbed =
         sealed.reversed().stream()
-            .filter(segment -> isOfOnly(minute, segment))
+            .filter(each -> isOfOnly(minute, each) && Floods.isFlood(each, format) == isFlood)
             .limit(1)
             .filter(
                 last ->
@@ -156,9 +156,12 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
               : merged)
           .add(segment);
     }
-    for (List<Segment> parts : byMinute.values()) {
-      boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
-      merged.addAll(merges ? List.of(SegmentInput.of(parts).sorted(format)) : parts);
+    for (List<Segment> ofMinute : byMinute.values()) {
+      for (List<Segment> parts :
+          ofMinute.stream().collect(partitioningBy(each -> Floods.isFlood(each, format))).values()) {
+        boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
+        merged.addAll(merges ? List.of(SegmentInput.of(parts).sorted(format)) : parts);
+      }
     }
     return new Minutes(merged, List.of(), all.openMinute, rollUps.ofOnly(Set.copyOf(merged)));
   }

@@ -250,6 +250,11 @@ final class Segment implements Page.Block {
       public @Nullable Combinations combinationsOf(int[] places) {
         return Segment.this.combinationsOf(places);
       }
+
+      @Override
+      public @Nullable Bounds boundsOf(int place) {
+        return place < 0 || (place < codes.length && codes[place] != null) ? null : bounds(place);
+      }
     };
   }
 

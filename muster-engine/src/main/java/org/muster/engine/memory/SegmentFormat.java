@@ -39,6 +39,12 @@ record SegmentFormat(
     return new SegmentFormat(time, Optional.of(place), addresses, texts);
   }
 
+  /** The address by which rows are not sorted, if they have two. */
+  Optional<Integer> otherAddress() {
+    return sortedBy.flatMap(
+        first -> addresses.keySet().stream().filter(place -> !place.equals(first)).findFirst());
+  }
+
   AddressDictionary dictionaryAt(int place) {
     return requireNonNull(addresses.get(place));
   }

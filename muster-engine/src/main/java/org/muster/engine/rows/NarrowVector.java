@@ -231,6 +231,10 @@ public final class NarrowVector {
   public void copyEntries(int[] table, Vector target, int[] rows, int count) {
     int base = (int) bounds.least();
 
+    if (width == 0) {
+      target.repeat(table[base], count);
+      return;
+    }
     if (width < Character.BYTES) {
       copyTo(target, rows, count);
       Widening.replace(target.values(), 0, count, table);

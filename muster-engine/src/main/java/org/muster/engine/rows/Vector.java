@@ -425,6 +425,13 @@ public final class Vector {
 
   private void translate(List<String> theirDictionary, int firstRow, long[] memo) {
     int row = firstRow;
+    // The only text, as a site's name is, often has the same place here.
+    if (theirDictionary.size() == 1
+        && nulls == null
+        && row < size
+        && intern(theirDictionary.getFirst()) == 0) {
+      return;
+    }
     while ((row = ValueCopies.translate(values, nulls, row, size, memo)) < size) {
       int place = (int) values[row];
       memo[place & (memo.length - 1)] =

@@ -238,7 +238,11 @@ public final class Interpreter {
               .or(() -> RowKernels.find(expression, types))
               .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION))
               .get();
-      return applying(kernel, scalarsOf(operands), expression.getType());
+      Type type = expression.getType();
+      boolean isChoice = quick.isPresent() && expression.getCall().getOperator() == Call.Operator.CASE;
+      Scalar whole = new Application(kernel, scalarsOf(operands), isChoice, type, heap);
+      Optional<Integer> monotone = OncePerBlock.columnOf(expression.getCall(), columns);
+      return monotone.isPresent() ? new OncePerBlock(whole, monotone.get(), columns, type) : whole;
     }
 
     private final class OncePerPage implements Scalar {
@@ -303,31 +307,13 @@ public final class Interpreter {
   private static Scalar constant(Expression literal) {
     Rows result = Rows.empty(Field.of(literal.getType()));
     return page -> {
-      if (result.size() != page.size()) {
+      Vector first = result.vector(0);
+      // A kernel may have spelled the number out, which hides that it repeats.
+      if (result.size() != page.size() || (first.isPlain() && !first.repeats())) {
         result.clear();
         Constants.append(literal.getLiteral(), literal.getType(), result.vectors(), page.size());
       }
       return result.vectors();
-    };
-  }
-
-  private Scalar applying(Kernel kernel, List<Scalar> operands, Type type) {
-    List<Vector> result = Rows.empty(Field.of(type)).vectors();
-    List<List<Vector>> arguments = new ArrayList<>(Collections.nCopies(operands.size(), List.of()));
-    HeapPeak room = new HeapPeak(heap);
-    // Each call keeps its own results, and so does each constant among its operands.
-    long bytesPerRow = 2L * Long.BYTES * (result.size() + operands.size());
-    return page -> {
-      for (int i = 0; i < operands.size(); i++) {
-        arguments.set(i, operands.get(i).evaluate(page));
-      }
-      for (int i = 0; i < result.size(); i++) {
-        result.get(i).clear();
-        result.get(i).grow(page.size());
-      }
-      kernel.apply(arguments, result, page.size());
-      room.reach(bytesPerRow * page.size() + result.get(0).textBytes());
-      return result;
     };
   }
 

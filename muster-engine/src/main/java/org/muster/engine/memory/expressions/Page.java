@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public final class Page {
 
     /** The block's combinations, if all of these fields are among them. */
     default @Nullable Combinations combinationsOf(int[] fields) {
+      return null;
+    }
+
+    /** Bounds on a field in all of the block's rows, if it is a number and they are at hand. */
+    default @Nullable Bounds boundsOf(int field) {
       return null;
     }
   }
@@ -85,6 +91,10 @@ public final class Page {
 
   @Nullable Combinations combinationsOf(int[] fields) {
     return block.combinationsOf(fields);
+  }
+
+  @Nullable Bounds boundsOf(int field) {
+    return block.boundsOf(field);
   }
 
   public Vector field(int position) {
