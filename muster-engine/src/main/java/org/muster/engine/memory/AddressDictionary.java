@@ -50,10 +50,17 @@ final class AddressDictionary {
 
   private record Hinted(Hint hint, CodeSet codes) {}
 
+  /** A bit for each of the first so many serial numbers. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record MarkedSerials(long[] bits, int count) {}
+
   private static final int MOST_MARKED_SETS = 4;
 
   /** Searching for a network costs about as much as testing so many addresses. */
   private static final int ADDRESSES_PER_SEARCH = 256;
+
+  /** Testing an address out of its order costs about as much as testing so many in it. */
+  private static final int ADDRESSES_PER_NEW_ONE = 8;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -65,13 +72,13 @@ final class AddressDictionary {
   private final int[] serialOfCode;
   private final int[] codeOfSerial;
 
-  /** A blocklist's set lasts for hours, so its addresses are marked once for each batch. */
-  private final Cache<NetworkSet, CodeSet> marks =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .weakKeys()
-          .maximumSize(MOST_MARKED_SETS)
-          .build();
+  private final Cache<NetworkSet, CodeSet> marks = byNetworks();
+
+  /**
+   * The marks of the dictionaries that this one grew out of. A blocklist's set lasts for hours, so
+   * each address is tested only once.
+   */
+  private final Cache<NetworkSet, MarkedSerials> inherited = byNetworks();
 
   /** A plan tests its hint in each of its scans. */
   private volatile @Nullable Hinted lastHinted;
@@ -87,6 +94,14 @@ final class AddressDictionary {
     this.lows = lows;
     this.serialOfCode = serialOfCode;
     this.codeOfSerial = codeOfSerial;
+  }
+
+  private static <T> Cache<NetworkSet, T> byNetworks() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .weakKeys()
+        .maximumSize(MOST_MARKED_SETS)
+        .build();
   }
 
   int size() {
@@ -168,14 +183,29 @@ final class AddressDictionary {
   CodeSet codesIn(NetworkSet networks) {
     CodeSet found = marks.getIfPresent(networks);
     if (found == null) {
+      MarkedSerials known = inherited.getIfPresent(networks);
       found =
-          networks
-              .asRows(size() / ADDRESSES_PER_SEARCH)
-              .map(this::codesIn)
-              .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), serialOfCode));
+          known != null && size() - known.count <= size() / ADDRESSES_PER_NEW_ONE
+              ? markNew(networks, known)
+              : networks
+                  .asRows(size() / ADDRESSES_PER_SEARCH)
+                  .map(this::codesIn)
+                  .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), serialOfCode));
       marks.put(networks, found);
     }
     return found;
+  }
+
+  private CodeSet markNew(NetworkSet networks, MarkedSerials known) {
+    Vector codes = new Vector(Field.INTEGER);
+    codes.append(Arrays.copyOfRange(codeOfSerial, known.count, size()), size() - known.count);
+    Rows addresses = Rows.empty(FIELDS);
+    for (int field = 0; field < FIELDS.size(); field++) {
+      decode(field, codes, addresses.vector(field));
+    }
+    long[] bits = Arrays.copyOf(known.bits, Math.ceilDiv(size(), Long.SIZE));
+    Dictionaries.setBits(networks.holds(addresses).values(), codes.size(), known.count, bits);
+    return new CodeSet(bits, codeOfSerial, serialOfCode);
   }
 
   /** In the order of the codes, this is several times quicker than testing the rows' addresses. */
@@ -357,7 +387,16 @@ final class AddressDictionary {
         moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    return new AddressDictionary(moreIpv4, moreHighs, moreLows, moreSerials);
+    AddressDictionary larger =
+        new AddressDictionary(
+            moreIpv4, moreHighs, moreLows, moreSerials, Dictionaries.shifted(codeOfSerial, codes));
+    larger.inherited.putAll(inherited.asMap());
+    marks
+        .asMap()
+        .forEach(
+            (networks, set) ->
+                larger.inherited.put(networks, new MarkedSerials(set.bitsOfSerials(), size())));
+    return larger;
   }
 
   /** Copies an array, and leaves a gap before each of the places. */

@@ -209,6 +209,26 @@ final class Aggregation {
     return ranges.isPresent();
   }
 
+  /** What {@link #read} reads all the groups with. */
+  Optional<RangeReader> ranges() {
+    return ranges;
+  }
+
+  /** Whether the first part is the very address by which logs are read. */
+  boolean isLedByStoredAddress() {
+    return readsLogs() && keys.leader().filter(Subnets::areAddresses).isPresent();
+  }
+
+  /** What it reads only the groups with that have some codes of such an address. */
+  RangeReader rangesOf(CodeSet codes) {
+    return ((StoredPages) pages).only(codes);
+  }
+
+  /** Whether making a group again costs about as much as keeping it does. */
+  boolean isQuick() {
+    return isLedByStoredAddress() && !growsWithRows;
+  }
+
   int partCount() {
     return keys.parts().size();
   }
@@ -253,7 +273,12 @@ final class Aggregation {
    * groups.
    */
   Iterator<Rows> read(
-      int fromCode, int toCode, boolean sorted, Optional<CodeSieve> sieve, Supplier<Rows> rooms) {
+      Optional<RangeReader> reader,
+      int fromCode,
+      int toCode,
+      boolean sorted,
+      Optional<CodeSieve> sieve,
+      Supplier<Rows> rooms) {
     Optional<Scalar> sifted = sieve.flatMap(wanted -> keys.codesOfPart(wanted.column()));
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
@@ -267,7 +292,7 @@ final class Aggregation {
           if (partitions.isEmpty()) {
             from = to;
             to = Math.min(end, endOfRange(from));
-            partitions.addAll(partitionsOf(from, to, sifted.isPresent()));
+            partitions.addAll(partitionsOf(reader, from, to, sifted.isPresent()));
           }
           Partition next = partitions.pop();
           Rows room = rooms.get();
@@ -289,9 +314,10 @@ final class Aggregation {
   }
 
   /** What had no room at the last reading is not tried again, unless a sieve leaves less. */
-  private List<Partition> partitionsOf(int from, int to, boolean isSifted) {
-    if (hasRanges()) {
-      return List.of(new Partition(() -> ranges.orElseThrow().read(from, to)));
+  private List<Partition> partitionsOf(
+      Optional<RangeReader> reader, int from, int to, boolean isSifted) {
+    if (reader.isPresent()) {
+      return List.of(new Partition(() -> reader.get().read(from, to)));
     }
     Partition whole = new Partition(this::readAll, 0, 0, keys.sourceIsNull().isPresent());
     if (isSifted || (partitionBits == 0 && !hasSplitBySource)) {

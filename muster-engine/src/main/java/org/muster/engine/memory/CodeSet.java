@@ -17,7 +17,7 @@ final class CodeSet {
   private final int[] serialOfCode;
   private final int size;
   private final Supplier<long[]> bits;
-  private final Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
+  private Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
   private final Supplier<Optional<int[]>> ranges = Suppliers.memoize(this::findRanges);
 
   /** The table is the dictionary's. */
@@ -27,6 +27,12 @@ final class CodeSet {
     size = serialOfCode.length;
     bits =
         Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
+  }
+
+  /** From a bit for each serial number. */
+  CodeSet(long[] serials, int[] codeOfSerial, int[] serialOfCode) {
+    this(BitSet.valueOf(Dictionaries.moveBits(serials, codeOfSerial)), serialOfCode);
+    bitsOfSerials = () -> serials;
   }
 
   CodeSet complement() {

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Expression;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -23,10 +24,14 @@ final class Grouped implements Pipeline.Computed {
   /** Making groups again costs less than collecting so much garbage that has grown old. */
   private static final long MOST_KEPT_BYTES = 32 << 20;
 
+  /** More would have left the processor's cache when they are read, which costs what they save. */
+  private static final long MOST_QUICK_GROUPS = 1 << 18;
+
   /** The groups of an ordinary range take less. */
   private static final long UNCOUNTED_BYTES = 4 << 20;
 
   private final Aggregation aggregation;
+  private final Optional<RangeReader> input;
   private final Resources heap;
   private final List<Type> types;
   private HeldRows kept = new HeldRows();
@@ -35,14 +40,19 @@ final class Grouped implements Pipeline.Computed {
   private boolean isFull;
 
   Grouped(Aggregation aggregation, Resources heap) {
+    this(aggregation, aggregation.ranges(), heap);
+  }
+
+  private Grouped(Aggregation aggregation, Optional<RangeReader> input, Resources heap) {
     this.aggregation = aggregation;
+    this.input = input;
     this.heap = heap;
     types = aggregation.heldTypes();
   }
 
   /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
   void keepMore() {
-    if (isCounted() || isFull) {
+    if (isCounted() || isFull || (aggregation.isQuick() && likelyCount() > MOST_QUICK_GROUPS)) {
       return;
     }
     HeldRows first = kept;
@@ -60,6 +70,25 @@ final class Grouped implements Pipeline.Computed {
     keep(Long.MAX_VALUE);
   }
 
+  /** Judged by the ranges that are kept. */
+  private long likelyCount() {
+    return kept.count() * aggregation.end() / Math.max(1, keptUntil);
+  }
+
+  /**
+   * At least the groups that meet some conditions. If those want few of the first part's addresses,
+   * the rows of the others are passed over in the logs, and their groups are never made.
+   */
+  Grouped meeting(List<Expression> conditions, CodedRows rows) {
+    return isCounted() || conditions.isEmpty() || !aggregation.isLedByStoredAddress()
+        ? this
+        : new StoredConditions(rows)
+            .codesOf(0, conditions)
+            .filter(CodeSet::isSparse)
+            .map(codes -> new Grouped(aggregation, Optional.of(aggregation.rangesOf(codes)), heap))
+            .orElse(this);
+  }
+
   /** Keeps further ranges while there is room, until it has more than so many groups. */
   void keep(long groups) {
     keepRanges(groups);
@@ -73,8 +102,7 @@ final class Grouped implements Pipeline.Computed {
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
       for (Iterator<Rows> runs =
-              aggregation.read(
-                  keptUntil,
+              aggregation.read(input, keptUntil,
                   to,
                   aggregation.hasRanges(),
                   Optional.empty(),
@@ -184,7 +212,7 @@ final class Grouped implements Pipeline.Computed {
       }
       return Iterators.concat(
           ready.iterator(),
-          counted(aggregation.read(Math.max(from, keptUntil), to, sorts, sieve, () -> room)));
+          counted(aggregation.read(input, Math.max(from, keptUntil), to, sorts, sieve, () -> room)));
     }
 
     /** The aggregation counts a run only while it makes it, and a partition's may be large. */

@@ -103,11 +103,13 @@ final class RunPages implements Pages {
         new CodedRows(
             source, column -> Objects.requireNonNull(source.dictionaries().get(column)), resources);
     types = source.types();
-    runs = source.codes()::runs;
+    Pipeline.Computed codes =
+        source.codes() instanceof Grouped groups ? groups.meeting(conditions, rows) : source.codes();
+    runs = codes::runs;
 
     coded = Optional.of(rows);
-    ranges = source.codes().ranges();
-    sifter = source.codes().sifter();
+    ranges = codes.ranges();
+    sifter = codes.sifter();
     // An address that comes only once is not worth remembering.
     for (Expression condition : conditions) {
       this.conditions.add(
@@ -115,7 +117,7 @@ final class RunPages implements Pages {
               ? rows.interpreter().compile(condition)
               : rows.compileCondition(condition));
     }
-    mostRows = source.codes()::count;
+    mostRows = codes::count;
   }
 
   @Override

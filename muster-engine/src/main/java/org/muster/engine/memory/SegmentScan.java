@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ final class SegmentScan {
   private final int sourcePlace;
   private final int[] codesOfSerials;
   private final Prepared prepared;
+  private final List<StoredCondition> conjuncts;
 
   /** For each range of sources that is searched for, its first code and the one after its last. */
   private final int[] sought;
@@ -42,6 +44,7 @@ final class SegmentScan {
       int @Nullable [] chosen) {
     this.segment = segment;
     this.chosen = chosen;
+    this.conjuncts = conjuncts;
     sourcePlace = filter.sourcePlace();
     codesOfSerials = filter.sourceCodes();
     int[] ranges = EVERY_CODE;
@@ -65,11 +68,17 @@ final class SegmentScan {
     prepared = other.prepared;
     sought = other.sought;
     chosen = other.chosen;
+    conjuncts = other.conjuncts;
   }
 
   /** The same scan, with a place of its own. */
   SegmentScan twin() {
     return new SegmentScan(this);
+  }
+
+  /** The same scan, with the conjuncts that a function makes of its own. */
+  SegmentScan with(UnaryOperator<List<StoredCondition>> change) {
+    return new SegmentScan(segment, prepared.filter, change.apply(conjuncts), chosen);
   }
 
   Segment segment() {

@@ -42,6 +42,21 @@ record StoredConditions(CodedRows rows) {
     return combined(whereEach(conditions, true), true);
   }
 
+  /** The codes that some conditions leave of a column of addresses, if they test it. */
+  Optional<CodeSet> codesOf(int column, List<Expression> conditions) {
+    for (StoredCondition conjunct : of(conditions)) {
+      if (conjunct instanceof HasAddress test && test.column() == column) {
+        return Optional.of(test.codes());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Some conjuncts with one more. */
+  static List<StoredCondition> and(List<StoredCondition> conjuncts, StoredCondition more) {
+    return combined(HashJoin.concat(conjuncts, List.of(more)), true);
+  }
+
   private List<StoredCondition> whereEach(List<Expression> expressions, boolean truth) {
     List<StoredCondition> parts = new ArrayList<>();
     for (Expression each : expressions) {

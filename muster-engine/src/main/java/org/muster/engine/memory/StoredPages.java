@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.IdentityHashMap;
+import java.util.function.UnaryOperator;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -152,6 +154,26 @@ final class StoredPages implements Pages {
       ofRanges = new Reading(scans);
     }
     return ofRanges.pages(fromCode, toCode);
+  }
+
+  /** The same ranges, but of only some codes. */
+  RangeReader only(CodeSet codes) {
+    StoredCondition test = new StoredCondition.HasAddress(sortedBy().orElseThrow(), codes);
+    Map<List<StoredCondition>, List<StoredCondition>> narrower = new IdentityHashMap<>();
+    UnaryOperator<List<StoredCondition>> narrowing =
+        own -> narrower.computeIfAbsent(own, _ -> StoredConditions.and(own, test));
+    Reading reading = new Reading(Lists.transform(scans, scan -> scan.with(narrowing)));
+    return new RangeReader() {
+      @Override
+      public Iterator<Page> read(int fromCode, int toCode) {
+        return reading.pages(fromCode, toCode);
+      }
+
+      @Override
+      public int endOfRange(int fromCode, int mostCodes, long mostRows) {
+        return StoredPages.this.endOfRange(fromCode, mostCodes, mostRows);
+      }
+    };
   }
 
   /** Gives the pages of {@link #read()}, each with its segment. */
