@@ -9,6 +9,9 @@ package org.muster.engine.kernels;
  * the number without its leading one. That is within a quarter of a bit of the best for random
  * gaps, and also bears the heavy tail of sums.
  *
+ * <p>Where all of a block's numbers fit in 16 bits, four at a time are the lanes of one word, from
+ * which one instruction takes just the bits that are wanted.
+ *
  * <p>Audit logs hold digests of these bits, so even the choice of a block's form must never change.
  */
 public final class NumberEncoder {
@@ -20,6 +23,15 @@ public final class NumberEncoder {
 
   private static final int MOST_BITS_PER_NUMBER = 128;
   private static final int MOST_BITS_PER_BLOCK = 160;
+
+  private static final int LANE_BITS = 16;
+
+  /** A product with this has a number in each lane. */
+  private static final long LANES = 0x0001_0001_0001_0001L;
+
+  // A block's numbers as lanes, and the same with all ones below each leading one.
+  private final long[] lanes = new long[BLOCK / 4];
+  private final long[] smeared = new long[BLOCK / 4];
 
   /** With room to read four numbers from the last one on. */
   private final long[] block = new long[BLOCK + 3];
@@ -59,11 +71,112 @@ public final class NumberEncoder {
       return;
     }
     // A descent costs 128 bits. One may be the seam between two sorted runs of far-apart numbers.
-    if (findGaps(values, from, count, before, Math.abs(span) > 1 << 16 ? 1 : 0)) {
+    int mostDescents = Math.abs(span) > 1 << 16 ? 1 : 0;
+    long gapBits = count == BLOCK ? gapsAsLanes(values, from, before) : Long.MAX_VALUE;
+    if (gapBits >>> LANE_BITS == 0) {
+      writeLanes(GAPS, 0, gapBits);
+    } else if (gapBits >>> 63 <= mostDescents && findGaps(values, from, count, before, mostDescents)) {
       writeNumbers(GAPS, 0, count);
     } else {
-      writeNumbers(0, findExcesses(values, from, count) - before, count);
+      encodeExcesses(values, from, count, before);
     }
+  }
+
+  private void encodeExcesses(long[] values, int from, int count, long before) {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < count; i++) {
+      least = Math.min(least, values[from + i]);
+    }
+    long bits = count == BLOCK ? excessesAsLanes(values, from, least) : Long.MAX_VALUE;
+    if (bits >>> LANE_BITS == 0) {
+      writeLanes(0, least - before, bits);
+    } else {
+      findExcesses(values, from, count, least);
+      writeNumbers(0, least - before, count);
+    }
+  }
+
+  // These two return all the bits of the numbers, up to the first four that do not fit.
+
+  private long gapsAsLanes(long[] values, int from, long before) {
+    long previous = before;
+    long all = 0;
+    for (int word = 0, at = from; word < BLOCK / 4 && all >>> LANE_BITS == 0; word++, at += 4) {
+      long first = values[at] - previous;
+      long second = values[at + 1] - values[at];
+      long third = values[at + 2] - values[at + 1];
+      previous = values[at + 3];
+      long fourth = previous - values[at + 2];
+      all |= first | second | third | fourth;
+      lanes[word] = asLanes(first, second, third, fourth);
+    }
+    return all;
+  }
+
+  private long excessesAsLanes(long[] values, int from, long least) {
+    long all = 0;
+    for (int word = 0, at = from; word < BLOCK / 4 && all >>> LANE_BITS == 0; word++, at += 4) {
+      long first = values[at] - least;
+      long second = values[at + 1] - least;
+      long third = values[at + 2] - least;
+      long fourth = values[at + 3] - least;
+      all |= first | second | third | fourth;
+      lanes[word] = asLanes(first, second, third, fourth);
+    }
+    return all;
+  }
+
+  private static long asLanes(long first, long second, long third, long fourth) {
+    return first | second << LANE_BITS | third << 2 * LANE_BITS | fourth << 3 * LANE_BITS;
+  }
+
+  private static long halved(long four) {
+    return four >>> 1 & 0x7fff * LANES;
+  }
+
+  /** The bits of {@link #writeNumbers}. */
+  private void writeLanes(int form, long base, long bits) {
+    int lengths = 0;
+    for (int word = 0; word < BLOCK / 4; word++) {
+      long ones = lanes[word] | halved(lanes[word]);
+      ones |= ones >>> 2 & 0x3fff * LANES;
+      ones |= ones >>> 4 & 0x0fff * LANES;
+      ones |= ones >>> 8 & 0x00ff * LANES;
+      smeared[word] = ones;
+      lengths += Long.bitCount(ones);
+    }
+    int usual = usualLength(lengths, BLOCK);
+    boolean isFixed = isFixed(length(bits), usual);
+    int width = isFixed ? length(bits) : usual;
+    writeHeader(isFixed ? form : form | CODED, width, base);
+    long least = ((1L << width) - 1) * LANES;
+    long[] target = words;
+    int at = position;
+    long open = target[at >>> 6];
+    for (int word = 0; !isFixed && word < BLOCK / 4; word++) {
+      // The bits from the last usual one up to the leading one, of which only that is set.
+      long ones = smeared[word] | least;
+      long wanted = ones ^ halved(least);
+      int next = at + Long.bitCount(wanted);
+      open = put(Long.compress(~halved(ones), wanted), open, at, next, target);
+      at = next;
+    }
+    for (int word = 0; word < BLOCK / 4; word++) {
+      long wanted = halved(smeared[word]) | least;
+      int next = at + Long.bitCount(wanted);
+      open = put(Long.compress(lanes[word], wanted), open, at, next, target);
+      at = next;
+    }
+    target[at >>> 6] = open;
+    position = at;
+  }
+
+  private static int usualLength(int sumOfLengths, int count) {
+    return Math.max(1, (count / 2 + sumOfLengths) / count);
+  }
+
+  private static boolean isFixed(int width, int usual) {
+    return width <= usual + 2;
   }
 
   private static boolean isConstant(long[] values, int from, int count) {
@@ -96,12 +209,7 @@ public final class NumberEncoder {
     return true;
   }
 
-  /** Returns the least. */
-  private long findExcesses(long[] values, int from, int count) {
-    long least = Long.MAX_VALUE;
-    for (int i = 0; i < count; i++) {
-      least = Math.min(least, values[from + i]);
-    }
+  private void findExcesses(long[] values, int from, int count, long least) {
     long[] excesses = block;
     long all = 0;
     int zeros = 0;
@@ -113,14 +221,13 @@ public final class NumberEncoder {
     }
     allBits = all;
     leadingZeros = zeros;
-    return least;
   }
 
   private void writeNumbers(int form, long base, int count) {
     long[] numbers = block;
     int width = length(allBits);
-    int usual = Math.max(1, (count / 2 + count * Long.SIZE - leadingZeros) / count);
-    if (width <= usual + 2) {
+    int usual = usualLength(count * Long.SIZE - leadingZeros, count);
+    if (isFixed(width, usual)) {
       writeHeader(form, width, base);
       position = writeFixed(numbers, count, width, words, position);
     } else {
