@@ -150,7 +150,7 @@ public final class Accumulators {
     return Math.ceilDiv(groups, Long.SIZE) * Long.SIZE;
   }
 
-  /** Writes the groups that are marked, all of which are below the limit, and counts them. */
+  /** Writes the groups below a limit that are marked, and counts them. */
   public static int selectMarked(byte[] marks, int limit, int[] groups) {
     int count = 0;
     for (int first = 0; first < limit; first += Long.SIZE) {
@@ -158,6 +158,7 @@ public final class Accumulators {
       for (int next = 0; next < Long.SIZE; next += Long.BYTES) {
         bits |= ((long) EIGHT_MARKS.get(marks, first + next) * GATHERING >>> 56) << next;
       }
+      bits &= -1L >>> Math.max(0, first + Long.SIZE - limit);
       for (; bits != 0; bits &= bits - 1) {
         groups[count++] = first + Long.numberOfTrailingZeros(bits);
       }

@@ -26,7 +26,15 @@ public final class ValueChecks {
   /** The first row from this one whose value is negative, or is no multiple of the divisor. */
   public static int firstIndivisible(long[] values, int from, int count, long divisor) {
     int row = from;
-    while (row < count && divisor > 0 && values[row] >= 0 && values[row] % divisor == 0) {
+    if (divisor <= 0) {
+      return row;
+    }
+    // Only a multiple gives a small product with the inverse (Granlund and Montgomery).
+    int twos = Long.numberOfTrailingZeros(divisor);
+    long inverse = ValueCopies.inverse(divisor >> twos);
+    long greatest = Long.MAX_VALUE / divisor;
+    while (row < count
+        && Long.compareUnsigned(Long.rotateRight(values[row] * inverse, twos), greatest) <= 0) {
       row++;
     }
     return row;

@@ -106,15 +106,35 @@ public final class ValueCopies {
     }
   }
 
+  /** The divisor must be positive, and each value a multiple of it. */
   public static void divide(long[] values, int count, long divisor) {
+    int twos = Long.numberOfTrailingZeros(divisor);
+    long inverse = inverse(divisor >> twos);
     for (int row = 0; row < count; row++) {
-      values[row] /= divisor;
+      values[row] = (values[row] >> twos) * inverse;
     }
+  }
+
+  /** The number whose product with an odd one is 1, in 64 bits. Each step doubles its right bits. */
+  static long inverse(long odd) {
+    long inverse = odd;
+    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
   }
 
   public static void widen(int[] numbers, int count, long[] target, int first) {
     for (int i = 0; i < count; i++) {
       target[first + i] = numbers[i];
+    }
+  }
+
+  /** Copies the values, with zero for each that is marked. */
+  public static void keepUnmarked(long[] values, boolean[] marks, int count, long[] target) {
+    for (int row = 0; row < count; row++) {
+      int mark = marks[row] ? 1 : 0;
+      target[row] = values[row] & (mark - 1L);
     }
   }
 }

@@ -44,14 +44,16 @@ import org.muster.engine.rows.ordering.KeyHashes;
  * keys that have some bits in their hash. But if a key is the source or NULL, two readings do.
  */
 final class Aggregation {
-  private static final int CODES_IN_RANGE = 1 << 15;
+  /** Each range costs a search and some cache misses in every segment, so a smaller is no quicker. */
+  static final int CODES_IN_RANGE = 1 << 17;
+
   private static final int ROWS_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_LISTED_RANGE = 1 << 16;
   private static final long MOST_BYTES = 48 << 20;
   private static final long MOST_BYTES_AHEAD = 256 << 10;
 
   /** Arrays that one range has made larger than this would only slow down the next. */
-  private static final long MOST_REUSED_BYTES = 8 << 20;
+  private static final long MOST_REUSED_BYTES = 16 << 20;
 
   private static final long MOST_IDLE_BYTES = 64 << 10;
 
@@ -108,6 +110,10 @@ final class Aggregation {
   private final int[] groups = new int[Page.MOST_ROWS];
   private final GroupNumbers.Dense dense = new GroupNumbers.Dense();
   private GroupNumbers.Hashed hashed;
+
+  /** Present if the groups of the last range suited it. */
+  private Optional<UsualKeys> usualKeys = Optional.empty();
+
   private Totals totals;
   private long reservedBytes;
   private long reusedBytes;
@@ -264,7 +270,9 @@ final class Aggregation {
     return endOfRange(
         from,
         keys.mayVisit(end()) ? CODES_IN_RANGE : end(),
-        growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
+        usualKeys.isPresent() || totals.hashesFewValues()
+            ? CODES_IN_RANGE
+            : growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
   }
 
   /**
@@ -399,7 +407,7 @@ final class Aggregation {
     boolean isReusable = false;
     try {
       keys.turnTo(from, to);
-      GroupNumbers numbers = numbersFor(from, to);
+      GroupNumbers numbers = numbersFor(from, to, partition);
       if (numbers instanceof GroupNumbers.Hashed && hasRanges() && to - from <= CODES_IN_RANGE) {
         hashed.table().expectCodes(from, to);
       }
@@ -421,6 +429,9 @@ final class Aggregation {
           .keySet()
           .forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
       numbers.drain(sorted, totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
+      if (hasRanges() && keyFields.size() > 1 && !(numbers instanceof GroupNumbers.Dense)) {
+        usualKeys = UsualKeys.among(new Rows(keyVectors), hashed, usualKeys);
+      }
       keys.texts()
           .forEach(
               (part, texts) ->
@@ -451,7 +462,7 @@ final class Aggregation {
             }));
   }
 
-  private GroupNumbers numbersFor(int from, int to) {
+  private GroupNumbers numbersFor(int from, int to, Partition partition) {
     List<Bounds> bounds = new ArrayList<>();
     keys.parts().forEach(part -> part.bounds().ifPresent(bounds::add));
     if (hasRanges()) {
@@ -467,7 +478,9 @@ final class Aggregation {
                                 || (long) count * types.size() <= MOST_DENSE_VALUES))
                 .isPresent()
         ? dense.within(bounds)
-        : hashed;
+        : usualKeys.isPresent() && to - from <= CODES_IN_RANGE && partition.bits == 0
+            ? usualKeys.get().within(from, to, hashed)
+            : hashed;
   }
 
   private Page within(Partition partition, Page page) {
@@ -492,7 +505,7 @@ final class Aggregation {
     }
     numbers.number(keys.evaluate(page), page.size(), groups);
     // A hash table knows by itself which groups have rows.
-    if (numbers instanceof GroupNumbers.Dense || types.size() > partCount()) {
+    if (!(numbers instanceof GroupNumbers.Hashed) || types.size() > partCount()) {
       if (!makeRoom(numbers, partition)) {
         return false;
       }
@@ -529,7 +542,7 @@ final class Aggregation {
       return true;
     }
     boolean maySplit =
-        numbers instanceof GroupNumbers.Hashed
+        !(numbers instanceof GroupNumbers.Dense)
             && (numbers.count() > Page.MOST_ROWS
                 || (long) numbers.count() * types.size() > FEWEST_VALUES_TO_SPLIT)
             && partition.bits + (hasRanges() ? 0 : partitionBitsBelow()) < MOST_PARTITION_BITS;

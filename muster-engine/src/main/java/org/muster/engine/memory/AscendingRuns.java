@@ -20,7 +20,6 @@ import org.muster.engine.rows.Rows;
  * before. A run is overwritten by the next.
  */
 final class AscendingRuns extends AbstractIterator<Rows> {
-  private static final int CODES_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_RANGE = 1 << 17;
 
   /** So many are sorted in one piece as cheaply. */
@@ -81,7 +80,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     while (run.size() == 0 && (range.hasNext() || nextCode < dictionary.size())) {
       if (!range.hasNext()) {
         int from = nextCode;
-        int mostCodes = pages.mostRows() <= CODES_IN_RANGE ? dictionary.size() : CODES_IN_RANGE;
+        int mostCodes = pages.mostRows() <= FEW_ROWS ? dictionary.size() : Aggregation.CODES_IN_RANGE;
         nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
         range = pages.read(from, nextCode);
       }

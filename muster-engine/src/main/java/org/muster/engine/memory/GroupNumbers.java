@@ -13,7 +13,7 @@ import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.operators.Totals;
 
 /** Gives each row of an aggregate the number of its group, and later each group its keys. */
-sealed interface GroupNumbers {
+sealed interface GroupNumbers permits GroupNumbers.Dense, GroupNumbers.Hashed, UsualKeys {
   /** Writes the group of each of so many rows. */
   void number(List<Vector> keys, int rows, int[] groups);
 

@@ -57,11 +57,7 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
     List<Variable> values = List.copyOf(Sets.difference(sent.keys().keySet(), groups));
     Node.Exchange.Route route;
     if (values.size() == 1 && spreadsBetter(values.getFirst(), groups, measures.values())) {
-      route =
-          shipping.together(
-              ImmutableList.copyOf(
-                  Iterables.concat(
-                      Iterables.filter(groups, AggregatePlacer::isTimeBucket), values)));
+      route = shipping.together(values);
     } else {
       // Few rows are better gathered at once than rehashed first, which costs a hop.
       boolean tiny =
@@ -75,11 +71,6 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
         Shipping.send(input.with(beginningWith(route.keys(), sent)), route).node(),
         keys,
         measures);
-  }
-
-  /** Within an address, each bucket would take as many bytes as a whole time. */
-  private static boolean isTimeBucket(Variable key) {
-    return key.type().equals(SqlType.TIMESTAMP) && Variety.of(key) == Variety.FEW;
   }
 
   /**

@@ -1,5 +1,12 @@
 package org.muster.engine.rows.operators;
 
+import java.util.Arrays;
+import java.util.OptionalLong;
+import org.muster.engine.kernels.Exceptions;
+import org.muster.engine.kernels.Filters;
+import org.muster.engine.kernels.Majorities;
+import org.muster.engine.kernels.Matching;
+import org.muster.engine.kernels.ValueCopies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +21,8 @@ import org.muster.engine.rows.Vector;
 /**
  * Turns a DISTINCT measure into a plain one, by hiding each value that its group has had before.
  * While the groups are few and the values small, as ports and the codes of addresses are, it keeps
- * a bit for each pair. Otherwise it hashes the pairs.
+ * a bit for each pair. Otherwise it hashes the pairs, but for those of one <em>usual</em> value,
+ * such as a flood's destination, for which each group has a byte.
  */
 final class FirstOccurrences {
   /** Among more, many have only one value, which then need not be hashed. */
@@ -22,6 +30,8 @@ final class FirstOccurrences {
 
   /** With more, most bits would stay unused. */
   private static final int MOST_GROUPS_WITH_BITS = 64;
+
+  private static final int LONG_PAGE = 256;
 
   private final KeyTable seen;
   private final Vector groupNumbers = new Vector(Field.INTEGER);
@@ -31,6 +41,16 @@ final class FirstOccurrences {
 
   /** Absent once the pairs are hashed. */
   private @Nullable SeenBits bits;
+
+  private OptionalLong usual = OptionalLong.empty();
+  private byte[] hadUsual = {};
+
+  /** That of the latest long page with only one. It becomes the usual one once none is remembered. */
+  private OptionalLong repeated = OptionalLong.empty();
+
+  private long rows;
+  private long hashedRows;
+  private boolean hashedFew;
 
   FirstOccurrences(List<Field> fields, boolean showsNulls) {
     this.showsNulls = showsNulls;
@@ -42,6 +62,8 @@ final class FirstOccurrences {
   /** The first field of the values, with NULL for each repetition. The next call overwrites it. */
   Vector of(int[] groups, int groupLimit, int count, List<Vector> values) {
     Vector first = values.getFirst();
+    boolean isRepeated = values.size() == 1 && first.repeats();
+    repeated = isRepeated && count >= LONG_PAGE ? OptionalLong.of(first.value(0)) : repeated;
     long[] source = first.values();
     boolean[] nulls = showsNulls ? null : first.nulls();
     shown.clear();
@@ -59,7 +81,24 @@ final class FirstOccurrences {
       bits.hideRepeats(groups, count, source, shown.values(), hidden);
       return shown;
     }
-    if (seen.count() == 0 && groupLimit > FEW_GROUPS) {
+    rows += count;
+    if (usual.isEmpty()) {
+      hash(groups, groupLimit, count, values, shown);
+    } else if (isRepeated && source[0] == usual.getAsLong()) {
+      hideUsual(groups, groupLimit, count, hidden);
+      ValueCopies.keepUnmarked(source, hidden, count, shown.values());
+    } else {
+      hideEither(groups, groupLimit, count, first, hidden);
+      ValueCopies.keepUnmarked(source, hidden, count, shown.values());
+    }
+    if (nulls != null) {
+      Truths.addMarks(nulls, hidden, count);
+    }
+    return shown;
+  }
+
+  private void hash(int[] groups, int groupLimit, int count, List<Vector> values, Vector target) {
+    if (seen.count() == 0 && groupLimit > FEW_GROUPS && usual.isEmpty()) {
       seen.expectCodes(0, groupLimit);
     }
     seen.expectCodesUpTo(groupLimit);
@@ -70,11 +109,39 @@ final class FirstOccurrences {
     List<Vector> key = new ArrayList<>(values);
     key.addFirst(groupNumbers);
     seen.add(key, numbers);
-    KeyWords.hideRepeats(numbers, count, next, source, shown.values(), hidden);
-    if (nulls != null) {
-      Truths.addMarks(nulls, hidden, count);
+    hashedRows += count;
+    KeyWords.hideRepeats(
+        numbers, count, next, values.getFirst().values(), target.values(), target.allNulls());
+  }
+
+  private void hideUsual(int[] groups, int groupLimit, int count, boolean[] hidden) {
+    hadUsual = hadUsual.length < groupLimit ? Arrays.copyOf(hadUsual, groupLimit) : hadUsual;
+    Exceptions.hideSeen(groups, count, hadUsual, hidden);
+  }
+
+  private void hideEither(int[] groups, int groupLimit, int count, Vector values, boolean[] hidden) {
+    int[] alike = new int[count];
+    int alikeCount =
+        Exceptions.selectUsual(values.values(), values.nulls(), count, usual.getAsLong(), alike);
+    int[] others = Majorities.others(alike, alikeCount, count);
+    int[] theirGroups = new int[count];
+    Matching.pick(groups, alike, alikeCount, theirGroups);
+    boolean[] ofAlike = new boolean[alikeCount];
+    hideUsual(theirGroups, groupLimit, alikeCount, ofAlike);
+    Exceptions.place(ofAlike, alikeCount, alike, hidden);
+    if (others.length > 0) {
+      Matching.pick(groups, others, others.length, theirGroups);
+      Rows picked = new Rows(List.of(values)).pick(others, others.length);
+      Vector firsts = new Vector(values.field());
+      firsts.grow(others.length);
+      hash(theirGroups, groupLimit, others.length, picked.vectors(), firsts);
+      Exceptions.place(firsts.nulls(), others.length, others, hidden);
     }
-    return shown;
+  }
+
+  /** Whether few rows were hashed before it was last cleared. */
+  boolean hashedFew() {
+    return hashedFew;
   }
 
   private void hashAll(SeenBits known) {
@@ -90,11 +157,17 @@ final class FirstOccurrences {
 
   void clear() {
     seen.clear();
+    hashedFew = hashedRows < rows / 4;
+    usual = bits == null && (usual.isEmpty() || hashedFew) ? repeated : OptionalLong.empty();
+    repeated = OptionalLong.empty();
+    Filters.fill(hadUsual, 0, hadUsual.length, (byte) 0);
+    rows = 0;
+    hashedRows = 0;
     bits = bits == null ? null : new SeenBits();
   }
 
   long bytes() {
-    return seen.bytes() + (bits == null ? 0 : bits.bytes());
+    return seen.bytes() + hadUsual.length + (bits == null ? 0 : bits.bytes());
   }
 
   /** Whether it would take less room if it were cleared now and then. */

@@ -149,6 +149,18 @@ public final class Totals {
     }
   }
 
+  /** Whether there are DISTINCT measures, and each hashed few of the rows that were last drained. */
+  public boolean hashesFewValues() {
+    boolean any = false;
+    for (Total total : totals) {
+      if (total.firstOccurrences != null && !total.firstOccurrences.hashedFew()) {
+        return false;
+      }
+      any |= total.firstOccurrences != null;
+    }
+    return any;
+  }
+
   /** Says that no group will be given a DISTINCT value of some fields again that it has had. */
   public void forgetValues(IntPredicate ofField) {
     for (Total total : totals) {
