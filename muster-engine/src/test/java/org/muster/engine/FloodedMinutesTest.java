@@ -26,9 +26,9 @@ import org.muster.sql.Planner;
 import org.muster.sql.fuzz.Template;
 
 /**
- * A flood's rows are kept apart, and its groups are numbered by their source alone. Here its sources
- * recur, and also send other rows, whose keys come before and after the usual ones or are NULL. A
- * site with no memory must send the same bytes.
+ * A flood's rows are kept apart, and its groups are numbered by their source alone. Here its
+ * sources recur, and also send other rows, whose keys come before and after the usual ones or are
+ * NULL. A site with no memory must send the same bytes.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FloodedMinutesTest {
@@ -86,7 +86,8 @@ class FloodedMinutesTest {
 
   @Test
   void lateRowsOfTheFloodAreMergedWithTheirMinutes() throws IOException {
-    String sql = "SELECT dst_ip, dst_port, count(*), sum(bytes) FROM %s GROUP BY 1, 2".formatted(FLOWS);
+    String sql =
+        "SELECT dst_ip, dst_port, count(*), sum(bytes) FROM %s GROUP BY 1, 2".formatted(FLOWS);
     assertAgreed(sql);
     appendFlows(120_000, 30_000);
     assertAgreed(sql);

@@ -123,6 +123,9 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
     RehearsalLogs logs = new RehearsalLogs(site, ADDRESSES);
     int flows = mostFlows / (1 + site * site * site + site);
     ingest(site, "flows", logs.flows(flows, HISTORY));
+    if (site == 1) {
+      ingest(site, "flows", logs.flood(flows, HISTORY.dividedBy(4)));
+    }
     ingest(site, "firewall", logs.firewall(flows / 5, HISTORY));
     ingest(site, "blocklist", logs.blocklist(mostFlows / 40));
   }

@@ -10,8 +10,8 @@ public final class Dictionaries {
   private Dictionaries() {}
 
   /**
-   * Codes as they are once a new one has been put before each of some, and then those new ones. Unlike
-   * {@link #inverse}, this writes in order.
+   * Codes as they are once a new one has been put before each of some, and then those new ones.
+   * Unlike {@link #inverse}, this writes in order.
    *
    * @param gaps in ascending order
    */

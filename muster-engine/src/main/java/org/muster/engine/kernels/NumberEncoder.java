@@ -75,7 +75,8 @@ public final class NumberEncoder {
     long gapBits = count == BLOCK ? gapsAsLanes(values, from, before) : Long.MAX_VALUE;
     if (gapBits >>> LANE_BITS == 0) {
       writeLanes(GAPS, 0, gapBits);
-    } else if (gapBits >>> 63 <= mostDescents && findGaps(values, from, count, before, mostDescents)) {
+    } else if (gapBits >>> 63 <= mostDescents
+        && findGaps(values, from, count, before, mostDescents)) {
       writeNumbers(GAPS, 0, count);
     } else {
       encodeExcesses(values, from, count, before);

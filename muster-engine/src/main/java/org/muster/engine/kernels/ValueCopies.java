@@ -115,7 +115,9 @@ public final class ValueCopies {
     }
   }
 
-  /** The number whose product with an odd one is 1, in 64 bits. Each step doubles its right bits. */
+  /**
+   * The number whose product with an odd one is 1, in 64 bits. Each step doubles its right bits.
+   */
   static long inverse(long odd) {
     long inverse = odd;
     for (int bits = 3; bits < Long.SIZE; bits *= 2) {

@@ -190,7 +190,8 @@ final class AddressDictionary {
               : networks
                   .asRows(size() / ADDRESSES_PER_SEARCH)
                   .map(this::codesIn)
-                  .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), serialOfCode));
+                  .orElseGet(
+                      () -> new CodeSet(networks.holdsEach(ipv4, highs, lows), serialOfCode));
       marks.put(networks, found);
     }
     return found;

@@ -44,7 +44,9 @@ import org.muster.engine.rows.ordering.KeyHashes;
  * keys that have some bits in their hash. But if a key is the source or NULL, two readings do.
  */
 final class Aggregation {
-  /** Each range costs a search and some cache misses in every segment, so a smaller is no quicker. */
+  /**
+   * Each range costs a search and some cache misses in every segment, so a smaller is no quicker.
+   */
   static final int CODES_IN_RANGE = 1 << 17;
 
   private static final int ROWS_IN_RANGE = 1 << 15;

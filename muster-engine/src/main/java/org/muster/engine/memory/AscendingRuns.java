@@ -80,7 +80,8 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     while (run.size() == 0 && (range.hasNext() || nextCode < dictionary.size())) {
       if (!range.hasNext()) {
         int from = nextCode;
-        int mostCodes = pages.mostRows() <= FEW_ROWS ? dictionary.size() : Aggregation.CODES_IN_RANGE;
+        int mostCodes =
+            pages.mostRows() <= FEW_ROWS ? dictionary.size() : Aggregation.CODES_IN_RANGE;
         nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
         range = pages.read(from, nextCode);
       }

@@ -11,8 +11,8 @@ import org.muster.engine.rows.Vector;
 
 /**
  * Gives the rows of a flood a segment of their own. They agree in nearly every column, and a column
- * with one value takes no room, decides its conditions without a scan, and is computed with once for
- * a page. The site's ordinary rows, now apart, roll up as at any other site.
+ * with one value takes no room, decides its conditions without a scan, and is computed with once
+ * for a page. The site's ordinary rows, now apart, roll up as at any other site.
  */
 final class Floods {
   /** Fewer rows do not repay a further segment. */
@@ -44,7 +44,8 @@ final class Floods {
     return count == size
         ? List.of(rows)
         : List.of(
-            rows.only(Arrays.copyOf(alike, count)), rows.only(Majorities.others(alike, count, size)));
+            rows.only(Arrays.copyOf(alike, count)),
+            rows.only(Majorities.others(alike, count, size)));
   }
 
   /** Whether the segment is like the first part of a split. It is merged only with such. */

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeapPeak;
@@ -102,7 +102,9 @@ final class Grouped implements Pipeline.Computed {
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
       for (Iterator<Rows> runs =
-              aggregation.read(input, keptUntil,
+              aggregation.read(
+                  input,
+                  keptUntil,
                   to,
                   aggregation.hasRanges(),
                   Optional.empty(),
@@ -212,7 +214,8 @@ final class Grouped implements Pipeline.Computed {
       }
       return Iterators.concat(
           ready.iterator(),
-          counted(aggregation.read(input, Math.max(from, keptUntil), to, sorts, sieve, () -> room)));
+          counted(
+              aggregation.read(input, Math.max(from, keptUntil), to, sorts, sieve, () -> room)));
     }
 
     /** The aggregation counts a run only while it makes it, and a partition's may be large. */

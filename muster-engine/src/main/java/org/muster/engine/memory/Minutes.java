@@ -158,7 +158,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
     }
     for (List<Segment> ofMinute : byMinute.values()) {
       for (List<Segment> parts :
-          ofMinute.stream().collect(partitioningBy(each -> Floods.isFlood(each, format))).values()) {
+          ofMinute.stream()
+              .collect(partitioningBy(each -> Floods.isFlood(each, format)))
+              .values()) {
         boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
         merged.addAll(merges ? List.of(SegmentInput.of(parts).sorted(format)) : parts);
       }

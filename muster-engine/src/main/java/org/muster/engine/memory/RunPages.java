@@ -104,7 +104,9 @@ final class RunPages implements Pages {
             source, column -> Objects.requireNonNull(source.dictionaries().get(column)), resources);
     types = source.types();
     Pipeline.Computed codes =
-        source.codes() instanceof Grouped groups ? groups.meeting(conditions, rows) : source.codes();
+        source.codes() instanceof Grouped groups
+            ? groups.meeting(conditions, rows)
+            : source.codes();
     runs = codes::runs;
 
     coded = Optional.of(rows);

@@ -1,10 +1,10 @@
 package org.muster.engine.memory;
 
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.memory.expressions.Page;

@@ -64,7 +64,8 @@ final class UsualKeys implements GroupNumbers {
       return Optional.empty();
     }
     Rows usual = sample.pick(picks, 1);
-    return before.filter(known -> known.exceptionsOf(usual.vectors(), 1) == 0)
+    return before
+        .filter(known -> known.exceptionsOf(usual.vectors(), 1) == 0)
         .or(() -> Optional.of(new UsualKeys(usual, hashed)));
   }
 
@@ -153,7 +154,8 @@ final class UsualKeys implements GroupNumbers {
         ValueCopies.fill(target.allNulls(), 0, size, usual.vector(field).isNull(0));
         Exceptions.place(ofOthers.nulls(), few, places, target.allNulls());
       }
-      if (few > 0 && !(target.repeats() && ofOthers.isConstant() && ofOthers.value(0) == target.value(0))) {
+      if (few > 0
+          && !(target.repeats() && ofOthers.isConstant() && ofOthers.value(0) == target.value(0))) {
         Exceptions.place(ofOthers.values(), few, places, target.values());
       }
     }

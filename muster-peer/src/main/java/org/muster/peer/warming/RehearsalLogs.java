@@ -40,6 +40,11 @@ public final class RehearsalLogs {
     return csv(CONNECTION + "duration_ms,packets,bytes,tcp_flags,reply", rows, span, this::flow);
   }
 
+  /** The same, from spoofed sources to one port of one host. */
+  public byte[] flood(int rows, Duration span) {
+    return csv(CONNECTION + "packets,bytes,tcp_flags,reply", rows, span, this::spoofedFlow);
+  }
+
   public byte[] firewall(int rows, Duration span) {
     return csv(CONNECTION + "action,rule", rows, span, this::firewallEvent);
   }
@@ -67,6 +72,12 @@ public final class RehearsalLogs {
         packets * random.nextInt(40, 1_500),
         orNull(skewed(64)),
         orNull(random.nextInt(3) == 0));
+  }
+
+  private String spoofedFlow() {
+    IpAddress source = IpAddress.ipv4(random.nextInt(11 << 24, 127 << 24));
+    return "%s,10.0.0.1,%d,443,6,1,%d,2,false"
+        .formatted(source, random.nextInt(1_024, 65_536), random.nextInt(40, 61));
   }
 
   private String firewallEvent() {

@@ -15,7 +15,6 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.Preaggregation;
-import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Uniqueness;

@@ -3,7 +3,6 @@ package org.muster.engine.memory.expressions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +19,6 @@ import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
-import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -239,7 +237,8 @@ public final class Interpreter {
               .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION))
               .get();
       Type type = expression.getType();
-      boolean isChoice = quick.isPresent() && expression.getCall().getOperator() == Call.Operator.CASE;
+      boolean isChoice =
+          quick.isPresent() && expression.getCall().getOperator() == Call.Operator.CASE;
       Scalar whole = new Application(kernel, scalarsOf(operands), isChoice, type, heap);
       Optional<Integer> monotone = OncePerBlock.columnOf(expression.getCall(), columns);
       return monotone.isPresent() ? new OncePerBlock(whole, monotone.get(), columns, type) : whole;

@@ -14,9 +14,9 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 
 /**
- * A monotone function of one column. Where it is the same at both of a block's bounds, it is the same
- * for all its rows, and the column is not read. So a minute of logs has one bucket of time, and is on
- * one side of an instant.
+ * A monotone function of one column. Where it is the same at both of a block's bounds, it is the
+ * same for all its rows, and the column is not read. So a minute of logs has one bucket of time,
+ * and is on one side of an instant.
  */
 final class OncePerBlock implements Scalar {
   private static final Set<Call.Operator> MONOTONE =

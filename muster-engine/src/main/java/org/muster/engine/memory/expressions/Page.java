@@ -1,12 +1,12 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.Matching;
+import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 

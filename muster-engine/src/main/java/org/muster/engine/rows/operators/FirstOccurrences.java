@@ -1,19 +1,19 @@
 package org.muster.engine.rows.operators;
 
-import java.util.Arrays;
-import java.util.OptionalLong;
-import org.muster.engine.kernels.Exceptions;
-import org.muster.engine.kernels.Filters;
-import org.muster.engine.kernels.Majorities;
-import org.muster.engine.kernels.Matching;
-import org.muster.engine.kernels.ValueCopies;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.Exceptions;
+import org.muster.engine.kernels.Filters;
 import org.muster.engine.kernels.KeyWords;
+import org.muster.engine.kernels.Majorities;
+import org.muster.engine.kernels.Matching;
 import org.muster.engine.kernels.SeenBits;
 import org.muster.engine.kernels.Truths;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -45,7 +45,9 @@ final class FirstOccurrences {
   private OptionalLong usual = OptionalLong.empty();
   private byte[] hadUsual = {};
 
-  /** That of the latest long page with only one. It becomes the usual one once none is remembered. */
+  /**
+   * That of the latest long page with only one. It becomes the usual one once none is remembered.
+   */
   private OptionalLong repeated = OptionalLong.empty();
 
   private long rows;
@@ -119,7 +121,8 @@ final class FirstOccurrences {
     Exceptions.hideSeen(groups, count, hadUsual, hidden);
   }
 
-  private void hideEither(int[] groups, int groupLimit, int count, Vector values, boolean[] hidden) {
+  private void hideEither(
+      int[] groups, int groupLimit, int count, Vector values, boolean[] hidden) {
     int[] alike = new int[count];
     int alikeCount =
         Exceptions.selectUsual(values.values(), values.nulls(), count, usual.getAsLong(), alike);

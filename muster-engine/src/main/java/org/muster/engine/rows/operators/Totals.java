@@ -149,7 +149,9 @@ public final class Totals {
     }
   }
 
-  /** Whether there are DISTINCT measures, and each hashed few of the rows that were last drained. */
+  /**
+   * Whether there are DISTINCT measures, and each hashed few of the rows that were last drained.
+   */
   public boolean hashesFewValues() {
     boolean any = false;
     for (Total total : totals) {
