@@ -66,7 +66,7 @@ final class PlanShapeTest {
                     "SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1")))
         .singleElement()
         .asString()
-        .contains("by time_bucket('60 seconds', ts), src_ip");
+        .contains("[src_ip, time_bucket('60 seconds', ts)] by src_ip,");
   }
 
   @Test
