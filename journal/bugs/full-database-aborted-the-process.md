@@ -9,7 +9,7 @@ for every text among the rows that a reducer gives to DuckDB.
 **Cause.** When Java writes a text into one of a pipeline's vectors, DuckDB allocates it against its limit, and throws if it cannot.
 Neither its C API nor the driver catches that C++ exception.
 
-**Fix.** `VectorMemory.prepareForTexts` gives the vector a heap from the plain allocator, before any text is written. `TextBudget`
+**Fix.** `VectorBuffers.prepareForTexts` gives the vector a heap from the plain allocator, before any text is written. `TextBudget`
 counts those texts instead. The driver's library exports no call that can do this, so the method briefly clears one pointer in DuckDB's
 own structure. It checks the layout each time, so another version of DuckDB fails at once, in every test.
 

@@ -171,6 +171,7 @@ public final class Compaction {
   }
 
   private void plan(long nowMillis) throws StoreException {
+    store.emptyBatchLog();
     try (Snapshot snapshot = store.pin()) {
       long newest = Math.min(nowMillis, snapshot.head().newestRecord().orElse(nowMillis));
       Period oldEnough =

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -101,7 +102,7 @@ final class Purge {
   }
 
   private boolean freeRoom(boolean mayPause) throws StoreException {
-    roomIsFreed = storage.exclusively(open -> roomIsFreed || open.database().checkpoint());
+    roomIsFreed = storage.inTurn(open -> roomIsFreed || open.database().checkpoint());
     Database database = storage.current().database();
     if (!roomIsFreed && mayPause && database.tryToPauseReadings(LONGEST_PAUSE)) {
       try {
@@ -245,7 +246,8 @@ final class Purge {
     return freeRoom(mayPause);
   }
 
-  private static boolean forget(Open open, long lastWithdrawal) throws SQLException {
+  private static boolean forget(Open open, long lastWithdrawal) throws SQLException, IOException {
+    open.log().wipe();
     new FreeBlocks(open.database()).release();
     open.database().change("DELETE FROM tombstones WHERE sequence <= " + lastWithdrawal);
     open.tombstones().set(Tombstone.readAll(open.database().writer()));

@@ -3,7 +3,6 @@ package org.muster.store;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import org.muster.store.reading.Pins;
 import org.muster.store.reading.TableReader;
 import org.muster.store.segments.Tombstone;
 import org.muster.store.segments.Tombstones;
+import org.muster.store.writing.BatchLog;
 import org.muster.store.writing.Transaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,13 +43,14 @@ final class ReopeningDatabase implements Closeable {
   record Open(
       Database database,
       Ledger ledger,
+      BatchLog log,
       LatestBatches latest,
       Tombstones tombstones,
       SilentHours silentHours,
       IncompleteLists incompleteLists,
       GapCache gaps) {
     Transaction.Parts forWriting() {
-      return new Transaction.Parts(database, ledger, tombstones, latest, gaps::changedAt);
+      return new Transaction.Parts(database, ledger, log, tombstones, latest, gaps::changedAt);
     }
   }
 
@@ -67,6 +68,9 @@ final class ReopeningDatabase implements Closeable {
 
   /** Must be closed before another is opened, as nothing else keeps two from one file. */
   private @Nullable Database closing;
+
+  /** That of the open database, or of the one that is being opened. */
+  private @Nullable BatchLog log;
 
   /** Whether a piece of work has the database, and all its memory, to itself. */
   private volatile boolean reserved;
@@ -87,14 +91,18 @@ final class ReopeningDatabase implements Closeable {
     this.pins = pins;
   }
 
-  void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
+  boolean hasRoom(Open current, long neededBytes) throws SQLException {
     long free = folder.freeBytes();
     // The second test takes a statement, which most batches can do without.
-    if (!limits.hasRoom(neededBytes, free, 0)
-        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
+    return limits.hasRoom(neededBytes, free, 0)
+        || limits.hasRoom(neededBytes, free, current.database().reusableBytes());
+  }
+
+  void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
+    if (!hasRoom(current, neededBytes)) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
-              .formatted(folder.database(), free >> 20),
+              .formatted(folder.database(), folder.freeBytes() >> 20),
           null);
     }
   }
@@ -105,12 +113,45 @@ final class ReopeningDatabase implements Closeable {
     return known != null && !reserved && known.database().isUsable() ? known : ensureOpen();
   }
 
+  /** As {@link #inTurn}, once the database has every batch. */
+  <T> T exclusively(Work<T> work) throws StoreException {
+    return inBareTurn(afterEveryBatch(work));
+  }
+
+  /** The same, for work that cannot be repeated. */
+  synchronized <T> T exclusivelyOnce(Work<T> work) throws StoreException {
+    return once(afterEveryBatch(work));
+  }
+
+  private static <T> Work<T> afterEveryBatch(Work<T> work) {
+    return current -> {
+      current.database().prepareToWrite();
+      current.log().moveToDatabase();
+      return work.run(current);
+    };
+  }
+
+  /** For work that writes nothing and reads no log records. The ledger lists every batch. */
+  <T> T lookUp(Work<T> work) throws StoreException {
+    return inTurn(current -> current.log().withLinesInLedger(() -> work.run(current)));
+  }
+
+  /** As {@link #inBareTurn}, with the database prepared. */
+  <T> T inTurn(Work<T> work) throws StoreException {
+    return inBareTurn(
+        current -> {
+          current.database().prepareToWrite();
+          return work.run(current);
+        });
+  }
+
   /**
-   * Runs one piece of work at a time. If it fails, the database is opened anew, which ends every
-   * reading, and the work runs once more before any reader is let in. So readers cannot fail it by
-   * taking the memory. The work must be safe to repeat, even if its first commit counted.
+   * Runs one piece of work at a time, which must call {@link Database#prepareToWrite} before it
+   * uses the database. If it fails, the database is opened anew, which ends every reading, and the
+   * work runs once more before any reader is let in. So readers cannot fail it by taking the
+   * memory. The work must be safe to repeat, even if its first commit counted.
    */
-  synchronized <T> T exclusively(Work<T> work) throws StoreException {
+  synchronized <T> T inBareTurn(Work<T> work) throws StoreException {
     Open current = ensureOpen();
     try {
       return attempt(current, work);
@@ -121,14 +162,13 @@ final class ReopeningDatabase implements Closeable {
     }
     reserved = true;
     try {
-      return exclusivelyOnce(work);
+      return once(work);
     } finally {
       reserved = false;
     }
   }
 
-  /** The same, for work that cannot be repeated. */
-  synchronized <T> T exclusivelyOnce(Work<T> work) throws StoreException {
+  private <T> T once(Work<T> work) throws StoreException {
     Open current = ensureOpen();
     try {
       return attempt(current, work);
@@ -148,9 +188,9 @@ final class ReopeningDatabase implements Closeable {
 
   private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
     Database database = current.database();
-    try (FileLock lock = folder.tryLockForCheckpoints();
+    try (Closeable _ = database::endTurn;
         var _ = database.company().enter(this)) {
-      database.prepareToWrite(lock == null);
+      current.log().replaceIfTouched();
       T result = work.run(current);
       note(new ConfirmedBatches(pins.newest().sequence()));
       return result;
@@ -163,7 +203,7 @@ final class ReopeningDatabase implements Closeable {
   }
 
   private void note(ConfirmedBatches confirmed) {
-    if (!confirmed.equals(noted)) {
+    if (confirmed.latest() != noted.latest()) {
       folder.note(confirmed);
       noted = confirmed;
     }
@@ -212,14 +252,18 @@ final class ReopeningDatabase implements Closeable {
     Database database = Database.open(folder, new StoreFormat(), site, limits, this::noteDamage);
     closing = database;
     Ledger ledger = new Ledger(database);
-    Head head = ledger.lastHead().orElse(Head.empty(site));
+    Head stored = ledger.lastHead().orElse(Head.empty(site));
+    BatchLog batchLog = new BatchLog(folder, database, ledger);
+    log = batchLog;
+    Head head = batchLog.recover(stored);
     Head published = pins.newest();
-    if (!ledger.holds(published) || head.retainedFromMillis() < published.retainedFromMillis()) {
+    if (!(batchLog.holds(published) || ledger.holds(published))
+        || head.retainedFromMillis() < published.retainedFromMillis()) {
       wentBack = true;
       throw wentBackFailure();
     }
-    ledger.deleteRowsAfter(head);
-    SortedMap<Long, Long> wrong = new LedgerCheck(database.writer(), head).wrongBatches();
+    ledger.deleteRowsAfter(stored);
+    SortedMap<Long, Long> wrong = new LedgerCheck(database.writer(), stored).wrongBatches();
     if (!wrong.isEmpty() && hasBeenOpen && !lacksRows) {
       // Copies in memory may have the rows that are gone, and only a restart drops those.
       wentBack = true;
@@ -237,7 +281,7 @@ final class ReopeningDatabase implements Closeable {
     note(new ConfirmedBatches(head.sequence()));
     lacksRows = folder.isLossMarked();
     Tombstones tombstones = new Tombstones(Tombstone.readAll(database.writer()));
-    if (head.oldestRecord().isEmpty() && head.newestRecord().isPresent()) {
+    if (head.equals(stored) && head.oldestRecord().isEmpty() && head.newestRecord().isPresent()) {
       // Formats before 5 did not note it.
       head = head.with(head.times().withOldestOf(TableReader.ofWriter(database.writer(), head)));
     }
@@ -246,6 +290,7 @@ final class ReopeningDatabase implements Closeable {
     return new Open(
         database,
         ledger,
+        batchLog,
         new LatestBatches(),
         tombstones,
         new SilentHours(),
@@ -303,6 +348,7 @@ final class ReopeningDatabase implements Closeable {
       return;
     }
     closed = true;
+    emptyBatchLog();
     if (!closeDatabase()) {
       LOG.warn("A question still holds the logs of {}, so they stay locked.", site);
       return;
@@ -314,8 +360,32 @@ final class ReopeningDatabase implements Closeable {
     }
   }
 
+  private void emptyBatchLog() {
+    Open current = open;
+    try {
+      if (current != null && current.database().isUsable()) {
+        attempt(
+            current,
+            _ -> {
+              current.log().wipe();
+              return true;
+            });
+      }
+    } catch (SQLException | IOException e) {
+      LOG.info("The last batches of {} stay in its batch log: {}", site, DuckDbErrors.reason(e));
+    }
+  }
+
   /** False if a statement has not ended in time. */
   private boolean closeDatabase() {
+    try {
+      if (log != null) {
+        log.close();
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not close the batch log of {}: {}", site, e.getMessage());
+    }
+    log = null;
     Open current = open;
     open = null;
     if (current != null) {

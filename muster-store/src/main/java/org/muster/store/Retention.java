@@ -128,6 +128,7 @@ public final class Retention {
   }
 
   private void fit(long limit) throws StoreException {
+    store.emptyBatchLog();
     OptionalLong cutoff = store.read(reader -> cutoffFor(limit, reader));
     if (cutoff.isEmpty()) {
       return;

@@ -51,6 +51,7 @@ public final class ScanEstimate {
     Period recent = period.intersect(new Period(compactedUntil, Long.MAX_VALUE));
     Ledger.rowsByHour(reader.connection(), recent)
         .forEach((hour, rows) -> add(hour, rows / divisor));
+    reader.loggedRows(table, period).forEach((micros, rows) -> add(micros, rows / divisor));
   }
 
   public long records() {

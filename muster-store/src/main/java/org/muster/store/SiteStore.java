@@ -147,7 +147,7 @@ public final class SiteStore implements Closeable {
   }
 
   void settleWithdrawals() throws StoreException {
-    storage.exclusively(
+    storage.inTurn(
         open -> {
           withdrawals.settle(open.database().writer());
           return true;
@@ -218,13 +218,16 @@ public final class SiteStore implements Closeable {
   private Receipt commit(@Nullable RequestKey key, boolean addsRows, Transaction.Change change)
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
-    return storage.exclusively(
+    return storage.inBareTurn(
         open -> {
           Receipt first = attempted.get();
           if (first != null && head().sequence() >= first.sequence()) {
             // The first attempt failed only after its commit had reached the disk.
             withdrawals.settle(open.database().writer());
             return first;
+          }
+          if (key != null && open.log().hasKey(key.keyHash())) {
+            open.log().moveToDatabase();
           }
           Optional<Receipt> earlier =
               key == null
@@ -352,7 +355,7 @@ public final class SiteStore implements Closeable {
    */
   public Optional<Snapshot> pin(CoveredSite listed, boolean readsBlocklist) throws StoreException {
     Optional<Head> pinned =
-        storage.exclusively(
+        storage.lookUp(
             open -> {
               Ledger ledger = open.ledger();
               List<Head> heads =
@@ -448,7 +451,7 @@ public final class SiteStore implements Closeable {
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
-    return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
+    return storage.lookUp(open -> open.ledger().headAt(sequence).map(Head::chain));
   }
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
@@ -458,17 +461,28 @@ public final class SiteStore implements Closeable {
 
   /** The {@link #position} of each of the sources that has one. */
   public Map<String, String> positions(Collection<String> sources) throws StoreException {
-    return storage.exclusively(open -> open.ledger().positions(sources));
+    return storage.lookUp(open -> open.ledger().positions(sources));
   }
 
   /** The sources whose names begin so, each with the time of its oldest remaining bookmark. */
   public Map<String, Long> earliestBookmarks(String prefix) throws StoreException {
-    return storage.exclusively(open -> open.ledger().earliestBookmarks(prefix));
+    return storage.lookUp(open -> open.ledger().earliestBookmarks(prefix));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */
   public void releaseMemory() throws StoreException {
-    memoryBytes = storage.exclusively(open -> open.database().releaseCachedBlocks());
+    memoryBytes = storage.inTurn(open -> open.database().releaseCachedBlocks());
+  }
+
+  /** Has the database take the batch log's batches, unless the disk is too full for that. */
+  void emptyBatchLog() throws StoreException {
+    storage.inTurn(
+        open -> {
+          if (storage.hasRoom(open, 0)) {
+            open.log().moveToDatabase();
+          }
+          return true;
+        });
   }
 
   /** As of the last {@link #releaseMemory}. Returns at once. */
@@ -494,14 +508,14 @@ public final class SiteStore implements Closeable {
         });
   }
 
-  /** A short statement that only reads. */
+  /** A short statement that only reads. The tables of log records may lack the last batches. */
   interface Lookup<T> {
     T run(Connection connection) throws SQLException;
   }
 
   /** Runs it in its turn among the batches, so that questions cannot keep it waiting. */
   <T> T onWriter(Lookup<T> lookup) throws StoreException {
-    return storage.exclusively(
+    return storage.lookUp(
         open -> {
           T found = lookup.run(open.database().writer());
           open.database().confirmReading();
@@ -535,7 +549,7 @@ public final class SiteStore implements Closeable {
   }
 
   OptionalLong lastCommitMillis() throws StoreException {
-    return storage.exclusively(open -> open.ledger().lastCommitMillis());
+    return storage.lookUp(open -> open.ledger().lastCommitMillis());
   }
 
   Path clockFile() {
@@ -552,8 +566,12 @@ public final class SiteStore implements Closeable {
   }
 
   private void deleteReplacedBlocklists(Open current) throws SQLException {
+    if (head().blocklistSequence() <= blocklistsDeletedBefore) {
+      return;
+    }
     long oldestInUse = pins.least(Head::blocklistSequence);
     if (oldestInUse > blocklistsDeletedBefore) {
+      current.database().prepareToWrite();
       long oldestKept =
           Math.min(oldestInUse, current.ledger().oldestBlocklist(Ledger.KEPT_BLOCKLISTS));
       current.database().change("DELETE FROM blocklist WHERE batch < " + oldestKept);

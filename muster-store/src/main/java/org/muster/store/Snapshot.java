@@ -15,11 +15,13 @@ import org.muster.store.database.Database;
 import org.muster.store.errors.StoreException;
 import org.muster.store.reading.Head;
 import org.muster.store.reading.HeldBatch;
+import org.muster.store.reading.HeldRows;
 import org.muster.store.reading.LatestBatches;
 import org.muster.store.reading.TableReader;
 import org.muster.store.segments.Period;
 import org.muster.store.segments.Tombstone;
 import org.muster.store.segments.Tombstones;
+import org.muster.store.writing.BatchLog;
 
 /**
  * One fixed, durable state of a site's tables, and a connection to read it with. Any number of
@@ -45,6 +47,7 @@ public final class Snapshot implements AutoCloseable {
   private final Head head;
   private final List<Gap> unstored;
   private final Connection connection;
+  private final BatchLog log;
   private final LatestBatches latest;
   private final Tombstones tombstones;
   private final SilentHours silentHours;
@@ -68,6 +71,7 @@ public final class Snapshot implements AutoCloseable {
       Runnable release) {
     database = open.database();
     this.twin = twin;
+    log = open.log();
     latest = open.latest();
     tombstones = open.tombstones();
     silentHours = open.silentHours();
@@ -153,13 +157,17 @@ public final class Snapshot implements AutoCloseable {
   public void read(Reading reading) throws SQLException {
     // Taken before the transaction begins, so none is missed whose rows that can still see.
     List<Tombstone> honoured = tombstones.upTo(head.withdrawalSequence());
-    database.read(
-        party, connection, () -> reading.run(new TableReader(connection, head, honoured)));
+    try (HeldRows.Loan logged = log.lendUpTo(head.sequence())) {
+      database.read(
+          party,
+          connection,
+          () -> reading.run(new TableReader(connection, head, honoured, logged)));
+    }
   }
 
   /**
-   * For what need not be exact: see {@link #read}. Lent from a pool: do not close it, and leave no
-   * transaction or temporary table behind.
+   * For what need not be exact: see {@link #read}. Its tables may lack the last batches. Lent from
+   * a pool: do not close it, and leave no transaction or temporary table behind.
    */
   public Connection connection() {
     return connection;

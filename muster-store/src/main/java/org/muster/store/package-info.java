@@ -1,8 +1,9 @@
 /**
  * One site's own logs, in a DuckDB database.
  *
- * <p>{@link org.muster.store.SiteStore} commits numbered batches one at a time, each in one
- * transaction with its line in the ledger. Every row carries its batch's number, so a {@link
+ * <p>{@link org.muster.store.SiteStore} commits numbered batches one at a time. A small one is a
+ * record of the {@link org.muster.store.writing.BatchLog}, until the database takes many in one
+ * transaction, with their lines in the ledger. Every row carries its batch's number, so a {@link
  * org.muster.store.Snapshot} is only a condition on rows, and costs nothing to open; each reading
  * of it is one transaction. Rows that a new blocklist, a withdrawal or retention has hidden are
  * deleted once no open snapshot can see them.

@@ -12,10 +12,10 @@ import static org.muster.store.SampleRows.flows;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.store.batches.LogBatch;
 import org.muster.store.database.Database;
 import org.muster.store.errors.StoreException;
 import org.muster.store.files.ConfirmedBatches;
@@ -105,7 +106,7 @@ class DamagedStoreTest {
   @ValueSource(booleans = {false, true})
   void noCopyOfATornLogKeepsItsRows(boolean anEarlierReleaseLeftOne) throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 10));
+      appendToDatabase(store, flows(0, 10));
       takeCopy();
     }
     Path log = copy.resolve(StoreFolder.WRITE_AHEAD_LOG);
@@ -123,9 +124,9 @@ class DamagedStoreTest {
   @Test
   void aLogThatIsDeletedUnderTheStoreCostsNoBatch() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 10));
+      appendToDatabase(store, flows(0, 10));
       Files.delete(folder.resolve(StoreFolder.WRITE_AHEAD_LOG));
-      store.append(flows(10, 10));
+      appendToDatabase(store, flows(10, 10));
       takeCopy();
     }
     try (SiteStore afterCrash = SiteStore.open(copy, "site")) {
@@ -206,10 +207,10 @@ class DamagedStoreTest {
     long synced;
     byte[] earlierNote;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 200));
+      appendToDatabase(store, flows(0, 200));
       earlierNote = Files.readAllBytes(folder.resolve(ConfirmedBatches.FILE));
       synced = Files.size(folder.resolve(StoreFolder.WRITE_AHEAD_LOG));
-      store.append(flows(200, 2000));
+      appendToDatabase(store, flows(200, 2000));
       takeCopy();
     }
     overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 8192, new byte[zeros]);
@@ -218,7 +219,7 @@ class DamagedStoreTest {
 
     try (SiteStore store = SiteStore.open(copy, "site")) {
       assertThat(store.hasLostLogs()).isFalse();
-      assertThat(store.append(flows(200, 1)).sequence()).isEqualTo(2);
+      assertThat(appendToDatabase(store, flows(200, 1)).sequence()).isEqualTo(2);
       assertThat(count(store, Table.FLOWS)).isEqualTo(201);
     }
   }
@@ -234,7 +235,7 @@ class DamagedStoreTest {
     }
     long synced;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 200));
+      appendToDatabase(store, flows(0, 200));
       if (afterACheckpoint) {
         change(store, "SELECT 1");
       }
@@ -253,7 +254,7 @@ class DamagedStoreTest {
     try (SiteStore store = SiteStore.open(copy, "site")) {
       assertThat(count(store, Table.FLOWS)).isEqualTo(200);
       assertThat(store.hasLostLogs()).isFalse();
-      store.append(flows(200, 1));
+      appendToDatabase(store, flows(200, 1));
       crashInto(copy, root.resolve("again"));
     }
     try (SiteStore store = SiteStore.open(root.resolve("again"), "site")) {
@@ -266,11 +267,11 @@ class DamagedStoreTest {
   void suchAPageInAConfirmedBatchIsALoss(int laterBatches) throws Exception {
     long synced;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 200));
+      appendToDatabase(store, flows(0, 200));
       synced = logBytes();
       appendEqualRows(store);
       for (int batch = 0; batch < laterBatches; batch++) {
-        store.append(flows(200, 1));
+        appendToDatabase(store, flows(200, 1));
       }
       takeCopy();
     }
@@ -329,7 +330,7 @@ class DamagedStoreTest {
     Files.write(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), new byte[] {9, 9, 9}, APPEND);
 
     try (SiteStore store = SiteStore.open(copy, "site")) {
-      store.append(flows(300, 1));
+      appendToDatabase(store, flows(300, 1));
       crashInto(copy, root.resolve("again"));
     }
     try (SiteStore store = SiteStore.open(root.resolve("again"), "site")) {
@@ -341,8 +342,8 @@ class DamagedStoreTest {
   @Test
   void aLogThatIsDamagedBeforeItsLastBatchIsNotCut() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 2000));
-      store.append(flows(2000, 1));
+      appendToDatabase(store, flows(0, 2000));
+      appendToDatabase(store, flows(2000, 1));
       takeCopy();
     }
     overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), 8192, new byte[4096]);
@@ -456,7 +457,7 @@ class DamagedStoreTest {
   private List<Long> appendThreeBatches(SiteStore store) throws IOException {
     List<Long> ends = new ArrayList<>();
     for (int batch = 0; batch < 3; batch++) {
-      store.append(flows(100L * batch, 100));
+      appendToDatabase(store, flows(100L * batch, 100));
       ends.add(Files.size(folder.resolve(StoreFolder.WRITE_AHEAD_LOG)));
     }
     return ends;
@@ -466,7 +467,17 @@ class DamagedStoreTest {
     String csv =
         "ts,src_ip,dst_ip,proto,packets,bytes\n"
             + "2027-01-04T13:00:00Z,::1,::2,6,1,1\n".repeat(2000);
-    store.appendCsv(Table.FLOWS, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+    appendToDatabase(store, LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(csv.getBytes(UTF_8))));
+  }
+
+  /** Passes the batch log by, as a follower does. {@link BatchLogTest} damages that log. */
+  private static Receipt appendToDatabase(SiteStore store, LogBatch batch) throws IOException {
+    return store.transact(
+        null,
+        transaction -> {
+          var _ = transaction.connection();
+          transaction.append(batch);
+        });
   }
 
   private long logBytes() {

@@ -41,6 +41,7 @@ class HotCopyTest {
           });
 
       store.append(flows(9_000_000, 1));
+      store.emptyBatchLog();
       assertThat(folder.resolve(StoreFolder.WRITE_AHEAD_LOG).toFile().length())
           .as("checkpoints have resumed")
           .isLessThan(1 << 20);

@@ -205,6 +205,7 @@ class SiteStoreTest {
       store.append(blocklist());
     }
     store.append(flows(21, 1));
+    store.emptyBatchLog();
     try (Snapshot now = store.pin()) {
       assertThat(Database.number(now.connection(), "SELECT count(*) FROM flows")).hasValue(7);
       assertThat(Database.number(now.connection(), "SELECT count(*) FROM blocklist")).hasValue(0);

@@ -113,7 +113,8 @@ class StoreModelTest {
                             + new TableReader(
                                     reader.connection(),
                                     store.head().with(Head.Cuts.NONE),
-                                    List.of())
+                                    List.of(),
+                                    null)
                                 .rows(Table.FLOWS))
                     .orElseThrow());
     assertThat(inTables).isEqualTo(stored.size());

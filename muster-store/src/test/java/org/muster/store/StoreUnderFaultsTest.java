@@ -151,6 +151,7 @@ class StoreUnderFaultsTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       long sequence = store.head().sequence();
       assertThat(sequence).isBetween(acknowledged, acknowledged + 1);
+      store.emptyBatchLog();
       try (Snapshot snapshot = store.pin()) {
         assertThat(Database.number(snapshot.connection(), "SELECT count(*) FROM flows"))
             .hasValue(sequence * rows);

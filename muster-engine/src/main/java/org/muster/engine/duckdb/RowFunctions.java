@@ -12,6 +12,7 @@ import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.QueryException;
+import org.muster.store.database.VectorBuffers;
 
 /**
  * Adds functions that are computed in Java, a row at a time. Such a function gives NULL where any
@@ -49,7 +50,7 @@ record RowFunctions(Connection connection, int mostTextBytes) {
     boolean givesText = result.getType() == VARCHAR;
     if (givesText && chunk.rowCount() > 0) {
       account.clear();
-      VectorMemory.prepareForTexts(result, 0);
+      VectorBuffers.prepareForTexts(result, 0);
     }
     for (int row = 0; row < chunk.rowCount(); row++) {
       if (arguments.anyNull(row)) {

@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import org.duckdb.DuckDBWritableVector;
 import org.muster.engine.duckdb.sql.LongTexts;
 import org.muster.engine.rows.QueryException;
+import org.muster.store.database.VectorBuffers;
 
 /**
  * Counts the long texts that one statement holds outside DuckDB's limit on memory.
@@ -74,7 +75,7 @@ final class TextBudget {
   /** The account of the call that gives its results in this vector. */
   Account of(DuckDBWritableVector result) {
     check();
-    return new Account(VectorMemory.addressOf(result));
+    return new Account(VectorBuffers.addressOf(result));
   }
 
   /** DuckDB passes over a function's failure while it plans, so this may be the first report. */

@@ -1,10 +1,9 @@
 package org.muster.engine.duckdb;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.muster.store.database.VectorBuffers.buffer;
+import static org.muster.store.database.VectorBuffers.prepareForTexts;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,47 +30,7 @@ final class VectorMemory {
 
   private static final VarHandle WRITE_VALIDITY = buffer(DuckDBWritableVector.class, "validity");
 
-  private static final VarHandle WRITE_VECTOR = buffer(DuckDBWritableVector.class, "vectorRef");
-
-  // The size of DuckDB's own class Vector, and the offsets of three of its pointers.
-  private static final int VECTOR_BYTES = 104;
-  private static final int DATA_POINTER = 32;
-  private static final int BUFFER_POINTER = 72;
-  private static final int TEXT_HEAP_POINTER = 88;
-
   private VectorMemory() {}
-
-  /**
-   * Must come before any text is written to a vector. It may overwrite the given row.
-   *
-   * <p>A vector makes a heap for its texts with the allocator of its buffer, which may be one that
-   * throws at DuckDB's limit on memory. Neither the C API nor the driver catches that exception, so
-   * it would abort the process. A vector without a buffer takes the plain allocator, so the buffer
-   * is hidden while the heap is made. The C API has no other way to choose.
-   */
-  @SuppressWarnings("restricted") // The checks here fail if the vector is laid out otherwise.
-  static void prepareForTexts(DuckDBWritableVector target, int row) {
-    MemorySegment vector =
-        MemorySegment.ofBuffer((ByteBuffer) WRITE_VECTOR.get(target)).reinterpret(VECTOR_BYTES);
-    checkLayout(vector.get(JAVA_LONG, DATA_POINTER) == addressOf(target));
-    if (vector.get(JAVA_LONG, TEXT_HEAP_POINTER) != 0) {
-      return;
-    }
-    long buffer = vector.get(JAVA_LONG, BUFFER_POINTER);
-    vector.set(JAVA_LONG, BUFFER_POINTER, 0);
-    try {
-      target.setString(row, "too long to be inlined");
-    } finally {
-      vector.set(JAVA_LONG, BUFFER_POINTER, buffer);
-    }
-    checkLayout(vector.get(JAVA_LONG, TEXT_HEAP_POINTER) != 0);
-  }
-
-  private static void checkLayout(boolean asExpected) {
-    if (!asExpected) {
-      throw new LinkageError("This version of DuckDB is not supported");
-    }
-  }
 
   /** Appends all of {@code source}. */
   static void read(DuckDBReadableVector source, Vector target) {
@@ -243,11 +202,6 @@ final class VectorMemory {
     return isSameText((ByteBuffer) READ_DATA.get(texts), row, other);
   }
 
-  /** Tells this vector from all others that exist at the same time. */
-  static long addressOf(DuckDBWritableVector vector) {
-    return MemorySegment.ofBuffer((ByteBuffer) WRITE_DATA.get(vector)).address();
-  }
-
   private static long textBytes(ByteBuffer texts, int row) {
     return Integer.toUnsignedLong(inNativeOrder(texts).getInt(row * 16));
   }
@@ -273,14 +227,5 @@ final class VectorMemory {
 
   private static ByteBuffer inNativeOrder(ByteBuffer buffer) {
     return buffer.order(ByteOrder.nativeOrder());
-  }
-
-  private static VarHandle buffer(Class<?> owner, String name) {
-    try {
-      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
-          .findVarHandle(owner, name, ByteBuffer.class);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This version of DuckDB's driver is not supported", e);
-    }
   }
 }

@@ -49,7 +49,8 @@ public final class ReplacementIntake {
   private boolean isKnownToDiffer;
 
   private ReplacementIntake(
-      SiteStore store, ByteSource request, Transaction transaction, Admitted.Builder outcome) {
+      SiteStore store, ByteSource request, Transaction transaction, Admitted.Builder outcome)
+      throws SQLException {
     this.request = request;
     this.transaction = transaction;
     this.outcome = outcome;

@@ -21,7 +21,7 @@ public final class ReplacedTotals {
   private final LongStream.Builder records = LongStream.builder();
   private final Set<Long> batches = new TreeSet<>();
 
-  public ReplacedTotals(Transaction transaction) {
+  public ReplacedTotals(Transaction transaction) throws SQLException {
     site = new ImportedReports(transaction);
   }
 

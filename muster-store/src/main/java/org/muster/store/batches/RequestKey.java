@@ -20,10 +20,10 @@ import org.muster.store.errors.BadRowException;
  *
  * @param request a digest of what was asked, if the key must never come with anything else
  */
-public record RequestKey(String text, @Nullable Supplier<HashCode> request) {
+public record RequestKey(String text, UUID keyHash, @Nullable Supplier<HashCode> request) {
   /** A client chooses how long its keys are; their hashes are small, and quick to scan. */
-  public UUID keyHash() {
-    return shorten(Hashing.sha256().hashString(text, UTF_8));
+  public RequestKey(String text, @Nullable Supplier<HashCode> request) {
+    this(text, shorten(Hashing.sha256().hashString(text, UTF_8)), request);
   }
 
   public @Nullable UUID requestHash() {

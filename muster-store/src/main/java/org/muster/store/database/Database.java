@@ -2,6 +2,7 @@ package org.muster.store.database;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -80,6 +81,8 @@ public final class Database {
   private String checkpointThreshold = "";
   private volatile boolean failed;
   private boolean equipped;
+  private boolean isPrepared;
+  private @Nullable FileLock checkpointLock;
 
   /** Null until the database is fully open. */
   private @Nullable OpenFiles files;
@@ -237,13 +240,35 @@ public final class Database {
   }
 
   /**
-   * Checks that the folder still names the open files.
+   * Must precede the first use of the writer in a turn, which {@link #endTurn} ends. It checks that
+   * the folder still names the open files.
    *
-   * @param isBeingCopied whether to put off checkpoints, both DuckDB's automatic ones and those
-   *     that are asked for. That ends once the log is longer than the room that is left, which its
-   *     replay and its checkpoint may need. The copy then fails
+   * <p>While a backup is being taken it puts off checkpoints, both DuckDB's automatic ones and
+   * those that are asked for. That ends once the log is longer than the room that is left, which
+   * its replay and its checkpoint may need. The copy then fails.
    */
-  public void prepareToWrite(boolean isBeingCopied) throws SQLException, IOException {
+  public void prepareToWrite() throws SQLException {
+    if (!isPrepared) {
+      try {
+        checkpointLock = folder.tryLockForCheckpoints();
+        isPrepared = true;
+        prepareToWrite(checkpointLock == null);
+      } catch (IOException e) {
+        throw new SQLException(e.getMessage(), e);
+      }
+    }
+  }
+
+  public void endTurn() throws IOException {
+    FileLock held = checkpointLock;
+    checkpointLock = null;
+    isPrepared = false;
+    if (held != null) {
+      held.release();
+    }
+  }
+
+  private void prepareToWrite(boolean isBeingCopied) throws SQLException, IOException {
     if (files != null) {
       files.checkDatabase();
       if (!files.isLogUntouched()) {

@@ -1,9 +1,7 @@
 package org.muster.store.files;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +41,8 @@ public record ConfirmedBatches(long latest) {
 
   /** Writes over the last note, which takes no new room on a full disk. */
   void write(Path folder) {
-    try {
-      Files.write(folder.resolve(FILE), encoded(), CREATE, WRITE);
+    try (RandomAccessFile file = new RandomAccessFile(folder.resolve(FILE).toFile(), "rw")) {
+      file.write(encoded());
     } catch (IOException e) {
       LoggerFactory.getLogger(ConfirmedBatches.class)
           .debug("Could not write {} in {}: {}", FILE, folder, e.getMessage());

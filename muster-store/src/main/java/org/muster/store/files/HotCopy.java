@@ -22,7 +22,8 @@ import java.util.List;
  *
  * <p>Between two checkpoints, DuckDB only appends to its write-ahead log and fills unused blocks.
  * So the copier holds a file lock that makes the store put off its checkpoints, and copies the log
- * first and the database second. The lock ends with the copier's process, however that ends.
+ * first and the database second. The batch log goes before both, since a record there is written
+ * over only once the database has it. The lock ends with the copier's process, however that ends.
  */
 public final class HotCopy {
   /** Receives the files. */
@@ -51,6 +52,7 @@ public final class HotCopy {
               StoreFolder.UNSTORED_GAPS,
               StoreFolder.CLOCK,
               StoreFolder.LOSS_MARK,
+              StoreFolder.BATCH_LOG,
               LogChecksums.FILE,
               StoreFolder.WRITE_AHEAD_LOG)) {
         try (InputStream content = Files.newInputStream(folder.resolve(name))) {

@@ -28,6 +28,7 @@ public final class StoreFolder implements Closeable {
 
   public static final String DATABASE = "logs.duckdb";
   public static final String WRITE_AHEAD_LOG = "logs.duckdb.wal";
+  public static final String BATCH_LOG = "batch-log";
 
   /**
    * The store puts off its checkpoints while another holds this file's lock. See {@link HotCopy}.
@@ -153,6 +154,10 @@ public final class StoreFolder implements Closeable {
 
   public Path writeAheadLog() {
     return path.resolve(WRITE_AHEAD_LOG);
+  }
+
+  public Path batchLog() {
+    return path.resolve(BATCH_LOG);
   }
 
   Path logChecksums() {

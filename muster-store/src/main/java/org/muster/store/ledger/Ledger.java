@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +86,12 @@ public final class Ledger {
   private final Database database;
   private final DuckDBConnection connection;
   private final PreparedStatement findKey;
+  private final KeyFilter keys;
 
   public Ledger(Database database) throws SQLException {
     this.database = database;
     connection = database.writer();
+    keys = new KeyFilter(connection);
     findKey =
         connection.prepareStatement(
             "SELECT coalesce(first_of_request, sequence), sequence, request_hash FROM ledger WHERE key_hash = ? LIMIT 1");
@@ -117,6 +120,10 @@ public final class Ledger {
    */
   public Optional<Receipt> receiptFor(RequestKey key, Head empty, Rehearsal rehearsal)
       throws SQLException, StoreException {
+    if (!keys.mayHave(key.keyHash())) {
+      return Optional.empty();
+    }
+    database.prepareToWrite();
     long first;
     long last;
     Object request;
@@ -268,12 +275,10 @@ public final class Ledger {
             prefix));
   }
 
-  public void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {
-    if (bookmark != null && bookmark.replaces() != null) {
-      String present = positions(List.of(bookmark.source())).getOrDefault(bookmark.source(), "");
-      if (!bookmark.replaces().equals(Bookmark.digest(present))) {
-        throw new StaleBookmarkException();
-      }
+  public void checkReplaced(Bookmark bookmark) throws SQLException {
+    String present = positions(List.of(bookmark.source())).getOrDefault(bookmark.source(), "");
+    if (!Bookmark.digest(present).equals(bookmark.replaces())) {
+      throw new StaleBookmarkException();
     }
   }
 
@@ -289,14 +294,21 @@ public final class Ledger {
     }
   }
 
-  /** Adds the lines of one transaction. The last gets the key. */
-  public void add(List<Line> lines, @Nullable RequestKey key, long nowMillis) throws SQLException {
+  /** The lines of one transaction, and the hashes of its {@link RequestKey}, if it has one. */
+  public record Entry(
+      List<Line> lines, @Nullable UUID keyHash, @Nullable UUID requestHash, long millis) {}
+
+  /** The last line of each entry gets its key. */
+  public void add(List<Entry> entries) throws SQLException {
     try (DuckDBAppender appender = connection.createAppender("ledger")) {
-      long first = lines.getFirst().head().sequence();
-      for (int i = 0; i < lines.size(); i++) {
-        Line line = lines.get(i);
-        Counts counts = new Counts(line.receipt().rows(), line.receipt().expiredRows());
-        append(appender, line, counts, i == lines.size() - 1 ? key : null, first, nowMillis);
+      for (Entry entry : entries) {
+        for (int i = 0; i < entry.lines().size(); i++) {
+          Receipt receipt = entry.lines().get(i).receipt();
+          append(appender, entry, i, new Counts(receipt.rows(), receipt.expiredRows()));
+        }
+        if (entry.keyHash() != null) {
+          keys.add(entry.keyHash());
+        }
       }
       appender.flush();
     }
@@ -359,19 +371,15 @@ public final class Ledger {
       throws SQLException {
     try (DuckDBAppender appender = connection.createAppender("ledger")) {
       Line line = new Line(head, kind, Receipt.unchanged(head), null, null);
-      append(appender, line, counts, null, head.sequence(), System.currentTimeMillis());
+      append(appender, new Entry(List.of(line), null, null, System.currentTimeMillis()), 0, counts);
       appender.flush();
     }
   }
 
-  private static void append(
-      DuckDBAppender appender,
-      Line line,
-      Counts counts,
-      @Nullable RequestKey key,
-      long firstOfRequest,
-      long nowMillis)
+  private static void append(DuckDBAppender appender, Entry entry, int index, Counts counts)
       throws SQLException {
+    Line line = entry.lines().get(index);
+    boolean hasKey = index == entry.lines().size() - 1;
     Head head = line.head();
     Bookmark bookmark = line.bookmark();
     Origin origin = line.origin();
@@ -382,9 +390,9 @@ public final class Ledger {
         .append(head.blocklistSequence())
         .append(head.times().newestMillis())
         .append(head.retainedFromMillis())
-        .append(nowMillis)
+        .append(entry.millis())
         .append(counts.rows())
-        .append(key == null ? null : key.keyHash())
+        .append(hasKey ? entry.keyHash() : null)
         .append(bookmark == null ? null : bookmark.source())
         .append(bookmark == null ? null : bookmark.position())
         .append(head.times().newestTimelyMillis())
@@ -399,8 +407,8 @@ public final class Ledger {
         .append(origin == null ? null : origin.importId())
         .append(line.receipt().heldRecords())
         .append(line.receipt().withdrawnRows())
-        .append(key == null ? null : key.requestHash())
-        .append(firstOfRequest)
+        .append(hasKey ? entry.requestHash() : null)
+        .append(entry.lines().getFirst().head().sequence())
         .appendNull()
         .appendNull()
         .endRow();

@@ -1,6 +1,10 @@
 package org.muster.store.reading;
 
-import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,40 +15,51 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.store.batches.PackedRows;
+import org.muster.store.segments.Period;
 
 /**
- * A batch of log records as it was stored, so that a reader need not ask the database for it. Its
- * fields are the stored columns in the order of the schema, without {@code batch}, and a time is in
- * microseconds. It does not change once it has been committed.
+ * The rows of a batch as they are stored, or a part of a large one's. Its fields are the stored
+ * columns in the order of the schema, without {@code batch}, and a time is in microseconds. It does
+ * not change once it has been committed.
  */
 public final class HeldBatch {
   static final int MOST_VALUES = 1 << 19;
 
-  /** Other text might come back from the database in another form. */
-  private static final CharMatcher PLAIN = CharMatcher.inRange(' ', '~');
+  private static final int MOST_BYTES_OF_A_NUMBER = 10;
 
   private final Table table;
   private final long sequence;
+  private final long committedMillis;
 
-  /** By the field, its rows that are NULL. */
-  private final Map<Integer, BitSet> nulls = new HashMap<>();
+  /** By their places among the values. */
+  private final BitSet nulls = new BitSet();
 
   private final List<String> texts = new ArrayList<>();
   private final Map<String, Integer> textNumbers = new HashMap<>();
+
+  /** Row after row. */
   private long[] values = {};
+
   private int count;
   private int rows;
-  private int startOfRow;
-
-  /** In values, with the texts counted as the room that they take. */
-  private int weight;
-
+  private long weightOfTexts;
+  private long oldestMicros = Long.MAX_VALUE;
+  private long newestMicros = Long.MIN_VALUE;
   private boolean whole;
 
-  public HeldBatch(Table table, long sequence) {
+  public HeldBatch(Table table, long sequence, long committedMillis) {
     this.table = table;
     this.sequence = sequence;
+    this.committedMillis = committedMillis;
     whole = Schema.definition(table).isLog();
+  }
+
+  /** Returns an empty one, for those of the batch's rows that follow. */
+  public HeldBatch nextPart() {
+    HeldBatch next = new HeldBatch(table, sequence, committedMillis);
+    next.whole = false;
+    return next;
   }
 
   public int rows() {
@@ -63,7 +78,11 @@ public final class HeldBatch {
 
   /** Gives each row in which a field is NULL. */
   public void forEachNull(int field, IntConsumer row) {
-    nulls.getOrDefault(field, new BitSet()).stream().forEach(row);
+    for (int each = 0, place = field, step = fields(); each < rows; each++, place += step) {
+      if (nulls.get(place)) {
+        row.accept(each);
+      }
+    }
   }
 
   public List<String> texts() {
@@ -78,56 +97,121 @@ public final class HeldBatch {
     return sequence;
   }
 
-  int weight() {
-    return whole ? weight : 0;
+  long committedMillis() {
+    return committedMillis;
   }
 
-  /** False if the batch was too large or too odd to hold. */
-  boolean isWhole() {
+  /** The shortest that holds the records' times. */
+  Period period() {
+    return new Period(oldestMicros, newestMicros + 1);
+  }
+
+  int fields() {
+    return rows == 0 ? 0 : count / rows;
+  }
+
+  long value(int place) {
+    return values[place];
+  }
+
+  boolean isNull(int place) {
+    return nulls.get(place);
+  }
+
+  /** In values, with the texts counted as the room that they take. */
+  public long weight() {
+    return count + weightOfTexts;
+  }
+
+  public boolean isFull() {
+    return weight() >= MOST_VALUES;
+  }
+
+  /** Whether this has all of a batch of log records, just as the database would give them back. */
+  public boolean isWhole() {
     return whole;
   }
 
   public void addNumber(long value) {
-    if (whole && ++weight > MOST_VALUES) {
-      giveUp();
-    } else if (whole) {
-      if (count == values.length) {
-        values = Arrays.copyOf(values, Math.max(256, 2 * count));
-      }
-      values[count++] = value;
+    if (count == values.length) {
+      values = Arrays.copyOf(values, Math.max(1024, 2 * count));
     }
+    values[count++] = value;
+  }
+
+  public void addRecordTime(long micros) {
+    oldestMicros = Math.min(oldestMicros, micros);
+    newestMicros = Math.max(newestMicros, micros);
+    addNumber(micros);
   }
 
   public void addNull() {
-    if (whole) {
-      nulls.computeIfAbsent(count - startOfRow, _ -> new BitSet()).set(rows);
-      addNumber(0);
-    }
+    nulls.set(count);
+    addNumber(0);
   }
 
   public void addText(String text) {
-    Integer known = textNumbers.get(text);
-    if (known != null) {
-      addNumber(known);
-    } else if (whole && !PLAIN.matchesAllOf(text)) {
-      giveUp();
-    } else if (whole) {
-      weight += 11 + text.length() / Long.BYTES;
-      textNumbers.put(text, texts.size());
-      texts.add(text);
-      addNumber(texts.size() - 1);
+    Integer number = textNumbers.get(text);
+    addNumber(number == null ? addNewText(text) : number);
+  }
+
+  private int addNewText(String text) {
+    for (int i = 0; whole && i < text.length(); i++) {
+      // Other text might come back from the database in another form.
+      whole = text.charAt(i) >= ' ' && text.charAt(i) <= '~';
     }
+    weightOfTexts += 11 + text.length() / Long.BYTES;
+    textNumbers.put(text, texts.size());
+    texts.add(text);
+    return texts.size() - 1;
   }
 
   public void endRow() {
     rows++;
-    startOfRow = count;
   }
 
-  private void giveUp() {
-    whole = false;
-    values = new long[0];
-    texts.clear();
+  /** Gives back the room that only adding rows needs. */
+  public void end() {
+    values = Arrays.copyOf(values, count);
     textNumbers.clear();
+  }
+
+  public PackedRows pack() {
+    byte[] bytes = new byte[MOST_BYTES_OF_A_NUMBER * count];
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    try {
+      for (int place = 0, step = fields(); place < count; place++) {
+        out.writeSInt64NoTag(values[place] - (place < step ? 0 : values[place - step]));
+      }
+    } catch (IOException cannotBeFull) {
+      throw new UncheckedIOException(cannotBeFull);
+    }
+    return PackedRows.newBuilder()
+        .setTable(table.getNumber())
+        .setRows(rows)
+        .setFields(fields())
+        .setDifferences(ByteString.copyFrom(bytes, 0, out.getTotalBytesWritten()))
+        .setNulls(ByteString.copyFrom(nulls.toByteArray()))
+        .addAllTexts(texts)
+        .setOldestMicros(oldestMicros)
+        .setNewestMicros(newestMicros)
+        .build();
+  }
+
+  public static HeldBatch unpack(PackedRows packed, long sequence, long committedMillis)
+      throws IOException {
+    HeldBatch batch = new HeldBatch(Table.forNumber(packed.getTable()), sequence, committedMillis);
+    CodedInputStream in = packed.getDifferences().newCodedInput();
+    int step = packed.getFields();
+    for (int place = 0; place < step * packed.getRows(); place++) {
+      batch.addNumber(in.readSInt64() + (place < step ? 0 : batch.values[place - step]));
+    }
+    batch.rows = packed.getRows();
+    batch.nulls.or(BitSet.valueOf(packed.getNulls().toByteArray()));
+    packed.getTextsList().forEach(batch::addNewText);
+    batch.oldestMicros = packed.getOldestMicros();
+    batch.newestMicros = packed.getNewestMicros();
+    batch.end();
+    return batch;
   }
 }

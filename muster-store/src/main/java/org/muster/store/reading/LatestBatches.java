@@ -14,7 +14,9 @@ public final class LatestBatches {
   private final Deque<HeldBatch> batches = new ArrayDeque<>();
   private long weight;
 
-  public synchronized void add(HeldBatch batch) {
+  /** Of one that is not whole, only the table and the number are kept. */
+  public synchronized void add(HeldBatch committed) {
+    HeldBatch batch = committed.isWhole() ? committed : committed.nextPart();
     batches.addLast(batch);
     weight += batch.weight();
     while (batches.size() > MOST_BATCHES || weight > HeldBatch.MOST_VALUES) {

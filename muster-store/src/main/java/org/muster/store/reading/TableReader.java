@@ -2,6 +2,7 @@ package org.muster.store.reading;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.muster.store.segments.Segment.isAmong;
 
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -56,15 +58,30 @@ public final class TableReader {
   private final List<Tombstone> tombstones;
   private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
 
-  public TableReader(Connection connection, Head head, List<Tombstone> tombstones) {
+  /** The snapshot's last batches, which the database may not have yet. */
+  private final List<HeldBatch> logged;
+
+  private final HeldRows.@Nullable Loan loan;
+
+  /** Only the batches up to this one are read from the database. */
+  private final long lastStored;
+
+  /**
+   * @param loan the snapshot's batches that were only in the batch log before the transaction began
+   */
+  public TableReader(
+      Connection connection, Head head, List<Tombstone> tombstones, HeldRows.@Nullable Loan loan) {
+    this.loan = loan;
+    logged = loan == null ? List.of() : loan.batches();
+    lastStored = logged.isEmpty() ? head.sequence() : logged.getFirst().sequence() - 1;
     this.tombstones = tombstones;
     this.connection = connection;
     this.head = head;
   }
 
-  /** For the newest head, in the writer's turn. */
+  /** For the newest head, in the writer's turn, once the database has all its batches. */
   public static TableReader ofWriter(Connection connection, Head head) throws SQLException {
-    return new TableReader(connection, head, Tombstone.readAll(connection));
+    return new TableReader(connection, head, Tombstone.readAll(connection), null);
   }
 
   public Connection connection() {
@@ -96,7 +113,7 @@ public final class TableReader {
         wanted.addresses(),
         side -> {
           List<String> parts = scans(candidates, period, side, columns, "true");
-          parts.add(uncompacted(table, period, columns));
+          parts.addAll(uncompacted(table, period, columns));
           return parts;
         });
   }
@@ -181,13 +198,13 @@ public final class TableReader {
     List<Segment> others = new ArrayList<>();
     for (Segment segment : candidates) {
       boolean usable =
-          segment.lastBatch() <= head.sequence()
+          segment.lastBatch() <= lastStored
               && segment.overlaps(hours)
               && tombstonesIn(segment.period()).isEmpty();
       (usable ? summarised : others).add(segment);
     }
     String columns = StoredTables.columns(table) + ", 1::BIGINT AS row_count, ts AS last_ts";
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
+    List<String> parts = new ArrayList<>(uncompacted(table, period, columns));
     parts.addAll(scans(others, period, side, columns, "true"));
     if (!summarised.isEmpty()) {
       List<Segment> atEdges = summarised.stream().filter(each -> !each.liesWithin(hours)).toList();
@@ -212,9 +229,15 @@ public final class TableReader {
   public OptionalLong oldestMillis(Table table) throws SQLException {
     List<Segment> all = segments(table);
     // DuckDB answers this from the table's statistics, as long as there is no condition.
-    return all.isEmpty()
-        ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
-        : OptionalLong.of(all.getFirst().firstMicros() / 1000);
+    OptionalLong stored =
+        all.isEmpty()
+            ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
+            : OptionalLong.of(all.getFirst().firstMicros() / 1000);
+    return LongStream.concat(
+            stored.stream(),
+            HeldRows.ofTable(logged, table).stream()
+                .mapToLong(each -> each.period().fromMicros() / 1000))
+        .min();
   }
 
   /** Spans the times, within a period, of a log's records in the batches after that one. */
@@ -224,7 +247,7 @@ public final class TableReader {
     List<Segment> written =
         candidates(table, period, null).stream().filter(each -> each.lastBatch() > batch).toList();
     List<String> parts = scans(written, period, null, "ts, batch", "true");
-    parts.add(uncompacted(table, period, "ts, batch"));
+    parts.addAll(uncompacted(table, period, "ts, batch"));
     String sql =
         "SELECT epoch_us(min(ts)), epoch_us(max(ts)) FROM (%s) WHERE batch > %d HAVING count(*) > 0"
             .formatted(balancedUnion(parts), batch);
@@ -236,12 +259,18 @@ public final class TableReader {
   public long batchBefore(long millis) throws SQLException {
     return Database.number(
             connection, "SELECT min(sequence) - 1 FROM ledger WHERE committed_at >= " + millis)
-        .orElse(head.sequence());
+        .orElse(
+            logged.stream()
+                .filter(batch -> batch.committedMillis() >= millis)
+                .mapToLong(batch -> batch.sequence() - 1)
+                .findFirst()
+                .orElse(head.sequence()));
   }
 
   /** About how many records a log has, including any that are hidden. None is read. */
   public long storedRows(Table table) throws SQLException {
     return segments(table).stream().mapToLong(Segment::rows).sum()
+        + HeldRows.ofTable(logged, table).stream().mapToLong(HeldBatch::rows).sum()
         + Database.number(connection, "SELECT count(*) FROM " + Schema.name(table)).orElse(0);
   }
 
@@ -272,7 +301,7 @@ public final class TableReader {
   /** The segments of which this snapshot has every row. */
   public List<Segment> wholeSegments(Table table) throws SQLException {
     return segments(table).stream()
-        .filter(each -> each.lastBatch() <= head.sequence() && each.liesWithin(head.retained()))
+        .filter(each -> each.lastBatch() <= lastStored && each.liesWithin(head.retained()))
         .filter(each -> tombstonesIn(each.period()).isEmpty())
         .toList();
   }
@@ -288,14 +317,28 @@ public final class TableReader {
   }
 
   /** The rows that are in no segment. */
-  private String uncompacted(Table table, Period period, String columns) {
-    return "SELECT %s FROM %s WHERE batch <= %d AND %s%s"
-        .formatted(
-            columns,
-            Schema.name(table),
-            head.sequence(),
-            period.condition(),
-            andNotWithdrawn(period));
+  private List<String> uncompacted(Table table, Period period, String columns) {
+    String condition = period.condition() + andNotWithdrawn(period);
+    String stored =
+        "SELECT %s FROM %s WHERE batch <= %d AND %s"
+            .formatted(columns, Schema.name(table), lastStored, condition);
+    return loan == null || loggedIn(table, period).isEmpty()
+        ? List.of(stored)
+        : List.of(
+            stored, "SELECT " + columns + " FROM " + loan.rowsOf(table) + " WHERE " + condition);
+  }
+
+  private List<HeldBatch> loggedIn(Table table, Period period) {
+    return HeldRows.ofTable(logged, table).stream()
+        .filter(batch -> !batch.period().intersect(period).isEmpty())
+        .toList();
+  }
+
+  /** How many records the ledger does not list yet, by the time of each batch's newest. */
+  public Map<Long, Long> loggedRows(Table table, Period period) {
+    return loggedIn(table, period).stream()
+        .collect(
+            toMap(each -> each.period().untilMicros() - 1, each -> (long) each.rows(), Long::sum));
   }
 
   private List<Tombstone> tombstonesIn(Period period) {
@@ -333,8 +376,8 @@ public final class TableReader {
       if (!segment.liesWithin(period)) {
         query.append(" AND ").append(period.condition());
       }
-      if (segment.lastBatch() > head.sequence()) {
-        query.append(" AND batch <= ").append(head.sequence());
+      if (segment.lastBatch() > lastStored) {
+        query.append(" AND batch <= ").append(lastStored);
       }
       boolean isWhole = tombstonesIn(period.intersect(segment.period())).isEmpty();
       (isWhole ? queries : withWithdrawnRows).add(query.toString());

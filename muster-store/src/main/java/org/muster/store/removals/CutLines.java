@@ -43,7 +43,7 @@ public final class CutLines {
   private final Transaction transaction;
   private final Connection connection;
 
-  public CutLines(Transaction transaction) {
+  public CutLines(Transaction transaction) throws SQLException {
     this.transaction = transaction;
     connection = transaction.connection();
   }

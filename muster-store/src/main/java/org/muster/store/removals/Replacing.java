@@ -24,7 +24,7 @@ public final class Replacing {
   private final Set<Origin> sharers = new HashSet<>();
   private List<String> oldRows = List.of();
 
-  public Replacing(Transaction transaction) {
+  public Replacing(Transaction transaction) throws SQLException {
     this.transaction = transaction;
     connection = transaction.connection();
   }

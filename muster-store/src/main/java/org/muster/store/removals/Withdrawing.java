@@ -80,7 +80,7 @@ public final class Withdrawing {
   private long rows;
   private long heldRecords;
 
-  Withdrawing(Transaction transaction) {
+  Withdrawing(Transaction transaction) throws SQLException {
     ledger = transaction.ledger();
     this.transaction = transaction;
     connection = transaction.connection();

@@ -27,7 +27,7 @@ public final class ImportedReports {
   private final Transaction transaction;
   private final DuckDBConnection connection;
 
-  public ImportedReports(Transaction transaction) {
+  public ImportedReports(Transaction transaction) throws SQLException {
     this.transaction = transaction;
     connection = transaction.connection();
   }

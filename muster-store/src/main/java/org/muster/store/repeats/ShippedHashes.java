@@ -50,7 +50,7 @@ public final class ShippedHashes {
   private final DuckDBConnection connection;
   private final long sender;
 
-  public ShippedHashes(Transaction transaction, long sender) {
+  public ShippedHashes(Transaction transaction, long sender) throws SQLException {
     this.transaction = transaction;
     connection = transaction.connection();
     this.sender = sender;

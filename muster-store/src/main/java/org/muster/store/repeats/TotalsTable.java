@@ -103,7 +103,7 @@ public final class TotalsTable {
   private final Transaction transaction;
   private final DuckDBConnection connection;
 
-  public TotalsTable(Transaction transaction) {
+  public TotalsTable(Transaction transaction) throws SQLException {
     this.transaction = transaction;
     connection = transaction.connection();
   }

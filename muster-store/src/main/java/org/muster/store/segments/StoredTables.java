@@ -43,7 +43,8 @@ public final class StoredTables {
           Table.FIREWALL,
           "direction");
 
-  private record StoredField(String name, String type) {
+  /** One column in DuckDB. */
+  public record StoredField(String name, String type) {
     String definition() {
       return name + " " + type;
     }
@@ -128,7 +129,8 @@ public final class StoredTables {
     return "epoch_ms(" + millis + "::BIGINT)";
   }
 
-  private static List<StoredField> fields(Table table) {
+  /** In the order of {@link #columns}. */
+  public static List<StoredField> fields(Table table) {
     return Stream.concat(
             Schema.ingestedColumns(table).stream().flatMap(StoredTables::fields),
             Stream.of(new StoredField("batch", "BIGINT")))

@@ -56,7 +56,7 @@ public final class RecordHashes {
 
   private final DuckDBConnection connection;
 
-  public RecordHashes(Transaction transaction) {
+  public RecordHashes(Transaction transaction) throws SQLException {
     connection = transaction.connection();
   }
 

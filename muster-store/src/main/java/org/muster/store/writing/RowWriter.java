@@ -7,10 +7,11 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
-import java.sql.SQLException;
 import java.util.List;
-import org.duckdb.DuckDBAppender;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.Type.Kind;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
@@ -26,7 +27,10 @@ import org.muster.store.reading.HeldBatch;
 import org.muster.store.reading.RecordTimes;
 import org.muster.store.segments.StoredTables;
 
-/** Appends one batch's rows, and hashes each value as it goes, so that none can be left out. */
+/**
+ * Lays out one batch's rows as they are stored, and hashes each value as it goes, so that none can
+ * be left out.
+ */
 final class RowWriter {
   /** Stands for NULL in the hash. No integer column, time or length can have this value. */
   private static final long NULL = Long.MIN_VALUE;
@@ -37,23 +41,31 @@ final class RowWriter {
   /** Precedes the remarks, if there are any. */
   private static final long REMARKS = NULL + 2;
 
-  private final DuckDBAppender appender;
-  private final long sequence;
-  private final HeldBatch held;
+  private static final Map<Table, Layout> LAYOUTS = new ConcurrentHashMap<>();
+
+  /** The numbers are places among a row's values, and negative where there is no such column. */
+  private record Layout(
+      List<Kind> kinds, int firstAdded, int time, int source, int destination, int direction) {
+    static Layout of(Table table) {
+      TableDefinition definition = Schema.definition(table);
+      return new Layout(
+          Schema.ingestedColumns(table).stream().map(column -> column.getType().getKind()).toList(),
+          StoredTables.columnsBeforeBatch(table),
+          definition.placeInARow(Role.TIME),
+          definition.placeInARow(Role.SOURCE),
+          definition.placeInARow(Role.DESTINATION),
+          definition.placeInARow(Role.DIRECTION));
+    }
+  }
+
   private final SiteNetworks networks;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final ByteBuffer unhashed = ByteBuffer.allocate(8192);
   private final long retainedFromMillis;
   private final long farAheadMillis;
-  private final List<Kind> kinds;
-  private final int firstAdded;
+  private final Layout layout;
 
-  // Places among a row's values, which are negative where the table has no such column.
-  private final int timeColumn;
-  private final int sourceColumn;
-  private final int destinationColumn;
-  private final int directionColumn;
-
+  private HeldBatch held;
   private boolean hashingNulls;
   private long rows;
   private long oldestMillis = Head.NEVER;
@@ -61,50 +73,43 @@ final class RowWriter {
   private long newestTimelyMillis = Head.NEVER;
   private long expiredRows;
 
-  RowWriter(
-      DuckDBAppender appender,
-      HeldBatch held,
-      SiteNetworks networks,
-      long retainedFromMillis,
-      long nowMillis) {
+  RowWriter(HeldBatch held, SiteNetworks networks, long retainedFromMillis, long nowMillis) {
     this.retainedFromMillis = retainedFromMillis;
     this.farAheadMillis = nowMillis + Head.FAR_AHEAD.toMillis();
-    this.appender = appender;
-    this.sequence = held.sequence();
     this.held = held;
     this.networks = networks;
-    TableDefinition table = Schema.definition(held.table());
-    kinds =
-        Schema.ingestedColumns(held.table()).stream()
-            .map(column -> column.getType().getKind())
-            .toList();
-    firstAdded = StoredTables.columnsBeforeBatch(held.table());
-    timeColumn = table.placeInARow(Role.TIME);
-    sourceColumn = table.placeInARow(Role.SOURCE);
-    destinationColumn = table.placeInARow(Role.DESTINATION);
-    directionColumn = table.placeInARow(Role.DIRECTION);
+    layout = LAYOUTS.computeIfAbsent(held.table(), Layout::of);
   }
 
-  void write(Row row) throws SQLException {
-    appender.beginRow();
+  void write(Row row) {
     hashingNulls = true;
     List<@Nullable Object> values = row.values();
     workOutDirection(values);
-    for (int column = 0; column < firstAdded; column++) {
+    for (int column = 0; column < layout.firstAdded; column++) {
       value(column, values.get(column));
     }
-    appender.append(sequence);
     boolean anyAdded = false;
-    for (int column = firstAdded; column < values.size(); column++) {
+    for (int column = layout.firstAdded; column < values.size(); column++) {
       anyAdded |= values.get(column) != null;
     }
     beginAddedColumns(anyAdded);
-    for (int column = firstAdded; column < values.size(); column++) {
+    for (int column = layout.firstAdded; column < values.size(); column++) {
       value(column, values.get(column));
     }
-    appender.endRow();
     held.endRow();
     rows++;
+  }
+
+  boolean isPartFull() {
+    return held.isFull();
+  }
+
+  /** The rows since the last part was taken. */
+  HeldBatch takePart() {
+    HeldBatch part = held;
+    held = part.nextPart();
+    part.end();
+    return part;
   }
 
   long rows() {
@@ -134,25 +139,25 @@ final class RowWriter {
    * the site's networks change.
    */
   private void workOutDirection(List<@Nullable Object> values) {
-    if (directionColumn >= 0
-        && sourceColumn >= 0
-        && values.get(directionColumn) == null
-        && values.get(sourceColumn) instanceof IpAddress source
-        && values.get(destinationColumn) instanceof IpAddress destination) {
-      values.set(directionColumn, networks.direction(source, destination));
+    if (layout.direction >= 0
+        && layout.source >= 0
+        && values.get(layout.direction) == null
+        && values.get(layout.source) instanceof IpAddress source
+        && values.get(layout.destination) instanceof IpAddress destination) {
+      values.set(layout.direction, networks.direction(source, destination));
     }
   }
 
-  private void value(int column, @Nullable Object value) throws SQLException {
+  private void value(int column, @Nullable Object value) {
     if (value == null) {
       absent();
       return;
     }
-    if (column == timeColumn) {
+    if (column == layout.time) {
       recordTime((Long) value);
       return;
     }
-    switch (kinds.get(column)) {
+    switch (layout.kinds.get(column)) {
       case INTEGER -> integer((Integer) value);
       case BIGINT -> bigint((Long) value);
       case TIMESTAMP -> time((Long) value);
@@ -164,7 +169,7 @@ final class RowWriter {
         address(network.address());
         tinyint(network.bits());
       }
-      default -> throw new IllegalArgumentException(kinds.get(column) + " cannot be stored");
+      default -> throw new IllegalArgumentException(layout.kinds.get(column) + " cannot be stored");
     }
   }
 
@@ -176,13 +181,12 @@ final class RowWriter {
     }
   }
 
-  private void bool(boolean value) throws SQLException {
-    appender.append(value);
+  private void bool(boolean value) {
     held.addNumber(value ? 1 : 0);
     hash(value ? 1 : 0);
   }
 
-  private void recordTime(long millis) throws SQLException {
+  private void recordTime(long millis) {
     newestMillis = Math.max(newestMillis, millis);
     if (millis <= farAheadMillis) {
       newestTimelyMillis = Math.max(newestTimelyMillis, millis);
@@ -192,42 +196,38 @@ final class RowWriter {
     } else if (oldestMillis == Head.NEVER || millis < oldestMillis) {
       oldestMillis = millis;
     }
-    time(millis);
+    held.addRecordTime(millis * 1000);
+    hash(millis);
   }
 
-  private void time(long millis) throws SQLException {
-    appender.appendEpochMicros(millis * 1000);
+  private void time(long millis) {
     held.addNumber(millis * 1000);
     hash(millis);
   }
 
-  private void address(IpAddress address) throws SQLException {
+  private void address(IpAddress address) {
     tinyint(address.family());
     bigint(address.high());
     bigint(address.low());
   }
 
-  private void tinyint(int value) throws SQLException {
-    appender.append((byte) value);
+  private void tinyint(int value) {
     held.addNumber(value);
     hash(value);
   }
 
-  private void integer(int value) throws SQLException {
-    appender.append(value);
+  private void integer(int value) {
     held.addNumber(value);
     hash(value);
   }
 
-  private void bigint(long value) throws SQLException {
-    appender.append(value);
+  private void bigint(long value) {
     held.addNumber(value);
     hash(value);
   }
 
-  private void text(String value) throws SQLException {
+  private void text(String value) {
     byte[] bytes = value.getBytes(UTF_8);
-    appender.append(value);
     held.addText(value);
     hash(bytes.length);
     if (bytes.length <= unhashed.remaining()) {
@@ -238,8 +238,7 @@ final class RowWriter {
     }
   }
 
-  private void absent() throws SQLException {
-    appender.appendNull();
+  private void absent() {
     held.addNull();
     if (hashingNulls) {
       hash(NULL);

@@ -26,7 +26,7 @@ public final class SharedBatches {
 
   private final Connection connection;
 
-  public SharedBatches(Transaction transaction) {
+  public SharedBatches(Transaction transaction) throws SQLException {
     this(transaction.connection());
   }
 

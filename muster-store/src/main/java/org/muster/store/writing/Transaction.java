@@ -12,13 +12,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.LongConsumer;
-import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
-import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.Gap;
@@ -50,7 +49,11 @@ import org.muster.store.segments.Tombstone;
 import org.muster.store.segments.Tombstones;
 import org.muster.store.writing.WithdrawalMessages.SavedWithdrawal;
 
-/** Batches that are committed together or not at all. See {@code SiteStore.transact}. */
+/**
+ * Batches that are committed together or not at all. See {@code SiteStore.transact}. The database's
+ * own transaction begins only when it is needed. One that never needs it becomes a record of the
+ * {@link BatchLog}.
+ */
 public final class Transaction {
   /** May be run again after a failure, so it must change nothing but the transaction. */
   public interface Change {
@@ -70,6 +73,7 @@ public final class Transaction {
   public record Parts(
       Database database,
       Ledger ledger,
+      BatchLog log,
       Tombstones tombstones,
       LatestBatches latest,
       LongConsumer gapsChanged) {}
@@ -84,6 +88,13 @@ public final class Transaction {
 
   /** Those of the held records whose rows the next batch has. */
   private final List<Long> releasedMarks = new ArrayList<>();
+
+  /** The batches so far, until the database's transaction begins. */
+  private final List<HeldBatch> waiting = new ArrayList<>();
+
+  private long waitingWeight;
+  private boolean hasBegun;
+  private @Nullable SmallCommit small;
 
   private final Head before;
   private Head head;
@@ -106,8 +117,10 @@ public final class Transaction {
   /** Adds the batch, and after it any rows that its remarks release. Its key is not looked at. */
   public Receipt append(LogBatch batch) throws SQLException, StoreException {
     int first = lines.size();
-    open.ledger().checkReplaced(batch.bookmark());
     Bookmark version = batch.bookmark();
+    if (version != null && version.replaces() != null) {
+      ledger().checkReplaced(version);
+    }
     if (version != null && batch.table() == Table.BLOCKLIST) {
       WithdrawnLists withdrawn = new WithdrawnLists(connection(), version.source());
       if (withdrawn.barAny()) {
@@ -194,7 +207,7 @@ public final class Transaction {
 
   /** A source's bookmark as the earlier transactions have left it; empty if it has none. */
   public String position(String source) throws SQLException {
-    return open.ledger().positions(List.of(source)).getOrDefault(source, "");
+    return ledger().positions(List.of(source)).getOrDefault(source, "");
   }
 
   /** Adds the gaps that their source has not reported before, as when a file is imported again. */
@@ -237,12 +250,29 @@ public final class Transaction {
     return before;
   }
 
-  public Ledger ledger() {
+  public Ledger ledger() throws SQLException {
+    begin();
     return open.ledger();
   }
 
-  public DuckDBConnection connection() {
+  public DuckDBConnection connection() throws SQLException {
+    begin();
     return open.database().writer();
+  }
+
+  private void begin() throws SQLException {
+    if (!hasBegun) {
+      hasBegun = true;
+      open.log().begin();
+      open.log().insert(waiting);
+      waiting.clear();
+    }
+  }
+
+  private void rollBack() throws SQLException {
+    if (hasBegun) {
+      open.database().execute("ROLLBACK");
+    }
   }
 
   /**
@@ -275,39 +305,49 @@ public final class Transaction {
   /** Runs the change and writes its lines. The caller must commit, unless this throws. */
   public Receipt prepare(@Nullable RequestKey key, Change change)
       throws SQLException, StoreException {
-    open.database().execute("BEGIN");
+    UUID request;
     try {
       change.apply(this);
+      request = key == null || lines.isEmpty() ? null : key.requestHash();
     } catch (StoreException | RuntimeException | Error e) {
-      open.database().execute("ROLLBACK");
+      rollBack();
       throw e;
     }
     if (!lines.isEmpty()) {
       // Evidence that drops held records makes no batch of its own.
       lines.add(lines.removeLast().with(head));
-      open.ledger().add(lines, key, nowMillis);
+      Ledger.Entry entry =
+          new Ledger.Entry(lines, key == null ? null : key.keyHash(), request, nowMillis);
+      if (waiting.size() == lines.size()) {
+        small = new SmallCommit(entry, waiting);
+      } else {
+        ledger().add(List.of(entry));
+      }
     }
     return receiptFrom(0);
   }
 
   /** Returns the head that the change would lead to, and leaves nothing of it. */
   public Head rehearse(Change change) throws SQLException, StoreException {
-    open.database().execute("BEGIN");
     try {
       change.apply(this);
       return head;
     } finally {
-      open.database().execute("ROLLBACK");
+      rollBack();
     }
   }
 
   /** Commits, and returns the head to publish. After a failure only the files know the outcome. */
-  public Head commit() throws SQLException {
+  public Head commit() throws SQLException, StoreException {
     boolean withdraws = head.withdrawalSequence() != before.withdrawalSequence();
     if (withdraws) {
       open.tombstones().set(Tombstone.readAll(connection()));
     }
-    open.database().commit(connection());
+    if (small != null) {
+      open.log().append(small, before);
+    } else if (hasBegun) {
+      open.log().commit();
+    }
     if (changesGaps || withdraws) {
       open.gapsChanged().accept(head.sequence());
     }
@@ -327,31 +367,34 @@ public final class Transaction {
       ReleasedRecords.add(connection(), releasedMarks, nextSequence(), nowMillis);
       releasedMarks.clear();
     }
-    HeldBatch copy = new HeldBatch(batch.table(), nextSequence());
-    try (DuckDBAppender appender = connection().createAppender(Schema.name(batch.table()))) {
-      RowWriter writer =
-          new RowWriter(appender, copy, networks, head.retainedFromMillis(), nowMillis);
-      for (Row row : batch.rows()) {
-        checkArgument(row.table() == batch.table(), "a row of another table");
-        writer.write(row);
+    HeldBatch first = new HeldBatch(batch.table(), nextSequence(), nowMillis);
+    RowWriter writer = new RowWriter(first, networks, head.retainedFromMillis(), nowMillis);
+    for (Row row : batch.rows()) {
+      checkArgument(row.table() == batch.table(), "a row of another table");
+      writer.write(row);
+      if (writer.isPartFull()) {
+        insert(writer.takePart());
       }
-      // Closing flushes too, but would hide a failure.
-      appender.flush();
-      Head after = head.after(batch.table(), writer.contentHash(batch.remarks()), writer.times());
-      Receipt receipt =
-          new Receipt(
-              writer.rows(),
-              writer.expiredRows(),
-              newlyHeld,
-              0,
-              after.sequence(),
-              after.snapshot());
-      add(
-          new Ledger.Line(
-              after, Kind.of(batch.table()), receipt, batch.origin(), batch.bookmark()));
-      newestMillis = Math.max(newestMillis, writer.times().newestMillis());
     }
-    written.add(copy);
+    HeldBatch last = writer.takePart();
+    if (!hasBegun && last.isWhole() && open.log().hasRoomFor(waitingWeight + last.weight())) {
+      waiting.add(last);
+      waitingWeight += last.weight();
+    } else {
+      insert(last);
+    }
+    written.add(last);
+    Head after = head.after(batch.table(), writer.contentHash(batch.remarks()), writer.times());
+    Receipt receipt =
+        new Receipt(
+            writer.rows(), writer.expiredRows(), newlyHeld, 0, after.sequence(), after.snapshot());
+    add(new Ledger.Line(after, Kind.of(batch.table()), receipt, batch.origin(), batch.bookmark()));
+    newestMillis = Math.max(newestMillis, writer.times().newestMillis());
+  }
+
+  private void insert(HeldBatch part) throws SQLException {
+    begin();
+    open.log().insert(List.of(part));
   }
 
   /** One statement serves all the settlements of a cause that decide alike. */
@@ -419,7 +462,7 @@ public final class Transaction {
     }
   }
 
-  private HeldArea heldArea() {
+  private HeldArea heldArea() throws SQLException {
     return new HeldArea(connection());
   }
 

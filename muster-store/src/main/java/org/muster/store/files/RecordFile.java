@@ -1,0 +1,166 @@
+package org.muster.store.files;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
+
+/**
+ * A file of records, each of which takes one write and one sync. A record has its length and a
+ * checksum, and begins on a page of its own, so a torn write cannot harm an earlier one. The file
+ * is used again from its start, since a sync is cheaper if no block has to be allotted. So it also
+ * has old records, which the reader must tell from the new.
+ */
+public final class RecordFile implements Closeable {
+  public static final int PAGE_BYTES = 4096;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** A sound record, and where the next would begin. */
+  public record Found(ByteString content, long end) {}
+
+  private record State(@Nullable Object key, long bytes, FileTime modified) {
+    static final State ABSENT = new State(null, 0, FileTime.fromMillis(0));
+  }
+
+  private final Path path;
+  private final RandomAccessFile file;
+
+  /** Unlike a plain channel, this is not closed by an interrupt. */
+  private final AsynchronousFileChannel syncer;
+
+  private State state;
+  private long end;
+
+  /** Makes the file if there is none. What a killed process has left in it is synced. */
+  public RecordFile(Path path) throws IOException {
+    this.path = path;
+    file = new RandomAccessFile(path.toFile(), "rw");
+    try {
+      DurableFiles.sync(path);
+      DurableFiles.sync(path.resolveSibling("."));
+      state = readState();
+      syncer = AsynchronousFileChannel.open(path, WRITE);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** All the sound records, in the order in which they lie. */
+  public List<Found> read() throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    List<Found> found = new ArrayList<>();
+    int start = 0;
+    while (start + HEADER_BYTES < bytes.limit()) {
+      int length = bytes.getInt(start + Integer.BYTES);
+      if (length > 0
+          && length <= bytes.limit() - start - HEADER_BYTES
+          && bytes.getInt(start) == checksum(bytes.array(), start, length)) {
+        ByteString content = ByteString.copyFrom(bytes.array(), start + HEADER_BYTES, length);
+        start += bytesFor(length);
+        found.add(new Found(content, start));
+      } else {
+        start += PAGE_BYTES;
+      }
+    }
+    return found;
+  }
+
+  /** Where the next record goes. */
+  public long end() {
+    return end;
+  }
+
+  /** Has the next record written there, over whatever follows. */
+  public void continueAt(long place) {
+    end = place;
+  }
+
+  /** On return the record is on disk. After a failure it may be found by a later run, or not. */
+  public void append(ByteString content) throws IOException {
+    int size = bytesFor(content.size());
+    ByteBuffer record = ByteBuffer.allocate(size);
+    content.copyTo(record.putInt(0).putInt(content.size()));
+    record.putInt(0, checksum(record.array(), 0, content.size()));
+    try {
+      file.seek(end);
+      file.write(record.array());
+      syncer.force(false);
+    } catch (IOException e) {
+      try {
+        // After a failed sync, Linux takes the pages for clean, and a later run would trust them.
+        cutAtEnd();
+      } catch (IOException stillFailing) {
+        e.addSuppressed(stillFailing);
+      }
+      throw e;
+    }
+    end += size;
+    noteOwnChange();
+  }
+
+  /** Removes all that follows the last record. */
+  public void cutAtEnd() throws IOException {
+    if (file.length() > end) {
+      file.setLength(end);
+      noteOwnChange();
+      syncer.force(true);
+    }
+  }
+
+  /** Whether the path still names this file, as it was last written. */
+  public boolean isUntouched() throws IOException {
+    return state.equals(readState());
+  }
+
+  private void noteOwnChange() throws IOException {
+    State now = readState();
+    if (!Objects.equals(now.key(), state.key())) {
+      throw new IOException(path + " was replaced while it was open");
+    }
+    state = now;
+  }
+
+  private State readState() throws IOException {
+    try {
+      BasicFileAttributes now = Files.readAttributes(path, BasicFileAttributes.class);
+      return new State(now.fileKey(), now.size(), now.lastModifiedTime());
+    } catch (NoSuchFileException absent) {
+      return State.ABSENT;
+    }
+  }
+
+  private static int bytesFor(int length) {
+    return Math.ceilDiv(HEADER_BYTES + length, PAGE_BYTES) * PAGE_BYTES;
+  }
+
+  /** Of the length and the content. */
+  private static int checksum(byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start + Integer.BYTES, Integer.BYTES + length);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      syncer.close();
+    }
+  }
+}
