@@ -20,6 +20,7 @@ import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.progress.ReplacementIntake;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.store.batches.Bookmark;
@@ -74,7 +75,7 @@ public record LocalSite(SiteStore store) implements Importer.Site {
 
   private void rewriteLedger(String source, String position, Duration upgradedAfter)
       throws IOException, SQLException {
-    try (Snapshot snapshot = store.pin();
+    try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
       statement.execute(
           """

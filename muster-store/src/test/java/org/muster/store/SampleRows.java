@@ -83,6 +83,12 @@ public final class SampleRows {
     }
   }
 
+  /** Opens a snapshot whose own connection finds every batch in the tables. */
+  public static Snapshot pinInDatabase(SiteStore store) throws StoreException {
+    store.emptyBatchLog();
+    return store.pin();
+  }
+
   public static long count(SiteStore store, Table table) throws StoreException, SQLException {
     try (Snapshot snapshot = store.pin()) {
       return count(snapshot, table);

@@ -242,7 +242,7 @@ class SeparateImportsTest {
   }
 
   private String column(String value) throws Exception {
-    try (Snapshot snapshot = store.pin();
+    try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement();
         ResultSet values =
             statement.executeQuery("SELECT list(" + value + " ORDER BY bytes)::TEXT FROM flows")) {

@@ -198,7 +198,7 @@ class NetflowCollectorTest {
   }
 
   private void execute(String sql) throws Exception {
-    try (Snapshot snapshot = store.pin();
+    try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
       statement.execute(sql);
     }

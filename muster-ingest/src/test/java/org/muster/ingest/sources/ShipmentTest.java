@@ -107,7 +107,7 @@ class ShipmentTest {
   void aLineThatWasKnownOnlyWithItsStampBeforeTheUpgradeIsHeld(String offset) throws Exception {
     String object = "{\"log\":\"" + yesterday + " fw " + PACKET + "\",\"date\":%d" + offset + "}\n";
     ship(object.formatted(1, 100), LogFormat.NETFILTER, "log", at(now));
-    try (Snapshot snapshot = store.pin();
+    try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
       statement.execute("UPDATE shipped_hashes SET hashes = '12345678'");
       statement.execute(

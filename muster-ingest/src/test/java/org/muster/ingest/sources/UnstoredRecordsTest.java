@@ -185,7 +185,7 @@ class UnstoredRecordsTest {
   private void restartAfterAStartThatWasADayAhead() throws Exception {
     Gap ofThatStart = Gap.notListening(1_000L * now, 1_000L * (now + 86_400));
     store.append(SampleRows.flows(0, 1).withRemarks(List.of(ofThatStart)));
-    try (Snapshot snapshot = store.pin();
+    try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
       statement.execute("UPDATE ledger SET committed_at = " + ofThatStart.toMillis());
     }

@@ -23,6 +23,10 @@ import org.muster.lab.testpact.TestPact;
 /** A real peer that lost its power while it wrote a batch. */
 class TornLogIT {
   private static final int PAGE = 4096;
+
+  /** Too many for the batch log, whose torn writes are in BatchLogTest. */
+  private static final int ROWS = 17_000;
+
   private static final String HEADER = "ts,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes\n";
 
   @Test
@@ -35,14 +39,14 @@ class TornLogIT {
       Path marks = Path.of(site.pidFile()).resolveSibling(site.site() + ".key.marks");
       Path markedNote = marks.resolve("unwitnessed-note");
       for (int batch = 0; batch < 5; batch++) {
-        ingest(site, 200);
+        ingest(site, ROWS);
       }
       site.process().pause();
       long synced = Files.size(log);
       byte[] earlierNote = Files.readAllBytes(note);
       byte[] earlierMark = Files.readAllBytes(markedNote);
       site.process().resume();
-      ingest(site, 2000);
+      ingest(site, ROWS);
       site.process().kill();
 
       // As if the power had gone before the last batch's sync: the log has its new length and lacks
@@ -63,7 +67,7 @@ class TornLogIT {
       pact.start(List.of(site));
 
       Answer answer = site.client().ask(Question.of("SELECT count(*) FROM flows"));
-      assertThat(answer.rows().getFirst().getFirst().asLong()).isEqualTo(1000);
+      assertThat(answer.rows().getFirst().getFirst().asLong()).isEqualTo(5 * ROWS);
       assertThat(Path.of(site.logFile())).content().contains("is torn or damaged");
       assertThat(log.resolveSibling("logs.duckdb.wal.torn")).doesNotExist();
     }

@@ -111,8 +111,8 @@ public final class RecordFile implements Closeable {
       }
       throw e;
     }
-    end += size;
     noteOwnChange();
+    end += size;
   }
 
   /** Removes all that follows the last record. */
