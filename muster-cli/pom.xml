@@ -86,7 +86,7 @@
             <configuration>
               <outputDirectory>${program.folder}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
-              <excludeArtifactIds>duckdb_jdbc</excludeArtifactIds>
+              <excludeArtifactIds>duckdb_jdbc,bcprov-jdk18on,AmazonCorrettoCryptoProvider</excludeArtifactIds>
             </configuration>
           </execution>
         </executions>
@@ -111,8 +111,25 @@
                 <zip destfile="${program.folder}/lib/${duckdb.jar}">
                   <zipfileset src="${org.duckdb:duckdb_jdbc:jar}" excludes="libduckdb_java.so_*"/>
                 </zip>
+                <!-- The JVM keeps no class of a signed jar in its startup cache, and hashes all that it
+                     reads from one. It never asks who the signer is, so that protects nothing. -->
+                <macrodef name="unsign">
+                  <attribute name="jar"/>
+                  <sequential>
+                    <local name="unsigned.jar"/>
+                    <basename property="unsigned.jar" file="@{jar}"/>
+                    <jar destfile="${program.folder}/lib/${unsigned.jar}">
+                      <manifest><attribute name="Multi-Release" value="true"/></manifest>
+                      <zipfileset src="@{jar}" excludes="META-INF/*.SF,META-INF/*.RSA,META-INF/*.DSA,META-INF/MANIFEST.MF"/>
+                    </jar>
+                  </sequential>
+                </macrodef>
+                <unsign jar="${org.bouncycastle:bcprov-jdk18on:jar}"/>
+                <unsign jar="${software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:linux-x86_64}"/>
                 <!-- PeerJvm gives these to a peer that has less than a core. -->
-                <copy file="${project.basedir}/src/main/jvm/compilers.json" todir="${program.folder}/lib"/>
+                <copy todir="${program.folder}/lib">
+                  <fileset dir="${project.basedir}/src/main/jvm"/>
+                </copy>
               </target>
             </configuration>
           </execution>
