@@ -99,12 +99,12 @@ final class Peer implements Closeable {
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, resources.workers, store, profile);
+      warmUp = closer.register(new WarmUp(resources, loop, store, profile));
+      warmUp.begin(isFirstStart, this::plansRun);
       audit = AuditFiles.under(configuration.stateDir());
       ledger = SiteRules.openLedger(configuration, loop, resources.volumes, audit);
       closer.register(ledger::close);
       logs = closer.register(new PeerLogs(configuration, store, resources));
-      warmUp = closer.register(new WarmUp(resources, loop, store, profile));
-      warmUp.begin(isFirstStart, this::plansRun);
       metrics.measure(engine.planCounts());
     } catch (IOException failure) {
       closer.close();

@@ -21,8 +21,9 @@ import org.muster.store.SiteStore;
 
 /**
  * Has a starting site run a few queries on its own logs, which loads its blocklist and the last
- * hour of its logs into memory. Otherwise the pact's first questions would wait for that loading,
- * and those that came meanwhile would each read the store. Nothing leaves the site.
+ * hour of its logs into memory, or a third of that after a restart. Otherwise the pact's first
+ * questions would wait for that loading, and those that came meanwhile would each read the store.
+ * Nothing leaves the site.
  *
  * <p>An attack comes after days of quiet. So where memory is set aside anyway, this is repeated
  * while no question comes, which also keeps the roll-ups and the blocklist's marks up to date.
@@ -76,7 +77,9 @@ final class WarmUp implements Closeable {
   void begin(boolean isFirstStart, LongSupplier plansRun) {
     Duration longest = isFirstStart ? LONGEST_AT_FIRST_START : LONGEST;
     var _ = over.completeOnTimeout(false, longest.toMillis(), TimeUnit.MILLISECONDS);
-    var _ = renewIfUnasked(0).thenRun(() -> over.complete(true));
+    // A site that comes back is missed meanwhile. A question that needs more will load it.
+    loading = isFirstStart ? load() : loadRecentLogs();
+    var _ = loading.thenRun(() -> over.complete(true));
     if (HeapPages.areSetAside()) {
       renewals =
           resources.housekeeping.scheduleWithFixedDelay(
@@ -117,8 +120,11 @@ final class WarmUp implements Closeable {
   }
 
   private CompletableFuture<?> load() {
-    CompletableFuture<Void> recent = runAfter(CompletableFuture.allOf(), RECENT_LOGS);
-    return runAfter(recent.thenRun(() -> hasRecentLogs = true), EARLIER_LOGS);
+    return runAfter(loadRecentLogs(), EARLIER_LOGS);
+  }
+
+  private CompletableFuture<Void> loadRecentLogs() {
+    return runAfter(CompletableFuture.allOf(), RECENT_LOGS).thenRun(() -> hasRecentLogs = true);
   }
 
   private CompletableFuture<Void> runAfter(CompletableFuture<Void> before, List<String> texts) {
