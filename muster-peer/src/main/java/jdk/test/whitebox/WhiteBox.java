@@ -3,7 +3,7 @@ package jdk.test.whitebox;
 import java.lang.reflect.Executable;
 
 /**
- * Two calls of HotSpot's diagnostic interface, which is the only way to have a method compiled
+ * Three calls of HotSpot's diagnostic interface, which is the only way to have a method compiled
  * without running it. The JVM dictates all these names. It binds them if it has {@code
  * -XX:+WhiteBoxAPI}, and this class is on its boot class path.
  */
@@ -18,4 +18,6 @@ public final class WhiteBox {
   public native boolean enqueueMethodForCompilation0(Executable method, int tier, int entry);
 
   public native boolean isMethodQueuedForCompilation0(Executable method);
+
+  public native int getMethodCompilationLevel0(Executable method, boolean ofALoop);
 }

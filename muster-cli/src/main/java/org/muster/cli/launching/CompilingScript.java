@@ -2,15 +2,18 @@ package org.muster.cli.launching;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.muster.peer.warming.Precompiler;
@@ -22,8 +25,8 @@ final class CompilingScript {
   private static final Pattern COMPILED =
       Pattern.compile("Installing method \\((\\d)\\) ([\\w.$]+)\\.([\\w$<>]+\\(\\S+)");
 
-  private static final int QUICK_TIER = 1;
-  private static final int OPTIMISING_TIER = 4;
+  private static final int PLAIN_TIER = 1;
+  private static final int COUNTING_TIER = 2;
 
   private record Member(String type, String signature) {}
 
@@ -34,29 +37,41 @@ final class CompilingScript {
     return "-Xlog:class+init,nmethod+install:file=\"" + log + "\":none:filecount=0";
   }
 
-  /** All classes come first, since code that is compiled before its classes are ready is slower. */
-  static List<String> from(String log) {
-    Map<Member, Integer> tiers = new LinkedHashMap<>();
-    COMPILED
-        .matcher(log)
-        .results()
-        .forEach(
-            found ->
-                tiers.merge(
-                    new Member(found.group(2), found.group(3)),
-                    Integer.valueOf(found.group(1)),
-                    (_, later) -> later));
-    SetMultimap<String, String> methods = LinkedHashMultimap.create();
-    tiers.forEach(
-        (member, tier) -> {
-          if (tier == QUICK_TIER || tier == OPTIMISING_TIER) {
-            methods.put(member.type() + " " + tier, member.signature());
-          }
-        });
-    return Stream.concat(
+  /**
+   * All classes come first, since code that is compiled before its classes are ready is slower.
+   * Then each method gets the quick compiler's code. Last, those that the JVM optimised are
+   * optimised in the same order, which has the busiest first, but for those of its start.
+   *
+   * <p>Until then their code counts its calls, so that the JVM can optimise them sooner. Compiling
+   * such code also attaches the recorded profile, by which callers decide what to inline.
+   *
+   * @param lengthOfStart how much of the log was written before the peers were given any work
+   */
+  static List<String> from(String log, long lengthOfStart) {
+    Set<Member> all = new LinkedHashSet<>();
+    Set<Member> optimised = new LinkedHashSet<>();
+    Set<Member> optimisedInStart = new LinkedHashSet<>();
+    for (MatchResult found : COMPILED.matcher(log).results().toList()) {
+      Member member = new Member(found.group(2), found.group(3));
+      all.add(member);
+      if (Integer.parseInt(found.group(1)) == Precompiler.OPTIMISING_TIER) {
+        (found.start() < lengthOfStart ? optimisedInStart : optimised).add(member);
+      }
+    }
+    optimised.addAll(optimisedInStart);
+    return Streams.concat(
             INITIALISED.matcher(log).results().map(found -> found.group(1).replace('/', '.')),
-            methods.keySet().stream().map(key -> key + " " + String.join(" ", methods.get(key))))
+            byClass(optimised, COUNTING_TIER),
+            byClass(Sets.difference(all, optimised), PLAIN_TIER),
+            optimised.stream().flatMap(each -> byClass(Set.of(each), Precompiler.OPTIMISING_TIER)))
         .toList();
+  }
+
+  private static Stream<String> byClass(Set<Member> members, int tier) {
+    SetMultimap<String, String> methods = LinkedHashMultimap.create();
+    members.forEach(member -> methods.put(member.type(), member.signature()));
+    return methods.keySet().stream()
+        .map(type -> type + " " + tier + " " + String.join(" ", methods.get(type)));
   }
 
   /** Writes the jar that a JVM needs on its boot class path to follow a script. */

@@ -31,6 +31,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:MetaspaceSize=128m",
           "-XX:TrimNativeHeapInterval=10000");
 
+  /** The sizes of what is inlined stay as they are, since the kernels rest on those. */
+  private static final String LESS_INLINING = "-XX:MaxInlineLevel=6";
+
   private static final long MOST_YOUNG_MEGABYTES = 512;
 
   /** Prints the options for the jar that is its argument, one to a line, for the script. */
@@ -77,33 +80,52 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
               "-XX:AOTCache=" + StartupCache.of(jar), "-Xlog:aot=off", StartupCache.bootPath(jar)));
       // Moving the cache would copy all its pages. Each one is made for a random address instead.
       options.add("-XX:ArchiveRelocationMode=0");
-      options.addAll(compilingAhead(jar));
     }
     return options;
   }
 
-  /** Those of a small peer, but that the compilers take up a method after about twelve calls. */
-  static List<String> forRecording(Path jar) {
-    List<String> options = new ArrayList<>(parse("0.5", "").compilers(jar));
+  /**
+   * The recording profiles each method that it calls a few dozen times, and optimises the busiest.
+   * That decides what a peer compiles, and with which compiler.
+   */
+  static List<String> forRecording() {
+    return List.of(
+        "-Xmn128m",
+        LESS_INLINING,
+        // Each thread waits for its method, since a long queue brings the compilers to a halt.
+        "-Xbatch",
+        "-XX:Tier0InvokeNotifyFreqLog=4",
+        "-XX:Tier3InvocationThreshold=30",
+        "-XX:Tier3MinInvocationThreshold=2",
+        "-XX:Tier3CompileThreshold=1000",
+        "-XX:Tier3BackEdgeThreshold=20000",
+        "-XX:Tier3InvokeNotifyFreqLog=7",
+        "-XX:Tier4InvocationThreshold=8000",
+        "-XX:Tier4MinInvocationThreshold=2",
+        "-XX:Tier4CompileThreshold=40000",
+        "-XX:CompileCommand=CompileThresholdScaling,org.muster.engine.kernels.*::*,0.02");
+  }
+
+  /**
+   * A method is compiled once running it has cost about as much as compiling it would. The rest
+   * waits for spare time. See journal/cheap-starts.md.
+   */
+  private List<String> followingTheRecording(Path jar) {
+    List<String> options = new ArrayList<>(directives(jar, "recorded.json"));
     options.addAll(
         List.of(
-            "-Xmn128m",
-            // Each thread waits for its method, since a long queue brings the compilers to a halt.
-            "-Xbatch",
-            "-XX:Tier0InvokeNotifyFreqLog=2",
-            "-XX:Tier0ProfilingStartPercentage=0",
-            "-XX:Tier4InvocationThreshold=3"));
-    return options;
-  }
-
-  /** See journal/compiling-ahead.md. */
-  private List<String> compilingAhead(Path jar) {
-    if (hasAWholeCore() || !StartupCache.has(jar, StartupCache.Contents.CLASSES_AND_METHODS)) {
-      // Otherwise whatever the recording gave the quick compiler would stay with that one.
-      return List.of("-XX:-AOTReplayTraining");
-    }
-    // With their recorded profiles, the kernels are optimised at once, and only once.
-    List<String> options = Lists.newArrayList("-XX:+SkipTier2IfPossible");
+            // At the first of these events, a recorded method gets code that only counts.
+            "-XX:Tier0InvokeNotifyFreqLog=9",
+            "-XX:Tier0BackedgeNotifyFreqLog=12",
+            // At the first of these it is optimised, if the recording did so.
+            "-XX:Tier2InvokeNotifyFreqLog=19",
+            "-XX:Tier2BackedgeNotifyFreqLog=23",
+            // What the recording never saw, or got wrong, is profiled first.
+            "-XX:Tier3InvocationThreshold=500",
+            LESS_INLINING,
+            // A quarter less work for the quick compiler, whose code is not for the busiest
+            // methods.
+            "-XX:C1MaxInlineSize=20"));
     if (megabytes.isPresent()) {
       options.add("-XX:+WhiteBoxAPI");
       options.add("-D" + Precompiler.SCRIPT + "=" + StartupCache.scriptOf(jar));
@@ -111,25 +133,39 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
     return options;
   }
 
+  private static List<String> directives(Path jar, String name) {
+    return List.of(
+        "-XX:CompilerDirectivesFile=" + jar.resolveSibling("lib").resolve(name),
+        // Otherwise the JVM announces them at every start. This also hides why a full heap ends it.
+        "-XX:-DisplayVMOutput",
+        "-XX:OnOutOfMemoryError=echo Terminating due to java.lang.OutOfMemoryError");
+  }
+
   private boolean hasAWholeCore() {
     return cpus.orElse(1) >= 1;
   }
 
-  /**
-   * With less than a core, optimising all busy code takes the CPU that questions need. So the
-   * directives allow the optimising compiler only the engine's and the estimator's kernels, the
-   * store's loop over new rows, and the making of lambdas, for which the quick one calls into the
-   * JVM. See journal/optimising-the-kernels.md.
-   */
   private List<String> compilers(Path jar) {
-    if (hasAWholeCore()) {
-      return List.of();
+    if (!hasAWholeCore() && StartupCache.has(jar, StartupCache.Contents.CLASSES_AND_METHODS)) {
+      return followingTheRecording(jar);
     }
+    // Otherwise whatever the recording gave the quick compiler would stay with that one.
+    List<String> options = Lists.newArrayList("-XX:-AOTReplayTraining");
+    if (!hasAWholeCore()) {
+      options.addAll(directives(jar, "compilers.json"));
+      options.addAll(optimisingOnlyKernels());
+    }
+    return options;
+  }
+
+  /**
+   * With less than a core and no recording, optimising all busy code takes the CPU that questions
+   * need. So the directives allow the optimising compiler only the engine's and the estimator's
+   * kernels, the store's loop over new rows, and the making of lambdas, for which the quick one
+   * calls into the JVM. See journal/optimising-the-kernels.md.
+   */
+  private static List<String> optimisingOnlyKernels() {
     return List.of(
-        "-XX:CompilerDirectivesFile=" + jar.resolveSibling("lib").resolve("compilers.json"),
-        // Otherwise the JVM announces them at every start. This also hides why a full heap ends it.
-        "-XX:-DisplayVMOutput",
-        "-XX:OnOutOfMemoryError=echo Terminating due to java.lang.OutOfMemoryError",
         // The quick compiler's profiling code is slow, so the interpreter profiles instead, from a
         // hundredth of tier 3's thresholds on. A method reaches tier 4's thresholds first, and if
         // it is excluded there it gets the quick compiler's plain code.

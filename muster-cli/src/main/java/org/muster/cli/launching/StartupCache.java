@@ -48,6 +48,7 @@ public final class StartupCache {
     Path folder = Files.createTempDirectory("muster-training-");
     boolean isThorough = contents == Contents.CLASSES_AND_METHODS;
     Path next = beside(jar, ".next");
+    Path log = folder.resolve("compiled");
     String recording = "-XX:AOTConfiguration=" + folder.resolve("recording");
     try {
       Path boot = beside(jar, ".boot");
@@ -57,7 +58,7 @@ public final class StartupCache {
       List<String> command =
           new ArrayList<>(
               List.of(
-                  CompilingScript.loggingTo(folder.resolve("compiled")),
+                  CompilingScript.loggingTo(log),
                   bootPath(jar),
                   "-XX:AOTMode=record",
                   "-XX:SharedBaseAddress=" + randomAddress(),
@@ -65,12 +66,14 @@ public final class StartupCache {
                   "-jar",
                   jar.toString(),
                   "peer"));
-      command.addAll(
-          0, isThorough ? PeerJvm.forRecording(jar) : List.of("-XX:TieredStopAtLevel=1"));
+      command.addAll(0, isThorough ? PeerJvm.forRecording() : List.of("-XX:TieredStopAtLevel=1"));
       command.addAll(pact.configurations());
       Process peers = java(command, folder);
+      long lengthOfStart;
       try {
-        pact.exercise(peers::isAlive, isThorough);
+        pact.awaitStart(peers::isAlive);
+        lengthOfStart = Files.size(log);
+        pact.exercise(isThorough);
       } finally {
         // The recording is written as the process ends.
         peers.destroy();
@@ -92,8 +95,7 @@ public final class StartupCache {
       Files.deleteIfExists(scriptOf(jar));
       replace(of(jar), next, jar);
       if (isThorough) {
-        Files.write(
-            scriptOf(jar), CompilingScript.from(Files.readString(folder.resolve("compiled"))));
+        Files.write(scriptOf(jar), CompilingScript.from(Files.readString(log), lengthOfStart));
       }
     } finally {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);

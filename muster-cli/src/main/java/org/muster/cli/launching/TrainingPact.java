@@ -39,7 +39,9 @@ import org.muster.peer.warming.RehearsalQuestions;
 
 /** A throw-away pact on loopback, which runs the code that a peer needs for its first questions. */
 record TrainingPact(List<String> configurations, List<MusterClient> clients) {
-  private static final int SITES = 4;
+  /** A smaller pact skips some of the checks on its members. */
+  private static final int SITES = 6;
+
   private static final int ROUNDS = 3;
 
   /**
@@ -49,6 +51,7 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
   private static final int ADDRESSES = 200_000;
 
   private static final int FEW_ROWS = 2_000;
+  private static final int FEW_QUESTIONS = 8;
   private static final int MOST_ATTEMPTS = 10;
   private static final Duration HISTORY = Duration.ofMinutes(12);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -100,9 +103,8 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
         homes.stream().map(home -> home.resolve("muster.toml").toString()).toList(), clients);
   }
 
-  /** Waits for the peers, while they live, and then gives them logs and asks them questions. */
-  void exercise(BooleanSupplier alive, boolean isThorough)
-      throws IOException, InterruptedException {
+  /** Waits for the peers, while they live. */
+  void awaitStart(BooleanSupplier alive) throws IOException, InterruptedException {
     Instant limit = Instant.now().plus(PATIENCE);
     for (MusterClient site : clients) {
       await(() -> opens(site), alive, limit);
@@ -110,11 +112,15 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
     for (MusterClient site : clients) {
       await(() -> isReady(site), alive, limit);
     }
+  }
+
+  /** Gives the peers logs, and asks them questions. */
+  void exercise(boolean isThorough) throws IOException, InterruptedException {
     atEverySite(site -> giveHistory(site, isThorough ? ADDRESSES : FEW_ROWS));
     for (int round = 0; round < (isThorough ? ROUNDS : 1); round++) {
       List<Question> all = questions(HISTORY.dividedBy(round + 1));
       Collections.rotate(all, round);
-      atEverySite(site -> askShare(site, isThorough ? all : all.subList(0, 2 * SITES)));
+      atEverySite(site -> askShare(site, isThorough ? all : all.subList(0, FEW_QUESTIONS)));
     }
   }
 

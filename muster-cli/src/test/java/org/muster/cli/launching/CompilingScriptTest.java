@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class CompilingScriptTest {
   @Test
-  void listsTheClassesAndThenEachMethodAtItsLastTier() {
+  void listsTheClassesThenEachMethodAndLastThoseToOptimiseInTheirOrder() {
     String log =
         """
         7 Initializing 'a/One'(no method) (0x0000000801) by thread "main"
@@ -17,13 +17,20 @@ class CompilingScriptTest {
         9 Initializing 'a/One$Two' (0x0000000803) by thread "main"
         Installing method (3) a.One$Two.stillProfiled()V
         Installing method (4) a.One.sum([J)J
+        Installing method (4) a.One$Two.busy()V
+        Installing method (4) a.One.max([J)J
         Installing method (1) a.One.lambda$name$0(La/One$Two;)Z
         """;
-    assertThat(CompilingScript.from(log))
+    assertThat(CompilingScript.from(log, log.indexOf("Installing method (4) a.One$Two")))
         .containsExactly(
             "a.One",
             "a.One$Two",
+            "a.One$Two 2 busy()V",
+            "a.One 2 max([J)J sum([J)J",
             "a.One 1 <init>(I)V lambda$name$0(La/One$Two;)Z",
+            "a.One$Two 1 stillProfiled()V",
+            "a.One$Two 4 busy()V",
+            "a.One 4 max([J)J",
             "a.One 4 sum([J)J");
   }
 }

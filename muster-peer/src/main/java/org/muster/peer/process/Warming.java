@@ -2,19 +2,19 @@ package org.muster.peer.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.muster.peer.warming.HeapPages;
 import org.muster.peer.warming.Precompiler;
+import org.muster.peer.warming.SpareTime;
 
 /**
- * Decides when a process warms its JVM up. Beyond a short rehearsal, that takes nothing from a peer
- * which is coming back, and little from one that is at work.
+ * Decides when a process warms its JVM up. That takes nothing from a peer which is coming back, nor
+ * from the questions on its machine. See journal/cheap-starts.md.
  */
 final class Warming {
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
@@ -25,9 +25,6 @@ final class Warming {
    * way.
    */
   private static final Duration LONGEST_JOINING = Duration.ofSeconds(20);
-
-  /** Between two steps. Compiling then takes about a hundredth of a core. */
-  private static final Duration PAUSE_AT_WORK = Duration.ofMillis(40);
 
   /** Counts the plans that the peers have run, once they have started. */
   private final CompletableFuture<LongSupplier> plans = new CompletableFuture<>();
@@ -46,28 +43,38 @@ final class Warming {
       // Beside threads that initialise the same classes in another order, this could deadlock.
       precompiler.ifPresent(Precompiler::initialiseClasses);
     }
-    precompiler.ifPresent(present -> inSpareTime("precompiler", present::compile, isFirstStart));
-    if (HeapPages.areSetAside()) {
-      inSpareTime("heap-pages", HeapPages::take, isFirstStart);
+    if (precompiler.isPresent() || HeapPages.areSetAside()) {
+      Thread.ofPlatform().name("warming").daemon().start(() -> warm(precompiler, isFirstStart));
     }
     // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
     rehearsal =
         CompletableFuture.runAsync(
-            () -> Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME, this::isUnasked),
+            () -> {
+              if (isFirstStart || isUnaskedInSpareTime()) {
+                Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME, this::isUnasked);
+              }
+            },
             Thread.ofPlatform().name("rehearsal").daemon()::start);
   }
 
-  /** The work is given a pause, which it must run before each of its small steps. */
-  private void inSpareTime(String name, Consumer<Runnable> work, boolean isFirstStart) {
-    Runnable delayed =
-        () -> {
-          if (!isFirstStart) {
-            plans.join();
-            Uninterruptibles.sleepUninterruptibly(LONGEST_JOINING);
-          }
-          work.accept(new GivingWay());
-        };
-    Thread.ofPlatform().name(name).daemon().start(delayed);
+  /** Real questions warm a peer as well as a rehearsal does. */
+  private boolean isUnaskedInSpareTime() {
+    if (isUnasked()) {
+      BooleanSupplier atWork = new AtWork(LONGEST_JOINING);
+      new SpareTime(() -> isUnasked() && atWork.getAsBoolean()).run();
+    }
+    return isUnasked();
+  }
+
+  private void warm(Optional<Precompiler> precompiler, boolean isFirstStart) {
+    if (!isFirstStart) {
+      plans.join();
+    }
+    SpareTime pause = new SpareTime(new AtWork(isFirstStart ? Duration.ZERO : LONGEST_JOINING));
+    if (HeapPages.areSetAside()) {
+      HeapPages.take(pause);
+    }
+    precompiler.ifPresent(present -> present.compile(pause));
   }
 
   void peersStarted(LongSupplier plansRun) {
@@ -86,21 +93,23 @@ final class Warming {
     return hadTimeToJoin.join() && !leaving && plansRun() == 0;
   }
 
-  /** Sleeps a little if the peers have lately run a plan. */
-  private final class GivingWay implements Runnable {
+  /** Whether the peers have lately run a plan, or have had no time to be given one. */
+  private final class AtWork implements BooleanSupplier {
     private long plansSeen;
-    private long busyUntilNanos = System.nanoTime();
+    private long untilNanos;
+
+    AtWork(Duration atLeast) {
+      untilNanos = System.nanoTime() + atLeast.toNanos();
+    }
 
     @Override
-    public void run() {
+    public boolean getAsBoolean() {
       long run = plansRun();
       if (run != plansSeen) {
         plansSeen = run;
-        busyUntilNanos = System.nanoTime() + QUIET_TIME.toNanos();
+        untilNanos = System.nanoTime() + QUIET_TIME.toNanos();
       }
-      if (System.nanoTime() - busyUntilNanos < 0) {
-        Uninterruptibles.sleepUninterruptibly(PAUSE_AT_WORK);
-      }
+      return System.nanoTime() - untilNanos < 0;
     }
   }
 

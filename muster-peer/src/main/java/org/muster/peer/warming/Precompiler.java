@@ -29,12 +29,17 @@ public final class Precompiler {
   /** The system property that names the script. */
   public static final String SCRIPT = "muster.precompile";
 
+  public static final int OPTIMISING_TIER = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(Precompiler.class);
 
   /**
    * The JVM scans its whole queue for each method that it takes, so a long one brings it to a halt.
    */
   private static final int MOST_QUEUED = 48;
+
+  /** Each takes ten times as long, and what is queued cannot be held back. */
+  private static final int MOST_QUEUED_TO_OPTIMISE = 4;
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(4);
   private static final int START_OF_METHOD = -1;
@@ -107,11 +112,12 @@ public final class Precompiler {
 
   private void enqueue(Executable method, int tier, Runnable pause) {
     pause.run();
-    if (jvm.enqueueMethodForCompilation0(method, tier, START_OF_METHOD)) {
+    if (jvm.getMethodCompilationLevel0(method, false) != OPTIMISING_TIER
+        && jvm.enqueueMethodForCompilation0(method, tier, START_OF_METHOD)) {
       compiled++;
       queued.add(method);
     }
-    while (queued.size() >= MOST_QUEUED
+    while (queued.size() >= (tier == OPTIMISING_TIER ? MOST_QUEUED_TO_OPTIMISE : MOST_QUEUED)
         && !queued.removeIf(each -> !jvm.isMethodQueuedForCompilation0(each))) {
       Uninterruptibles.sleepUninterruptibly(POLL_PERIOD);
     }
