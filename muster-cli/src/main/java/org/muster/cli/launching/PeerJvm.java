@@ -31,8 +31,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:MetaspaceSize=128m",
           "-XX:TrimNativeHeapInterval=10000");
 
-  /** The sizes of what is inlined stay as they are, since the kernels rest on those. */
-  private static final String LESS_INLINING = "-XX:MaxInlineLevel=6";
+  /** This leaves a quarter of the optimising compiler's work, and most of its gain. */
+  private static final List<String> LESS_INLINING =
+      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=700");
 
   private static final long MOST_YOUNG_MEGABYTES = 512;
 
@@ -89,21 +90,23 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
    * That decides what a peer compiles, and with which compiler.
    */
   static List<String> forRecording() {
-    return List.of(
-        "-Xmn128m",
-        LESS_INLINING,
-        // Each thread waits for its method, since a long queue brings the compilers to a halt.
-        "-Xbatch",
-        "-XX:Tier0InvokeNotifyFreqLog=4",
-        "-XX:Tier3InvocationThreshold=30",
-        "-XX:Tier3MinInvocationThreshold=2",
-        "-XX:Tier3CompileThreshold=1000",
-        "-XX:Tier3BackEdgeThreshold=20000",
-        "-XX:Tier3InvokeNotifyFreqLog=7",
-        "-XX:Tier4InvocationThreshold=8000",
-        "-XX:Tier4MinInvocationThreshold=2",
-        "-XX:Tier4CompileThreshold=40000",
-        "-XX:CompileCommand=CompileThresholdScaling,org.muster.engine.kernels.*::*,0.02");
+    List<String> options =
+        Lists.newArrayList(
+            "-Xmn128m",
+            // Each thread waits for its method, since a long queue brings the compilers to a halt.
+            "-Xbatch",
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=2",
+            "-XX:Tier3CompileThreshold=1000",
+            "-XX:Tier3BackEdgeThreshold=20000",
+            "-XX:Tier3InvokeNotifyFreqLog=7",
+            "-XX:Tier4InvocationThreshold=8000",
+            "-XX:Tier4MinInvocationThreshold=2",
+            "-XX:Tier4CompileThreshold=40000",
+            "-XX:CompileCommand=CompileThresholdScaling,org.muster.engine.kernels.*::*,0.02");
+    options.addAll(LESS_INLINING);
+    return options;
   }
 
   /**
@@ -112,6 +115,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
    */
   private List<String> followingTheRecording(Path jar) {
     List<String> options = new ArrayList<>(directives(jar, "recorded.json"));
+    options.addAll(LESS_INLINING);
     options.addAll(
         List.of(
             // At the first of these events, a recorded method gets code that only counts.
@@ -122,7 +126,6 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
             "-XX:Tier2BackedgeNotifyFreqLog=23",
             // What the recording never saw, or got wrong, is profiled first.
             "-XX:Tier3InvocationThreshold=500",
-            LESS_INLINING,
             // A quarter less work for the quick compiler, whose code is not for the busiest
             // methods.
             "-XX:C1MaxInlineSize=20"));
