@@ -58,6 +58,11 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
      */
     void changed();
 
+    /** How long a holder that has stalled just now still counts as live. */
+    default long patienceWith(Holder holder) {
+      return 0;
+    }
+
     /** Whether the item has done its job, as things stand. A lost holder is then not replaced. */
     default boolean hasServed() {
       return false;
@@ -284,6 +289,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
   /** Turns what one session hears into its holder's state. */
   private final class HolderListener implements Session.Listener<R> {
     private final Holder holder;
+    private Cancellable waiting = Cancellable.NOTHING;
 
     HolderListener(Holder holder) {
       this.holder = holder;
@@ -318,13 +324,29 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
     @Override
     public void silent() {
-      lastLoss = detector.isAcknowledged(holder.site()) ? "stalled" : "unreachable";
-      holder.state = Holder.State.SILENT;
-      changed();
+      boolean isStalled = detector.isAcknowledged(holder.site());
+      long millis =
+          Math.min(
+              listener.patienceWith(holder), detector.mayBeBusyUntil(holder.site()) - loop.now());
+      waiting.cancel();
+      if (isStalled && holder.isLive() && millis > 0) {
+        waiting = loop.schedule(millis, () -> lose("stalled"));
+      } else {
+        lose(isStalled ? "stalled" : "unreachable");
+      }
+    }
+
+    private void lose(String how) {
+      if (holder.state != Holder.State.ENDED) {
+        lastLoss = how;
+        holder.state = Holder.State.SILENT;
+        changed();
+      }
     }
 
     @Override
     public void back() {
+      waiting.cancel();
       holder.state = Holder.State.LIVE;
       changed();
     }

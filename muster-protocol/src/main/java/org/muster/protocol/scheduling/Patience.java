@@ -80,6 +80,14 @@ public final class Patience {
         (leftMillis - LEAST_LAG_MILLIS) / 2);
   }
 
+  /**
+   * How long a holder keeps its role while its process stands still. A successor must repeat what
+   * it has done, so the older the role, the longer. Most such stalls are a crowded machine's.
+   */
+  public static long forStallMillis(long heldMillis, long leftMillis) {
+    return Math.min(heldMillis / 2 - LEAST_LAG_MILLIS, leftMillis / 4);
+  }
+
   /** How long an engine may finish nothing. One large merge also finishes nothing for a while. */
   public static long forStandstillMillis(Query query, long leftMillis) {
     return Math.max(leastLagMillis(query), leftMillis / 3);

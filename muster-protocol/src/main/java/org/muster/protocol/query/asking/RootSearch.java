@@ -1,5 +1,6 @@
 package org.muster.protocol.query.asking;
 
+import org.muster.protocol.scheduling.Patience;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -225,6 +226,12 @@ final class RootSearch {
     @Override
     public void replied(Holder root, Outcome outcome) {
       replied.accept(root, RootReport.decode(outcome));
+    }
+
+    @Override
+    public long patienceWith(Holder root) {
+      return Patience.forStallMillis(
+          job.now() - root.since(), timetable.rootsReplyBy() - job.now());
     }
 
     @Override

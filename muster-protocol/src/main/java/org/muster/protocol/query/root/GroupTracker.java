@@ -442,6 +442,11 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   @Override
+  public long patienceWith(Holder holder) {
+    return rootContext.patienceWithAStallOf(holder);
+  }
+
+  @Override
   public void changed() {
     put.holders().stream()
         .filter(holder -> !holder.isLive())

@@ -203,6 +203,11 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   }
 
   @Override
+  public long patienceWith(Holder holder) {
+    return rootContext.patienceWithAStallOf(holder);
+  }
+
+  @Override
   public void changed() {
     job.reviewSoon();
   }

@@ -168,6 +168,10 @@ final class RootContext {
         : Patience.forLagMillis(job.query(), since - startedAt, left);
   }
 
+  long patienceWithAStallOf(Holder holder) {
+    return Patience.forStallMillis(job.now() - holder.since(), timetable.replyBy() - job.now());
+  }
+
   /** Whether the site says that its queues move, and nothing tells against that. */
   boolean isWorking(String site) {
     return job.context().admission().isWorking(site)
