@@ -57,6 +57,11 @@ record Buckets(int count) {
         && count % layout.getPartitions() == 0;
   }
 
+  /** Whether each partition lies in one bucket, so that the buckets need not be merged. */
+  boolean holdWhole(Batches merged, Layout layout) {
+    return merged.areInBuckets() && layout.getPartitions() % count == 0;
+  }
+
   /**
    * The batches of each partition. A partition is a range of hashes, so its buckets are adjacent.
    */

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.asking;
 
-import org.muster.protocol.scheduling.Patience;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,6 +29,7 @@ import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.protocol.scheduling.AskerTimetable;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
