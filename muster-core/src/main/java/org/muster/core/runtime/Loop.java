@@ -46,9 +46,9 @@ public interface Loop {
 
   /**
    * Says that many queries are under way. For this long the loop may then gather its events into
-   * ticks, if processors are short.
+   * ticks of up to that period, if processors are short.
    */
-  default void allowTicksFor(long millis) {}
+  default void allowTicksFor(long millis, long longestPeriodMillis) {}
 
   /** For this long the loop takes each event at once, as a link that is kept full needs. */
   default void suspendTicksFor(long millis) {}

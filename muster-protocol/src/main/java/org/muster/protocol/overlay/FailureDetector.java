@@ -595,7 +595,7 @@ public final class FailureDetector {
 
   /** PROBED or DOUBTED becomes suspected. */
   private void timedOut(Contact contact, long due) {
-    if (loop.now() - due > OWN_STALL_MILLIS) {
+    if (loop.now() - due > OWN_STALL_MILLIS + loop.tickMillis()) {
       await(contact, contact.state);
       return;
     }

@@ -64,7 +64,7 @@ final class Starvation {
     loop.schedule(
         gap,
         () -> {
-          if (loop.now() - due > STALL_MILLIS) {
+          if (loop.now() - due > STALL_MILLIS + loop.tickMillis()) {
             stalled(loop.now() - due, onOnset);
           }
           watch(onOnset);

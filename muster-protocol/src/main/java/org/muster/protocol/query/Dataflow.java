@@ -112,7 +112,13 @@ public final class Dataflow {
     this.aggregators = new HeldRoles(context, knowsItsCell);
     this.reducers = new HeldRoles(context, knowsItsCell);
     this.checkers = new Checkers(context, knowsItsCell);
-    this.contributor = new Contributor(context, witnesses, parts.codec(), parts.load());
+    this.contributor =
+        new Contributor(
+            context,
+            witnesses,
+            parts.codec(),
+            parts.load(),
+            () -> roots.size() + aggregators.size() + reducers.size() > 0);
     dht.subscribe(Procedures.RUN, roots::run);
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));

@@ -113,8 +113,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  public void allowTicksFor(long millis) {
-    ticks.allowFor(millis);
+  public void allowTicksFor(long millis, long longestPeriodMillis) {
+    ticks.allowFor(millis, longestPeriodMillis);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.muster.runtime.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
@@ -18,14 +17,11 @@ import java.util.function.LongSupplier;
  * thread may call this. journal/ticks.md has the measurements.
  */
 final class Ticks implements SelectStrategy {
-  /** Well below the 100 ms after which a late timer is taken for a stall. */
-  static final long LONGEST_MILLIS = 40;
+  /** Ticks begin at this wait for a processor, which is when the cores are three quarters busy. */
+  private static final long LEAST_WAIT_NANOS = MILLISECONDS.toNanos(1);
 
-  /** A shorter period would seldom gather two events. */
-  private static final long SHORTEST_MILLIS = 10;
-
-  /** The wait for a processor is 0.5 ms on cores that are two thirds busy, and 5 at nine tenths. */
-  private static final int WAITS_IN_A_PERIOD = 10;
+  /** They grow with it, and have their longest period at this one, with over nine tenths busy. */
+  private static final long FULL_WAIT_NANOS = MILLISECONDS.toNanos(4);
 
   private static final long REVIEW_GAP_NANOS = MILLISECONDS.toNanos(500);
 
@@ -34,6 +30,7 @@ final class Ticks implements SelectStrategy {
   private long hurriedUntilNanos = allowedUntilNanos;
   private long reviewAtNanos = allowedUntilNanos;
   private long tickedAtNanos = allowedUntilNanos;
+  private long recentWaitNanos;
   private long periodMillis;
 
   /**
@@ -43,14 +40,15 @@ final class Ticks implements SelectStrategy {
     this.waitNanos = waitNanos;
   }
 
-  void allowFor(long millis) {
+  void allowFor(long millis, long longestMillis) {
     long now = System.nanoTime();
     allowedUntilNanos = now + MILLISECONDS.toNanos(millis);
     if (now - reviewAtNanos >= 0) {
       reviewAtNanos = now + REVIEW_GAP_NANOS;
-      long wanted = NANOSECONDS.toMillis(WAITS_IN_A_PERIOD * waitNanos.getAsLong());
-      periodMillis = wanted < SHORTEST_MILLIS ? 0 : Math.min(wanted, LONGEST_MILLIS);
+      recentWaitNanos = Math.min(waitNanos.getAsLong(), FULL_WAIT_NANOS);
     }
+    periodMillis =
+        recentWaitNanos < LEAST_WAIT_NANOS ? 0 : longestMillis * recentWaitNanos / FULL_WAIT_NANOS;
   }
 
   void suspendFor(long millis) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TicksTest {
   private static final long LONG_MILLIS = MINUTES.toMillis(10);
+  private static final long LONGEST_PERIOD_MILLIS = 40;
 
   private final Ticks saturated = new Ticks(() -> SECONDS.toNanos(1));
 
@@ -23,7 +24,7 @@ class TicksTest {
   void thePeriodFollowsTheWaitForAProcessor(long waitMicros, long periodMillis) {
     Ticks ticks = new Ticks(() -> MICROSECONDS.toNanos(waitMicros));
 
-    ticks.allowFor(LONG_MILLIS);
+    ticks.allowFor(LONG_MILLIS, LONGEST_PERIOD_MILLIS);
 
     assertThat(ticks.periodMillis()).isEqualTo(periodMillis);
   }
@@ -32,13 +33,13 @@ class TicksTest {
   void aLoopWakesForEachEventUnlessTicksAreAllowedAndNotSuspended() throws Exception {
     assertThat(saturated.calculateStrategy(() -> 0, false)).isEqualTo(SELECT);
 
-    saturated.allowFor(LONG_MILLIS);
+    saturated.allowFor(LONG_MILLIS, LONGEST_PERIOD_MILLIS);
     assertThat(saturated.calculateStrategy(() -> 0, false)).isZero();
 
-    saturated.allowFor(0);
+    saturated.allowFor(0, LONGEST_PERIOD_MILLIS);
     assertThat(saturated.calculateStrategy(() -> 0, false)).isEqualTo(SELECT);
 
-    saturated.allowFor(LONG_MILLIS);
+    saturated.allowFor(LONG_MILLIS, LONGEST_PERIOD_MILLIS);
     saturated.suspendFor(LONG_MILLIS);
     saturated.suspendFor(0);
     assertThat(saturated.calculateStrategy(() -> 0, false)).isEqualTo(SELECT);
@@ -48,10 +49,10 @@ class TicksTest {
   void aLoopThatTicksStillRunsTasksAndTimers() throws Exception {
     EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, EventLoops.sockets(() -> saturated));
     try {
-      loop.submit(() -> saturated.allowFor(LONG_MILLIS)).sync();
+      loop.submit(() -> saturated.allowFor(LONG_MILLIS, LONGEST_PERIOD_MILLIS)).sync();
 
       assertThat(loop.schedule(saturated::periodMillis, 5, MILLISECONDS).get(60, SECONDS))
-          .isEqualTo(Ticks.LONGEST_MILLIS);
+          .isEqualTo(LONGEST_PERIOD_MILLIS);
     } finally {
       loop.shutdownGracefully(0, 1, SECONDS).sync();
     }

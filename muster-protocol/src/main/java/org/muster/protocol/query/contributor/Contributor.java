@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ public final class Contributor {
 
   private static final long TICKING_MILLIS = 1_000;
 
+  /** The longest ticks. A pass waits for about 4 at a site, and for about 17 at its holders. */
+  private static final long TICK_MILLIS = 80;
+
+  private static final long HOLDERS_TICK_MILLIS = 40;
+
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
   private record Pushed(ByteString signature, String aggregator, long store) {}
@@ -75,6 +81,7 @@ public final class Contributor {
   private final Context context;
   private final EngineLoad engineLoad;
   private final Witnesses witnesses;
+  private final BooleanSupplier holdsRoles;
 
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
@@ -92,7 +99,12 @@ public final class Contributor {
   private int underWay;
 
   public Contributor(
-      Context context, Witnesses witnesses, BatchCodec codec, EngineLoad engineLoad) {
+      Context context,
+      Witnesses witnesses,
+      BatchCodec codec,
+      EngineLoad engineLoad,
+      BooleanSupplier holdsRoles) {
+    this.holdsRoles = holdsRoles;
     this.witnesses = witnesses;
     this.context = context;
     this.engineLoad = engineLoad;
@@ -131,7 +143,10 @@ public final class Contributor {
     }
     long arrivedAt = context.loop().now();
     if (entries.size() + queue.waiting() >= MANY_QUERIES) {
-      context.loop().allowTicksFor(TICKING_MILLIS);
+      context
+          .loop()
+          .allowTicksFor(
+              TICKING_MILLIS, holdsRoles.getAsBoolean() ? HOLDERS_TICK_MILLIS : TICK_MILLIS);
     }
     Runnable read = () -> open(request, responder, arrivedAt);
     if (entries.get(request.getQuery().getSignature()) == null) {

@@ -17,7 +17,7 @@ import org.muster.core.runtime.Scope;
  * query near its deadline, which takes along those that wait. See journal/ticks.md.
  */
 final class Trains {
-  static final int TICKS_IN_A_GAP = 6;
+  static final int TICKS_IN_A_GAP = 5;
 
   /** Half of it allows for clocks that differ. */
   private static final long HURRIED_MILLIS = 2 * Precedence.LOOK_UP_MILLIS;
