@@ -59,7 +59,8 @@ public final class MusterClient {
   public record Receipt(long rows, String snapshot, long sequence) {}
 
   /** How far a query has come. */
-  public record Progress(int members, int reached, List<Answer.Missing> missing) {}
+  public record Progress(
+      int members, int reached, List<Answer.Missing> missing, @Nullable Integer queuedBehind) {}
 
   private final URI url;
   private final String token;

@@ -210,17 +210,9 @@ public final class ProtocolStack {
     recovery.accept(waiver, done);
   }
 
-  /** See {@link Dataflow#takesOnlyLookUps}. */
-  public boolean takesOnlyLookUps(long remainingMillis) {
-    return dataflow.takesOnlyLookUps(remainingMillis);
-  }
-
-  /** To be asked once for each question. See {@link Dataflow#turnAway}. */
-  public Optional<QueryResult.Overloaded> turnAway(long remainingMillis, boolean isLookUp) {
-    return answers
-        .quotaObjection()
-        .map(QueryResult.Overloaded::new)
-        .or(() -> dataflow.turnAway(remainingMillis, isLookUp));
+  /** The result of any new question, if this site has used up its quota of answers. */
+  public Optional<QueryResult.Overloaded> quotaObjection() {
+    return answers.quotaObjection().map(QueryResult.Overloaded::new);
   }
 
   /**

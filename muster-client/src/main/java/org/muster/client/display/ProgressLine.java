@@ -9,7 +9,9 @@ import org.muster.client.MusterClient;
 import org.muster.client.MusterClient.Progress;
 import org.muster.client.Question;
 
-/** Shows how many sites a question has reached, and how long it has left. */
+/**
+ * Shows a question's place in its line, or the sites that it has reached, and how long it has left.
+ */
 public final class ProgressLine {
   private static final int BAR_WIDTH = 20;
 
@@ -38,6 +40,10 @@ public final class ProgressLine {
   private static String describe(@Nullable Progress progress) {
     if (progress == null) {
       return "asking";
+    }
+    Integer ahead = progress.queuedBehind();
+    if (ahead != null) {
+      return ahead == 0 ? "queued, next in line" : "queued behind " + ahead;
     }
     int filled = BAR_WIDTH * progress.reached() / Math.max(1, progress.members());
     return "[%s] reached %s"

@@ -15,10 +15,13 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   private static final List<Integer> ANALYSTS_TRIED = List.of(16, 64, 192);
   private static final Duration EACH_TRY = Duration.ofSeconds(15);
   private static final Duration SETTLING_TIME = Duration.ofMinutes(1);
-  private static final double SHARE_OF_BEST = 0.8;
+  private static final double SHARE_OF_BEST = 0.9;
   private static final double NOISE = 1.15;
   private static final int MOST_FLOODS = 4;
   private static final long PROMPT_MILLIS = 2_000;
+
+  /** 256 questions may wait. Look-ups come on top, and peers hear of the count a little late. */
+  private static final int SURELY_FULL = 384;
 
   /**
    * How much the peers' memory may grow beyond what it was at their best rate. It leaves room for
@@ -95,7 +98,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   private static Finding goesOn(double best, double rate, int asked) {
     String figures = "%.1f of %.1f answers a second".formatted(rate, best);
     return new Finding(
-        "At three times its best rate, 80% of that rate goes on: " + figures,
+        "At three times its best rate, 90% of that rate goes on: " + figures,
         true,
         asked,
         rate >= SHARE_OF_BEST * best && rate <= NOISE * best ? List.of() : List.of(figures));
@@ -104,14 +107,15 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   private static Finding turnedAwayPromptly(List<Inquiry> flood) {
     List<Inquiry> rest = flood.stream().filter(inquiry -> !inquiry.answered()).toList();
     return new Finding(
-        "The rest get a 429 within 2 s",
+        "The rest get a 429: within 2 s if the pact was full, and otherwise by their deadline",
         true,
         rest.size(),
         rest.stream()
             .filter(
                 inquiry ->
                     !inquiry.outcome().label().equals(Outcome.Failed.OVERLOADED)
-                        || inquiry.waitMillis() > PROMPT_MILLIS)
+                        || (inquiry.waitMillis() > PROMPT_MILLIS
+                            && openBeside(inquiry, flood) >= SURELY_FULL))
             .map(
                 inquiry ->
                     "%s after %d ms: %s"
@@ -120,6 +124,13 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
                             inquiry.waitMillis(),
                             inquiry.outcome().message()))
             .toList());
+  }
+
+  private static long openBeside(Inquiry inquiry, List<Inquiry> all) {
+    long sent = inquiry.sentMillis();
+    return all.stream()
+        .filter(other -> other.sentMillis() < sent && other.repliedMillis() > sent)
+        .count();
   }
 
   private static Finding memoryIsBounded(CounterReadings before, CounterReadings after) {
@@ -143,7 +154,8 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   }
 
   private static Finding nothingIsLeft(CounterReadings counters) {
-    List<String> gauges = List.of("roots_held", "aggregations_held", "contributions_held");
+    List<String> gauges =
+        List.of("tickets_held", "roots_held", "aggregations_held", "contributions_held");
     return new Finding(
         "A minute after the load, no query state is left",
         false,

@@ -40,6 +40,9 @@ final class ProgressEvents implements Consumer<Progress> {
             .createObjectNode()
             .put("members", progress.getMembers())
             .put("reached", progress.getReachedCount());
+    if (progress.hasQueuedBehind()) {
+      event.put("queued_behind", progress.getQueuedBehind());
+    }
     ArrayNode newlyReached = event.putArray("newly_reached");
     for (String site : progress.getReachedList()) {
       if (named.add(site)) {

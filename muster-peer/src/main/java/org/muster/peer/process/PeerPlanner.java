@@ -82,11 +82,6 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
     return hasPlanned;
   }
 
-  /** The plan of one pass without a hint. It must not be called on the loop. */
-  Plan plainPlan() {
-    return asker.resources().planner.plainPlan(question.sql(), attachments, asOf);
-  }
-
   @Override
   public Cancellable planFirst(Consumer<Planned> done) {
     number = asker.nextNumber().getAsLong();

@@ -10,6 +10,15 @@ import org.muster.core.query.Progress;
 
 class ProgressEventsTest {
   @Test
+  void onlyAQueuedQuestionSaysHowFarBackItIs() {
+    Progress.Builder progress = Progress.newBuilder().setMembers(3);
+
+    assertThat(ProgressEvents.eventFor(progress.build(), Set.of()).has("queued_behind")).isFalse();
+    assertThat(ProgressEvents.eventFor(progress.setQueuedBehind(0).build(), Set.of()).toString())
+        .contains("\"queued_behind\":0");
+  }
+
+  @Test
   void anAwaitedSiteIsNotMissingAndAReachedOneIsNamedOnce() {
     Progress.Builder progress = Progress.newBuilder().setMembers(3).addReached("quick");
     progress.addMissingBuilder().setSite("down").setReason(Reason.UNREACHABLE);

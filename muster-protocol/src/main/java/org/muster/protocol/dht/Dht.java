@@ -55,12 +55,14 @@ public final class Dht {
   private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
+  private final int compared;
 
   public Dht(Overlay overlay, Reputation reputation) {
-    this(overlay, reputation, Audience.ALL);
+    this(overlay, reputation, Audience.ALL, COMPARED);
   }
 
-  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
+  private Dht(Overlay overlay, Reputation reputation, Audience audience, int compared) {
+    this.compared = compared;
     this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
@@ -71,9 +73,16 @@ public final class Dht {
     return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
   }
 
+  /** For keys whose users must all choose the same owner: the first that is not suspected. */
+  public static Dht byRankAlone(Overlay overlay) {
+    return new Dht(overlay, of(overlay).reputation, Audience.ALL, 1);
+  }
+
   /** The table as one query uses it: only the members that it addresses own keys. */
   public Dht confinedTo(Query query) {
-    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+    return query.getTerms().hasSites()
+        ? new Dht(overlay, reputation, Audience.of(query), compared)
+        : this;
   }
 
   /** The first owners of a point among the members' IDs: those that are nearest to it. */
@@ -85,7 +94,7 @@ public final class Dht {
   public Optional<String> choose(Key key, Predicate<String> isWanted) {
     return FluentIterable.from(owners(key))
         .filter(site -> isWanted.test(site) && !overlay.detector().suspects(site))
-        .limit(COMPARED)
+        .limit(compared)
         .stream()
         .min(Comparator.comparingInt(site -> penalty(key, site)));
   }

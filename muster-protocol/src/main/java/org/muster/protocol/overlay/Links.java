@@ -97,7 +97,7 @@ public final class Links {
   }
 
   /** Sends a linked site this peer's load, in a frame of its own. */
-  public void tellLoad(String site) {
+  private void tellLoad(String site) {
     if (!site.equals(self) && detector.isLinked(site)) {
       send(site, Frame.newBuilder().setLoad(ownLoad.get()).build(), Transport.URGENT);
     }

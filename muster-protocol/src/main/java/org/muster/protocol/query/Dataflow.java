@@ -1,6 +1,5 @@
 package org.muster.protocol.query;
 
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -8,10 +7,13 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.memory.HeapUse;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Dispute;
-import org.muster.core.runtime.Cancellable;
+import org.muster.core.query.Terms;
+import org.muster.core.transport.LoadReport;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.health.PeerHealth;
+import org.muster.protocol.health.PeerLoads;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 import org.muster.protocol.query.aggregator.Aggregator;
@@ -76,14 +78,22 @@ public final class Dataflow {
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     WatchedEngine watched = new WatchedEngine(parts.engine(), overlay.loop());
-    Admission admission = new Admission(overlay, watched, parts.load());
+    PeerLoads loads =
+        new PeerLoads(
+            overlay,
+            () ->
+                LoadReport.newBuilder()
+                    .setStandstillMillis(watched.standstillMillis())
+                    .setContributionMillis(watched.contributionMillis())
+                    .setSlowdownPercent(parts.load().slowdownPercent()));
+    loads.watch(parts.load()::backlogMillis);
 
     PeerHealth health = new PeerHealth(overlay);
     Dht dht =
         new Dht(
             overlay,
             new Dht.Reputation(
-                health.stragglers()::isMute, admission::hasSteppedDown, admission::isBehindOthers));
+                health.stragglers()::isMute, loads::hasSteppedDown, loads::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =
@@ -101,7 +111,8 @@ public final class Dataflow {
             new FailureReports(overlay),
             new DisputeReports(overlay, dht),
             rosterSync,
-            admission,
+            new Admission(overlay),
+            loads,
             health,
             new Counters());
     this.answerCheck = answerCheck;
@@ -131,9 +142,9 @@ public final class Dataflow {
     dht.subscribe(Procedures.PROGRESS, roots::progress);
   }
 
-  /** See {@link Admission#watchStoring}. */
+  /** See {@link PeerLoads#watch}. */
   public void countStoring(LongSupplier millis) {
-    context.admission().watchStoring(millis);
+    context.loads().watch(millis);
   }
 
   /** The counter is told the bytes of each contribution that this site makes. */
@@ -162,25 +173,18 @@ public final class Dataflow {
     return context.lists();
   }
 
-  /**
-   * Whether a question must be planned to tell if it is turned away, since a look-up would not be.
-   */
-  public boolean takesOnlyLookUps(long remainingMillis) {
-    return context.admission().favoursLookUps(remainingMillis);
+  public Admission admission() {
+    return context.admission();
   }
 
-  /** The result of a question for which the pact has no time. */
-  public Optional<QueryResult.Overloaded> turnAway(long remainingMillis, boolean isLookUp) {
-    if (context.admission().admits(remainingMillis, isLookUp)) {
-      return Optional.empty();
-    }
+  /** Counts a question of this peer that the pact has no time for, and gives its result. */
+  public QueryResult.Overloaded turnedAway() {
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-    return Optional.of(Roots.OVERLOADED);
+    return Roots.OVERLOADED;
   }
 
-  /** Counts a question as part of the pact's queue while it is being planned. */
-  public Cancellable countPlanning() {
-    return context.admission().outsideTheQueue();
+  public int countAddressed(Terms terms) {
+    return Audience.of(terms).among(context.overlay().roster().members()).size();
   }
 
   /**
@@ -199,6 +203,7 @@ public final class Dataflow {
    */
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = context.counters().byName();
+    counters.put("tickets_held", (long) admission().ticketsHeld());
     counters.put("roots_held", (long) roots.size());
     counters.put("aggregations_held", (long) aggregators.size());
     counters.put("partitions_held", (long) reducers.size());

@@ -12,8 +12,6 @@ public final class Patience {
 
   private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
   private static final long LONGEST_ASKING_GAP_MILLIS = 1_000;
-  private static final double SITES_QUEUE_SHARE = 0.8;
-  private static final double TRIAL_SHARE = 0.38;
 
   private Patience() {}
 
@@ -33,11 +31,6 @@ public final class Patience {
     return until - (until - from) / 3;
   }
 
-  /** How long a site may keep a request queued, out of the time that is left for collecting. */
-  public static long forSitesQueueMillis(long collectingMillis) {
-    return (long) (SITES_QUEUE_SHARE * collectingMillis);
-  }
-
   /**
    * How soon an aggregator asks its missing sites again. It asks more often as the time to seal
    * nears, when one more site may avert a refusal.
@@ -51,9 +44,17 @@ public final class Patience {
     return 3 * tookMillis < allowedMillis;
   }
 
-  /** Whether it is too early to tell a cold pact from one that is too slow for the query. */
-  public static boolean isTooEarlyToTurnAway(long waitedMillis, long leftMillis) {
-    return waitedMillis < TRIAL_SHARE * (waitedMillis + leftMillis);
+  /**
+   * How long a question waits for its turn. One that started later would leave the sites too little
+   * time, and until then a cold pact cannot be told from a slow one.
+   */
+  public static long forSeatMillis(long allowedMillis) {
+    return Math.max(0, allowedMillis * 2 / 5);
+  }
+
+  /** How long a root leads a query before it tells the asking peer whom it is waiting for. */
+  public static long beforeNewsMillis(long allowedMillis) {
+    return allowedMillis / 5;
   }
 
   /** A role may always be behind for this long. */

@@ -18,12 +18,10 @@ class DeadlineOrderTest {
   void eachStepEndsBeforeTheOneThatWaitsForIt(long millis) {
     AskerTimetable asker = AskerTimetable.of(NOW, millis);
     for (Timetable root : rootsOf(asker)) {
-      long collectingMillis = root.sealBy() - NOW;
       assertThat(
               List.of(
                   NOW,
                   Patience.forBusySiteUntil(NOW, root.sealBy()),
-                  NOW + Patience.forSitesQueueMillis(collectingMillis),
                   root.sealBy(),
                   root.chooseBy(),
                   root.coverBy(),

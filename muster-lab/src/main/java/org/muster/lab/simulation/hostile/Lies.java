@@ -36,6 +36,7 @@ import org.muster.protocol.query.wire.Seal;
 import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.protocol.recovery.Note;
 import org.muster.protocol.recovery.NoteReply;
+import org.muster.protocol.scheduling.admission.SeatReport;
 
 /**
  * False replies, each of them properly signed with the liar's own key.
@@ -58,6 +59,7 @@ record Lies(Overlay overlay, Map<Long, AggregateReport> forgedReports) {
       case "aggregate" -> asAggregator(open(AggregateRequest.parseFrom(body).getQuery()), kind);
       case "reduce" -> asReducer(ReduceRequest.parseFrom(body), kind);
       case "contribute" -> asSite(open(ContributeRequest.parseFrom(body).getQuery()), kind);
+      case "seat" -> asKeeper(kind);
       case "note" -> asWitness(kind);
       default -> Optional.empty();
     };
@@ -65,6 +67,12 @@ record Lies(Overlay overlay, Map<Long, AggregateReport> forgedReports) {
 
   static Query open(SignedQuery signed) throws InvalidProtocolBufferException {
     return Query.parseFrom(signed.getQuery());
+  }
+
+  private static Optional<MessageLite> asKeeper(Misconduct kind) {
+    return kind == Misconduct.FALSE_OVERLOAD
+        ? Optional.of(SeatReport.newBuilder().setVerdict(SeatReport.Verdict.TURNED_AWAY).build())
+        : Optional.empty();
   }
 
   private Optional<MessageLite> asRoot(Query query, Misconduct kind) {

@@ -35,7 +35,7 @@ public enum Misconduct {
   SELF_APPOINTMENT,
   /** Says in every role that the query has failed. */
   FALSE_FAILURES,
-  /** Says that it is far behind, and as a root that the pact is overloaded or out of reach. */
+  /** Says that it is far behind, and as a root or keeper that the pact has no time or no sites. */
   FALSE_OVERLOAD,
   /** Backdates its own queries, to be first in every queue. */
   QUEUE_JUMPING

@@ -10,21 +10,13 @@ import org.muster.core.transport.OriginProof;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.overlay.Overlay;
 
-/** False reports of overload, which would have roots turn queries away. */
+/** False reports of overload, which would have roots hold back their backups. */
 record Rumours(Overlay overlay, Transport transport) {
-  /** Ten minutes of work, in a queue whose queries all miss their deadlines. */
+  /** Ten minutes of work. */
   private static final Frame FLOODED =
       Frame.newBuilder()
           .setProbe(Frame.Probe.newBuilder().setSentAt(Long.MIN_VALUE))
-          .setLoad(
-              LoadReport.newBuilder()
-                  .setBacklogMillis(600_000)
-                  .setStoringMillis(600_000)
-                  .setQueued(100_000)
-                  .addPlaces(0)
-                  .setLookUps(100_000)
-                  .setMissed(100_000)
-                  .setMissedByMany(100_000))
+          .setLoad(LoadReport.newBuilder().setBacklogMillis(600_000))
           .build();
 
   /** Returns how many it sent. */

@@ -16,6 +16,7 @@ public final class FramePurposes implements Network.Observer {
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
       ImmutableSet.of(
+          "seat",
           "run",
           "aggregate",
           "draw",

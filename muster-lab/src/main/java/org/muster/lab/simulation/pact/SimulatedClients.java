@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.muster.core.plan.Pass;
-import org.muster.core.query.LookUps;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Passes;
@@ -85,8 +84,7 @@ public final class SimulatedClients {
     SimulatedLoop loop = asker.host().loop();
     Passes passes = question.shape().passes();
     long millis = question.terms().getDeadlineMillis() - (world.now() - question.sentAt());
-    Optional<QueryResult.Overloaded> turnedAway =
-        asker.stack().turnAway(millis, LookUps.isLookUp(passes.first().plan()));
+    Optional<QueryResult.Overloaded> turnedAway = asker.stack().quotaObjection();
     if (turnedAway.isPresent()) {
       loop.affectWorld(() -> world.schedule(0, () -> ending.accept(read(turnedAway.get()))));
       return;

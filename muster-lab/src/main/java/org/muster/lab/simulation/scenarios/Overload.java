@@ -9,19 +9,17 @@ import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
  * Finds the pact's best rate of answers, then sends three times as many questions. Answers must go
- * on at 80% of that rate, the rest must be turned away promptly, and state must stop growing.
+ * on at 90% of that rate, the rest must get a 429, and state must stop growing.
  */
 final class Overload {
   private static final String NAME = "overload";
   private static final int[] ANALYSTS = {25, 50, 100, 200, 400};
   private static final long CALIBRATION_MILLIS = 40_000;
   private static final long RAMP_MILLIS = 20_000;
-  private static final double LEAST_SHARE_OF_BEST = 0.8;
+  private static final double LEAST_SHARE_OF_BEST = 0.9;
 
-  /**
-   * The largest share of the unanswered questions that may have waited before they were refused.
-   */
-  private static final double MOST_SLOW_MISSES = 0.05;
+  /** The largest share of the unanswered questions that may have been refused instead. */
+  private static final double MOST_REFUSED = 0.05;
 
   private static final double MOST_GROWTH = 1.5;
 
@@ -63,13 +61,20 @@ final class Overload {
     long early = Tally.quantile(state.subList(0, state.size() / 2), 1);
     long late = Tally.quantile(state.subList(state.size() / 2, state.size()), 1);
     String outcome =
-        "%.1f answers a second of %.1f at best; %d prompt 429s and %d slow misses; the most state at a peer was %d entries, then %d"
-            .formatted(window.answersPerSecond(), best, window.prompt, window.slow, early, late);
+        "%.1f answers a second of %.1f at best; %d prompt 429s, %d slow ones and %d refusals; the most state at a peer was %d entries, then %d"
+            .formatted(
+                window.answersPerSecond(),
+                best,
+                window.prompt,
+                window.slow,
+                window.refused,
+                early,
+                late);
     tally.report("three times the best rate");
     trial.note("  %s", outcome);
     BrokenPromise.unless(
         window.answersPerSecond() >= LEAST_SHARE_OF_BEST * best
-            && window.slow <= MOST_SLOW_MISSES * (window.prompt + window.slow)
+            && window.refused <= MOST_REFUSED * (window.prompt + window.slow + window.refused)
             && late <= MOST_GROWTH * early,
         NAME,
         "%s",
@@ -90,6 +95,7 @@ final class Overload {
     private int answers;
     private int prompt;
     private int slow;
+    private int refused;
 
     Window(long millis) {
       this.millis = millis;
@@ -104,8 +110,9 @@ final class Overload {
       }
       if (reply instanceof Reply.Answered) {
         answers++;
-      } else if (reply instanceof Reply.Overloaded
-          && now - question.sentAt() <= Tally.PROMPT_MILLIS) {
+      } else if (!(reply instanceof Reply.Overloaded)) {
+        refused++;
+      } else if (now - question.sentAt() <= Tally.PROMPT_MILLIS) {
         prompt++;
       } else {
         slow++;

@@ -100,6 +100,11 @@ final class Tally implements Auditor {
     return misses.size();
   }
 
+  /** The misses that were not 429s, and so had cost the sites their work. */
+  int refusals() {
+    return misses.size() - misses.count("429") - misses.count("slow 429");
+  }
+
   int slowMisses() {
     return slowMisses;
   }

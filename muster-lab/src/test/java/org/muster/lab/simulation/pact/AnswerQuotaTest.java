@@ -23,7 +23,7 @@ class AnswerQuotaTest {
     trial.store(asker, 10);
 
     assertThat(trial.ask(asker)).isInstanceOf(Reply.Overloaded.class);
-    assertThat(asker.stack().turnAway(20_000, false).orElseThrow().message())
+    assertThat(asker.stack().quotaObjection().orElseThrow().message())
         .contains("daily quota", "again in 1440 minutes");
     trial.store(trial.pact.sites().getLast(), 10);
 

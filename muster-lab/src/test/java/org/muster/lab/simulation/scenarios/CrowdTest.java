@@ -2,11 +2,8 @@ package org.muster.lab.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
 
 /** Contended sites, whose questions take seconds even when there is no queue. */
@@ -21,27 +18,5 @@ class CrowdTest {
     trial.world.runFor(2_000);
 
     assertThat(trial.pact.sites().getFirst().counters()).containsEntry("contributions", 72L);
-  }
-
-  @Test
-  void anAggregatorInALongQueueSaysWhenItsLastQueryHasEnded() {
-    Map<String, Integer> lastTold = new HashMap<>();
-    trial
-        .world
-        .network()
-        .observe(
-            (from, _, frame) -> {
-              if (frame.getKindCase() == Frame.KindCase.KIND_NOT_SET
-                  && frame.hasLoad()
-                  && !frame.getLoad().getStepsDown()) {
-                lastTold.put(from, frame.getLoad().getQueued());
-              }
-            });
-    trial.pact.sites().getLast().model().hang();
-    load.openLoop(60, 1_000);
-    trial.awaitReplies();
-    trial.world.runFor(3_000);
-
-    assertThat(lastTold.values()).contains(0);
   }
 }

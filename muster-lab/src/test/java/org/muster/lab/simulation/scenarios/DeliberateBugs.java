@@ -184,7 +184,7 @@ final class DeliberateBugs {
                 "slowest site",
                 give("Aggregator.shouldStopWaitingFor", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
-        bug("only the measured rate counts", "slowest site", give("Window", "roomOnCredit", 0.0))
+        bug("no question is taken on trust", "slowest site", give("Line", "hasBeenLate", true))
             .under(Scenario.SLOWEST_SITE));
   }
 

@@ -53,18 +53,18 @@ class ExcessiveBurstTest {
   }
 
   @Test
-  void aBurstThatGoesOnIsSoonTurnedAwayByTheAskingPeers() {
-    for (int question = 0; question < 500; question++) {
-      if (question == 350) {
+  void beyond256OpenQuestionsTheAskingPeersTurnTheRestAwayAtOnce() {
+    for (int question = 0; question < 1_500; question++) {
+      if (question == 1_000) {
         turnedAwayMillis.clear();
       }
       long sentAt = trial.world.now();
       trial.clients.ask(
           trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, reply -> note(reply, sentAt));
-      trial.world.runFor(100);
+      trial.world.runFor(5);
     }
 
-    assertThat(turnedAwayMillis.stream().filter(millis -> millis < 100).count())
+    assertThat(turnedAwayMillis.stream().filter(millis -> millis <= Tally.PROMPT_MILLIS).count())
         .isGreaterThan(turnedAwayMillis.size() / 2);
   }
 

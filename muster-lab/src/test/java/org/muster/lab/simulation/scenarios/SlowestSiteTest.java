@@ -3,6 +3,7 @@ package org.muster.lab.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -13,6 +14,7 @@ import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Machine;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 
 /** Admission in a pact whose rate is set exactly, by the time that its slowest sites take. */
@@ -32,7 +34,7 @@ class SlowestSiteTest {
     Tally tally = tally(() -> load.closedLoop(ANALYSTS, arrivalMillis, 40_000));
 
     assertThat(tally.reasonsForMisses()).isEmpty();
-    assertThat(tally.coverage()).isEqualTo(1);
+    assertThat(tally.coverage()).as(tally.worstAnswer()).isEqualTo(1);
   }
 
   @Test
@@ -71,7 +73,7 @@ class SlowestSiteTest {
     Tally tally = tally(() -> load.openLoop(3 * perSecond, 50_000));
 
     assertThat(tally.answers()).isGreaterThan(perSecond * 45);
-    assertThat(tally.slowMisses()).isZero();
+    assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
     assertThat(tally.coverage()).isGreaterThan(0.999);
   }
 
@@ -86,6 +88,25 @@ class SlowestSiteTest {
 
     assertThat(tally.misses()).isPositive();
     assertThat(tally.waitsOf(Shape.LOOKUP)).hasSize(70).allMatch(millis -> millis < 3_000);
+  }
+
+  @Test
+  void oneMembersFloodLeavesTheOthersTheirAnswers() {
+    slowDown(3, 10);
+    Site flooder = trial.pact.sites().getFirst();
+    for (int sent = 0; sent < 1_200; sent++) {
+      trial.world.schedule(
+          25L * sent, () -> trial.clients.ask(flooder, Shape.HISTOGRAM, Trial.TERMS, _ -> {}));
+    }
+    List<Reply> replies = new ArrayList<>();
+    for (int sent = 0; sent < 60; sent++) {
+      trial.world.runFor(500);
+      Site other = trial.pact.sites().get(1 + sent % 15);
+      trial.clients.ask(other, Shape.HISTOGRAM, Trial.TERMS, replies::add);
+    }
+    trial.awaitReplies();
+
+    assertThat(replies).hasSize(60).allMatch(Reply.Answered.class::isInstance);
   }
 
   @Test
@@ -112,11 +133,14 @@ class SlowestSiteTest {
   }
 
   @Test
-  @ExpectedFailure("first-burst-is-turned-away-late")
-  void analystsWhomThePactCannotCarryAreToldAtOnce() {
+  void analystsWhomThePactCannotCarryGetA429AndNoRefusal() {
     slowDown(3, 5);
 
-    assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).slowMisses()).isZero();
+    Tally tally = tally(() -> load.closedLoop(ANALYSTS, 20_000));
+
+    assertThat(tally.slowMisses()).isPositive().isEqualTo(tally.misses());
+    assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
+    assertThat(tally.coverage()).isGreaterThan(0.99);
   }
 
   @Test

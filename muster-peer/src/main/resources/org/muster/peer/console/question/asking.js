@@ -231,7 +231,10 @@ async function askPact(question, once = {}, isDraft = false) {
     progress.newly_reached.forEach((site) => reached.add(site));
     fillMap(reached, progress.missing);
     const left = Math.max(0, Math.ceil(question.deadline_ms / 1000 - seconds()));
-    showVerdict("", `Reached ${share(progress.reached, progress.members)}; ${left} s left`);
+    const ahead = progress.queued_behind;
+    const queued = ahead ? `Queued behind ${ahead}` : "Queued, next in line";
+    const stage = ahead === undefined ? `Reached ${share(progress.reached, progress.members)}` : queued;
+    showVerdict("", `${stage}; ${left} s left`);
   };
 
   showVerdict("", "Asking …");

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
 import org.muster.core.query.Bundle;
@@ -34,7 +33,6 @@ import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Effort;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.Groups;
-import org.muster.protocol.query.wire.Standing;
 import org.muster.protocol.query.wire.Topology;
 import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
@@ -87,7 +85,6 @@ public final class Aggregator implements BlockStore.Listener {
 
   private boolean merging;
   private boolean rootWantsMoreSites;
-  private Consumer<Standing> leaveQueue = _ -> {};
   private long graceEndsAt = Long.MAX_VALUE;
   private long lastMergeAt;
 
@@ -146,10 +143,6 @@ public final class Aggregator implements BlockStore.Listener {
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
     aggregator.job.trace().mark("appointed");
-    if (!request.getCountedElsewhere()) {
-      aggregator.leaveQueue = context.admission().aggregating(placed);
-      aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
-    }
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
     held.start(aggregator.job, root, request.getSpentMillis());
@@ -182,13 +175,6 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private void instructed(AggregateRequest request) {
-    if (request.getStanding() != Standing.IN_TIME) {
-      leaveQueue.accept(request.getStanding());
-    }
-    if (request.getTurnedAway()) {
-      job.cancel();
-      return;
-    }
     rootWantsMoreSites = request.getWantsMoreSites();
     exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();

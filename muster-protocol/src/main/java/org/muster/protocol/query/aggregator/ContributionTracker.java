@@ -21,7 +21,6 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Decline;
-import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.MissingSites;
@@ -112,10 +111,6 @@ final class ContributionTracker implements Cancellable {
             .addAllRosterSummary(order.getRosterSummaryList())
             .setStore(storeNumber)
             .setChecker(order.getFirstChecker())
-            .setMayWaitMillis(
-                LookUps.isLookUp(job.query().getPlan())
-                    ? 0
-                    : Patience.forSitesQueueMillis(ceiling - job.now()))
             .build();
     this.store = store;
     this.storeNumber = storeNumber;

@@ -59,7 +59,6 @@ final class AnswerReception implements Cancellable {
     if (roomByRoot.putIfAbsent(root, room) != null) {
       return;
     }
-    room.add(job.context().admission().outsideTheQueue());
     fallbacks.noteOffer(offered);
     Consumer<Optional<PackedAnswer>> received =
         answer ->

@@ -8,6 +8,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Standing;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dht.Holder;
@@ -63,9 +64,6 @@ public final class Asking implements Cancellable {
   private final AnswerReception reception;
   private final FallbackResults fallbacks = new FallbackResults();
 
-  /** Counts the query as part of the pact's queue until a root has taken it on. */
-  private final Scope unled = new Scope();
-
   private final Scope storage = new Scope();
 
   private State state = State.LEARNING_ROSTER;
@@ -74,6 +72,8 @@ public final class Asking implements Cancellable {
   private @Nullable Runnable ownAnswer;
 
   private BiConsumer<PackedAnswer, Runnable> beforeStoring = (_, store) -> store.run();
+
+  private Consumer<Standing> onStanding = _ -> {};
 
   public Asking(
       Context context,
@@ -111,6 +111,7 @@ public final class Asking implements Cancellable {
             .setSeries(question.series())
             .setEarlierTickMillis(question.earlierTickMillis())
             .setCautions(question.cautions())
+            .setLineIsLong(context.admission().wasToldThatLineIsLong())
             .build();
     return context.engine().planVersion().stamp(unstamped);
   }
@@ -119,7 +120,6 @@ public final class Asking implements Cancellable {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.trace().mark("asked");
     job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
-    job.own(unled).add(context.admission().outsideTheQueue());
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
       // The sites that it covers may be few, and may all have missed a newcomer.
       job.own(
@@ -141,6 +141,11 @@ public final class Asking implements Cancellable {
    */
   public void storeOnlyIf(BiConsumer<PackedAnswer, Runnable> decider) {
     beforeStoring = decider;
+  }
+
+  /** Has the listener told where the query stands, whenever a root says so. */
+  public void onStanding(Consumer<Standing> listener) {
+    onStanding = listener;
   }
 
   /**
@@ -195,15 +200,14 @@ public final class Asking implements Cancellable {
 
   /** Takes in the report of a root that goes on holding the query. */
   private void reported(Holder root, RootReport report) {
-    if (advanceTo(State.RUNNING)) {
-      unled.cancel();
-    }
+    advanceTo(State.RUNNING);
     fallbacks.forgetReach(root);
     switch (report) {
       case RootReport.Running running -> {
         if (isTooLateForASecondOpinion()) {
           running.reached().ifPresent(reached -> fallbacks.noteReach(root, reached));
         }
+        onStanding.accept(running.standing());
         if (running.wantsBackup()) {
           roots.backUp(root);
         }
@@ -253,11 +257,6 @@ public final class Asking implements Cancellable {
 
   private boolean isBelieved(Holder root, QueryResult result) {
     return leadsToAnotherPass(result)
-        // A second root would add to the load that this peer has seen for itself. A long queue
-        // alone does not show that, since one member can make it with its own questions.
-        || (result instanceof Overloaded
-            && context.admission().wasQueueLongSince(timetable.startedAt())
-            && context.admission().wasBusySince(timetable.startedAt()))
         || (root.site().equals(context.self()) && !roots.isLastResort(root))
         || fallbacks.confirms(result);
   }

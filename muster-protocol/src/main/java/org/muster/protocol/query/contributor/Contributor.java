@@ -116,8 +116,8 @@ public final class Contributor {
     this.queue = new SiteQueue(context.loop());
     this.trains = new Trains(context.loop());
     this.unread = new UnreadRequests(queue, trains);
-    context.admission().watch(queue::backlogMillis);
-    context.admission().watch(forLink::backlogMillis);
+    context.loads().watch(queue::backlogMillis);
+    context.loads().watch(forLink::backlogMillis);
   }
 
   public void countWith(IntConsumer bytes) {
@@ -249,6 +249,7 @@ public final class Contributor {
   }
 
   private Entry start(ByteString key, Query query, long arrivedAt) {
+    context.admission().saw(query);
     Entry entry = new Entry(query);
     entry.work.add(context.queries().hold(query));
     underWay++;

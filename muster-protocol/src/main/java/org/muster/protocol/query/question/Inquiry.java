@@ -1,5 +1,7 @@
 package org.muster.protocol.query.question;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -7,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Pass;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.runtime.Cancellable;
@@ -20,11 +23,13 @@ import org.muster.protocol.query.question.QuestionPlanner.Planned;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.QueryResult.Failed;
 import org.muster.protocol.query.wire.QueryResult.Refused;
+import org.muster.protocol.scheduling.admission.Admission;
+import org.muster.protocol.scheduling.admission.Ticket;
 
 /**
- * One question at the peer where it was asked. It has each pass planned, runs it as a query, and
- * goes on until {@link PassRules} finds a result final. A pass is asked again if its answer was
- * larger than announced, or if sites took its date for a replay's.
+ * One question at the peer where it was asked. It takes its turn in the pact's line, has each pass
+ * planned, runs it as a query, and goes on until {@link PassRules} finds a result final. A pass is
+ * asked again if its answer was larger than announced, or if sites took its date for a replay's.
  */
 public final class Inquiry implements Cancellable {
   private static final long PROGRESS_EVERY_MILLIS = 200;
@@ -45,6 +50,10 @@ public final class Inquiry implements Cancellable {
   /** The planning or the query that is under way. */
   private Cancellable work = Cancellable.NOTHING;
 
+  /** Null until the question is in the line. */
+  private @Nullable Ticket ticket;
+
+  private final Scope whileOpen = new Scope();
   private Cancellable progressTimer = Cancellable.NOTHING;
   private long planningSince;
   private long series;
@@ -63,11 +72,30 @@ public final class Inquiry implements Cancellable {
     this.question = question;
     this.planner = planner;
     this.deadline = deadline;
-    this.done = done;
+    this.done =
+        result -> {
+          whileOpen.cancel();
+          done.accept(result);
+        };
   }
 
   public void start() {
-    plan(planner::planFirst);
+    Admission admission = dataflow.admission();
+    Turn turn = new Turn();
+    Optional<Cancellable> leave =
+        admission.isLineLong() ? Optional.empty() : admission.leaveToPlanAhead();
+    if (leave.isEmpty()) {
+      hold(admission.queueUp(question.terms(), deadline, turn));
+    } else {
+      whileOpen.add(leave.get());
+      plan(
+          planner::planFirst,
+          planned -> {
+            leave.get().cancel();
+            hold(admission.announce(question.terms(), deadline, isLookUp(planned), turn));
+            ask(planned);
+          });
+    }
   }
 
   /** Has each pass's progress polled for this listener. */
@@ -83,20 +111,33 @@ public final class Inquiry implements Cancellable {
   @Override
   public void cancel() {
     progressTimer.cancel();
+    whileOpen.cancel();
     work.cancel();
   }
 
-  private void plan(Function<Consumer<Planned>, Cancellable> planning) {
+  private void hold(Ticket held) {
+    ticket = held;
+    whileOpen.add(held);
+  }
+
+  private static boolean isLookUp(Planned planned) {
+    return LookUps.isLookUp(planned.pass().plan());
+  }
+
+  private void plan(Function<Consumer<Planned>, Cancellable> planning, Consumer<Planned> then) {
     Scope scope = new Scope();
     work = scope;
     planningSince = loop.now();
-    scope.add(dataflow.countPlanning());
     scope.add(
         planning.apply(
             planned -> {
               scope.cancel();
-              ask(planned, planned.size());
+              then.accept(planned);
             }));
+  }
+
+  private void ask(Planned planned) {
+    ask(planned, planned.size());
   }
 
   private void ask(Planned planned, AnnouncedSize size) {
@@ -122,6 +163,7 @@ public final class Inquiry implements Cancellable {
     Asking asking = dataflow.ask(query, millis, result -> afterPass(planned, size, result));
     work = asking;
     asking.storeOnlyIf(beforeStoring);
+    asking.onStanding(requireNonNull(ticket)::stands);
     if (watcher != null) {
       poll(asking, watcher);
     }
@@ -158,6 +200,72 @@ public final class Inquiry implements Cancellable {
   private void planNext(Supplier<Pass> next, QueryResult previous) {
     Optional<Refused> earlier =
         previous instanceof Refused refused ? Optional.of(refused) : Optional.empty();
-    plan(planned -> planner.planNext(next, earlier, planned));
+    plan(planned -> planner.planNext(next, earlier, planned), this::ask);
+  }
+
+  /**
+   * Follows the keepers' verdicts. A waiting question is planned ahead if the peer has time for
+   * that, since only its plan shows whether it is a look-up, which need not wait.
+   */
+  private final class Turn implements Ticket.Listener {
+    private final Scope whileWaiting = new Scope();
+    private boolean hasBegunPlanning;
+    private @Nullable Planned first;
+
+    @Override
+    public void waits(int ahead) {
+      if (watcher != null) {
+        watcher.accept(
+            Progress.newBuilder()
+                .setMembers(dataflow.countAddressed(question.terms()))
+                .setQueuedBehind(ahead)
+                .build());
+      }
+      if (!hasBegunPlanning) {
+        dataflow.admission().leaveToPlanAhead().ifPresent(this::planAhead);
+      }
+    }
+
+    @Override
+    public void mayStart() {
+      whileWaiting.cancel();
+      if (first != null) {
+        // The wait is no part of a scout's share of the time.
+        planningSince = loop.now();
+        begin(first);
+      } else if (!hasBegunPlanning) {
+        planFirst();
+      }
+    }
+
+    @Override
+    public void turnedAway() {
+      cancel();
+      done.accept(dataflow.turnedAway());
+    }
+
+    private void planAhead(Cancellable leave) {
+      whileOpen.add(whileWaiting);
+      whileWaiting.add(leave);
+      planFirst();
+    }
+
+    private void planFirst() {
+      hasBegunPlanning = true;
+      plan(
+          planner::planFirst,
+          planned -> {
+            first = planned;
+            if (whileWaiting.isCancelled() || isLookUp(planned)) {
+              begin(planned);
+            }
+          });
+    }
+
+    private void begin(Planned planned) {
+      whileWaiting.cancel();
+      requireNonNull(ticket).underWay(isLookUp(planned));
+      ask(planned);
+    }
   }
 }

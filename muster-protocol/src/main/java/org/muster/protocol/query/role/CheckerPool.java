@@ -72,8 +72,8 @@ public final class CheckerPool {
   /** Such a member is spared other roles too. Unlike those, a check can move to the next cell. */
   private boolean isSlow(String site) {
     return context.overlay().roster().find(site).filter(Cells::isFast).isEmpty()
-        || context.admission().hasSteppedDown(site)
-        || context.admission().isBehindOthers(site);
+        || context.loads().hasSteppedDown(site)
+        || context.loads().isBehindOthers(site);
   }
 
   private Optional<String> first(long slot, Predicate<String> isWanted) {

@@ -8,6 +8,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.health.PeerHealth;
+import org.muster.protocol.health.PeerLoads;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 import org.muster.protocol.query.engine.SitePolicy;
@@ -36,6 +37,7 @@ public record Context(
     DisputeReports disputes,
     RosterSync rosterSync,
     Admission admission,
+    PeerLoads loads,
     PeerHealth health,
     Counters counters) {
 

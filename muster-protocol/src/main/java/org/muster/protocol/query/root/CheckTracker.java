@@ -245,10 +245,8 @@ final class CheckTracker implements Cancellable {
   private void relieveSlowCheckers() {
     for (Appointee checker : List.copyOf(appointees.values())) {
       if (checker.session != null
-          && job.context().admission().hasSteppedDown(checker.site())
-          && nextInLine()
-              .filter(site -> !job.context().admission().hasSteppedDown(site))
-              .isPresent()) {
+          && job.context().loads().hasSteppedDown(checker.site())
+          && nextInLine().filter(site -> !job.context().loads().hasSteppedDown(site)).isPresent()) {
         checker.hangUp();
         checker.hasDeclined = true;
         checker.askAgainAt = job.now();

@@ -1,7 +1,6 @@
 package org.muster.protocol.query.root;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
@@ -27,6 +25,7 @@ import org.muster.core.roster.Roster;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
+import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.wire.AggregateReport;
@@ -37,7 +36,6 @@ import org.muster.protocol.query.wire.Groups;
 import org.muster.protocol.query.wire.Procedures;
 import org.muster.protocol.query.wire.RoleKeys;
 import org.muster.protocol.query.wire.Seal;
-import org.muster.protocol.query.wire.Standing;
 
 /**
  * The root's state for one group of sites, which is nearly always a whole cell. It keeps the
@@ -62,11 +60,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Set<String> silenced = new LinkedHashSet<>();
   private Assignment assignment = Assignment.getDefaultInstance();
 
-  private @Nullable Holder firstHolder;
   private long appointedAt;
   private int splitBits;
-  private Standing standing = Standing.IN_TIME;
-  private boolean isTurnedAway;
   private boolean wantsMoreSites;
 
   GroupTracker(RootContext rootContext, Group group) {
@@ -255,23 +250,25 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       return 0;
     }
     if (progress() > 0) {
-      return Turn.countLate(job, best().orElseThrow().report.getMissingList());
+      return countLate(job.context(), best().orElseThrow().report.getMissingList());
     }
+    // An aggregator says nothing until half of its sites have replied.
+    Roster roster = job.context().overlay().roster();
+    return Math.ceilDiv(Groups.members(group, roster, Audience.of(job.query())).size(), 2);
+  }
 
-    // An aggregator says nothing until half of its sites have replied. It may also be slow by
-    // itself.
-    return job.context().admission().wasBusySince(appointedAt)
-        ? Math.ceilDiv(
-            Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()))
-                .size(),
-            2)
-        : 1;
+  /** A starved site would be late however few queries there were, so it is not counted. */
+  static long countLate(Context context, List<MissingSite> missing) {
+    return missing.stream()
+        .filter(site -> site.getReason() == Reason.LATE)
+        .filter(site -> !context.health().isStarved(site.getSite()))
+        .count();
   }
 
   /**
    * Whether the role has gone round sites that were starting, which no shorter queue would hasten.
    */
-  boolean hasBeenStarting() {
+  private boolean hasBeenStarting() {
     return !starting.isEmpty();
   }
 
@@ -303,15 +300,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (attempt != null) {
       attempt.checks.cancel();
     }
-  }
-
-  /**
-   * Tells the aggregators that the query has left the pact's queue, and whether they are to stop.
-   */
-  void leaveQueue(Standing how, boolean stop) {
-    standing = how;
-    isTurnedAway = stop;
-    put.update();
   }
 
   void close() {
@@ -372,7 +360,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       checks.add(new CheckTracker(rootContext, holder, key.slot(), new Checked(holder)));
       attempts.put(
           holder, new AggregatorAttempt(holder, checks.getLast(), isStarved(holder.site())));
-      firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
@@ -382,12 +369,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setGroup(group)
         .addAllCheckers(checked.checkers())
         .setFirstChecker(checked.firstChecker())
-        .setCountedElsewhere(
-            !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
         .setWantsMoreSites(wantsMoreSites)
-        .setStanding(standing)
-        .setTurnedAway(isTurnedAway)
         .build();
   }
 

@@ -16,10 +16,11 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Chain;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
-import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Standing.Awaited;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
@@ -35,7 +36,7 @@ import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.Seal;
-import org.muster.protocol.query.wire.Standing;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
 
 /**
@@ -55,9 +56,7 @@ final class Root implements Cancellable {
     /** A round is under way. If one of its peers is lost, the root is collecting again. */
     REDUCING,
     /** A round has finished, and its answer is being written out for the asking peer. */
-    PACKING,
-    /** The sites have no time for the query. The root stays only to let the aggregators know. */
-    TURNED_AWAY
+    PACKING
   }
 
   /** How often roles that have no holder are offered again. */
@@ -81,6 +80,9 @@ final class Root implements Cancellable {
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
+  /** So many of the sites are only a few, and so is one. */
+  private static final double FEW_SHARE = 0.01;
+
   private final Context context;
   private final Archive archive;
   private final Query query;
@@ -96,7 +98,6 @@ final class Root implements Cancellable {
   private final Speculation forAggregators;
   private final Speculation forReducers;
   private final VanishedSites vanished;
-  private final Turn turn;
   private final SlowPassLog log;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
@@ -104,7 +105,8 @@ final class Root implements Cancellable {
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private Standing standing = Standing.IN_TIME;
+  private Standing told = Standing.getDefaultInstance();
+  private @Nullable Awaited afterCollecting;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -131,7 +133,6 @@ final class Root implements Cancellable {
     this.mayResign = request.getMayResign();
     this.askersRoster = request.getRosterSummaryList();
     this.forAggregators = new Speculation(rootContext, timetable.replyBy());
-    this.turn = new Turn(job, timetable);
     this.log = new SlowPassLog(job);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(rootContext, timetable.replyBy());
@@ -164,9 +165,6 @@ final class Root implements Cancellable {
   }
 
   private void review() {
-    if (state == State.TURNED_AWAY) {
-      return;
-    }
     job.reviewAt(job.now() + REVIEW_GAP_MILLIS);
     if (job.hasReached(timetable.replyBy())) {
       runOutOfTime();
@@ -177,8 +175,6 @@ final class Root implements Cancellable {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
         finish(new RootReport.Resigned(false));
-      } else if (turnAwayIfHopeless()) {
-        return;
       } else {
         lead();
       }
@@ -202,11 +198,37 @@ final class Root implements Cancellable {
   private void reportNews() {
     boolean isStuck = !wantsBackup && job.hasReached(packingOverdueAt);
     boolean isTimeShort = !hasToldWhoIsReached && job.hasReached(timetable.chooseBy());
-    if (isStuck || isTimeShort) {
+    // Most queries end sooner, so where they stand is not worth a message.
+    Standing standing =
+        afterCollecting == null
+                && job.now() - startedAt
+                    < Patience.beforeNewsMillis(timetable.replyBy() - startedAt)
+            ? told
+            : Standing.newBuilder()
+                .setAwaited(awaited())
+                .setPrecedence(query.getPrecedence())
+                .build();
+    if (isStuck || isTimeShort || !standing.equals(told)) {
       wantsBackup |= isStuck;
       hasToldWhoIsReached |= isTimeShort;
-      report.accept(new RootReport.Running(Optional.of(reached()), wantsBackup));
+      told = standing;
+      Optional<Outcome.Refusal> reached =
+          wantsBackup || hasToldWhoIsReached ? Optional.of(reached()) : Optional.empty();
+      report.accept(new RootReport.Running(reached, wantsBackup, standing));
     }
+  }
+
+  private Awaited awaited() {
+    if (afterCollecting != null) {
+      return afterCollecting;
+    }
+    if (state == State.REDUCING || state == State.PACKING) {
+      return Awaited.NO_SITES;
+    }
+    long late = groups.stream().mapToLong(GroupTracker::lateSites).sum();
+    return late <= Math.max(1, FEW_SHARE * context.addressed(query).size())
+        ? Awaited.FEW_SITES
+        : Awaited.MANY_SITES;
   }
 
   private Outcome.Refusal reached() {
@@ -240,9 +262,16 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || isTimeToChoose())) {
       decide(choose());
     }
+  }
+
+  /** Whether to go on without the cells that have not sealed. */
+  private boolean isTimeToChoose() {
+    return job.hasReached(timetable.chooseBy())
+        && (!context.admission().wasQueueLongSince(startedAt)
+            || job.hasReached(timetable.lastSealBy()));
   }
 
   private boolean awaitsOnlyAFewSilentSites() {
@@ -262,16 +291,14 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    List<MissingSite> ofRunningGroups =
-        choice.manifest().getMissingList().stream()
-            .filter(site -> site.getReason() == MissingSite.Reason.LATE)
-            .filter(site -> !groupOf(Member.idOf(site.getSite())).hasBeenStarting())
-            .toList();
-    turn.miss(ofRunningGroups).ifPresent(this::leaveQueue);
+    if (job.now() >= timetable.queuedUntil()
+        && GroupTracker.countLate(context, choice.manifest().getMissingList()) > 0) {
+      afterCollecting = Awaited.LATE_SITES_NO_LONGER;
+    } else if (objection.isPresent()) {
+      afterCollecting = Awaited.ONLY_ABSENT_SITES;
+    }
     if (objection.isPresent()) {
-      leaveQueue(Standing.SET_ASIDE);
       groups.forEach(GroupTracker::wantMoreSites);
-
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         refuse(choice, objection.get());
       } else {
@@ -382,29 +409,6 @@ final class Root implements Cancellable {
         .filter(group -> Groups.contains(group.group(), id))
         .findFirst()
         .orElseThrow();
-  }
-
-  private boolean turnAwayIfHopeless() {
-    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {
-      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
-          .ifPresent(this::turnAway);
-    }
-    return state == State.TURNED_AWAY;
-  }
-
-  private void leaveQueue(Standing how) {
-    if (standing == Standing.IN_TIME) {
-      standing = how;
-      groups.forEach(group -> group.leaveQueue(how, false));
-    }
-  }
-
-  private void turnAway(Standing why) {
-    context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-    state = State.TURNED_AWAY;
-    groups.forEach(group -> group.leaveQueue(why, true));
-    job.own(context.loop().schedule(HANDOVER_MILLIS, job::cancel));
-    report.accept(Roots.OVERLOADED);
   }
 
   private boolean isCutOff() {

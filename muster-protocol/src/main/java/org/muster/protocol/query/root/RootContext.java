@@ -138,7 +138,7 @@ final class RootContext {
 
   /** Whether the site itself says that it gets no work done, which no holder can bring about. */
   boolean admitsToStandingStill(String site) {
-    return job.context().admission().standstillMillisOf(site) >= Patience.LEAST_LAG_MILLIS
+    return job.context().loads().standstillMillisOf(site) >= Patience.LEAST_LAG_MILLIS
         || job.context().health().isStarved(site);
   }
 
@@ -174,7 +174,7 @@ final class RootContext {
 
   /** Whether the site says that its queues move, and nothing tells against that. */
   boolean isWorking(String site) {
-    return job.context().admission().isWorking(site)
+    return job.context().loads().isWorking(site)
         && !job.context().health().isStarved(site)
         && !stuck.contains(site);
   }

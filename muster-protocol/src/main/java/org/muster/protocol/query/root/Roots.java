@@ -8,6 +8,7 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Standing;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.FairShare;
@@ -137,7 +138,8 @@ public final class Roots {
             root.cancel();
           }
         });
-    responder.report(new RootReport.Running(Optional.empty(), false).encode());
+    responder.report(
+        new RootReport.Running(Optional.empty(), false, Standing.getDefaultInstance()).encode());
     root.start();
   }
 

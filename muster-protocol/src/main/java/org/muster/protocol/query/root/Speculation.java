@@ -78,7 +78,7 @@ final class Speculation {
     long patience = Patience.forStandstillMillis(job.query(), deadline - job.now());
     return job.now() - role.appointedAt() >= leastLagMillis
         && role.workers().stream()
-            .allMatch(site -> job.context().admission().standstillMillisOf(site) >= patience);
+            .allMatch(site -> job.context().loads().standstillMillisOf(site) >= patience);
   }
 
   private void backUp(Role role, int budget) {

@@ -38,11 +38,6 @@ public final class Groups {
         && group.getPrefix() >> depth == Cells.prefixOf(Member.idOf(site), cellBits);
   }
 
-  /** Whether the group is a whole cell, or the first of the parts into which one is split. */
-  public static boolean isFirstOfCell(Group group, int cellBits) {
-    return Integer.numberOfTrailingZeros(group.getPrefix()) >= group.getBits() - cellBits;
-  }
-
   /** By how many more bits the group may be divided. */
   public static int bitsLeft(Group group, int cellBits) {
     return cellBits + MOST_SPLIT_BITS - group.getBits();

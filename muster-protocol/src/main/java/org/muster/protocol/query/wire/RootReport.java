@@ -3,6 +3,7 @@ package org.muster.protocol.query.wire;
 import java.util.Optional;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.query.Standing;
 
 /**
  * What a root tells the asking peer. Each kind travels as an {@link Outcome}, whose fields only
@@ -14,8 +15,10 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
    *
    * @param reached the sites reached so far, which the root sends when time gets short
    * @param wantsBackup the root is stuck on its own work, so a second root should start
+   * @param standing decides how the question counts in the line
    */
-  record Running(Optional<Refusal> reached, boolean wantsBackup) implements RootReport {}
+  record Running(Optional<Refusal> reached, boolean wantsBackup, Standing standing)
+      implements RootReport {}
 
   /**
    * The asking peer should try another root.
@@ -30,7 +33,8 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
       case KIND_NOT_SET ->
           new Running(
               outcome.hasUnlessStored() ? Optional.of(outcome.getUnlessStored()) : Optional.empty(),
-              outcome.getWantsBackup());
+              outcome.getWantsBackup(),
+              outcome.getStanding());
       case ANSWER ->
           new QueryResult.Answered(
               outcome.getAnswer(),
@@ -51,7 +55,7 @@ public sealed interface RootReport permits RootReport.Running, RootReport.Resign
     switch (this) {
       case Running running -> {
         running.reached().ifPresent(outcome::setUnlessStored);
-        outcome.setWantsBackup(running.wantsBackup());
+        outcome.setWantsBackup(running.wantsBackup()).setStanding(running.standing());
       }
       case Resigned resigned ->
           outcome.getRefusalBuilder().setResigned(true).setOutdated(resigned.isOutdated());

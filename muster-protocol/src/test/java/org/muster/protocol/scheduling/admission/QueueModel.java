@@ -1,52 +1,45 @@
 package org.muster.protocol.scheduling.admission;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Standing.Awaited;
 import org.muster.core.runtime.Loop;
-import org.muster.core.transport.LoadReport;
-import org.muster.protocol.query.wire.Standing;
+import org.muster.protocol.scheduling.Patience;
+import org.muster.protocol.scheduling.admission.SeatReport.Verdict;
 import org.muster.testkit.world.World;
 
 /**
- * A pact as one queue, which ends its oldest queries when it is told to. All its sites are equally
- * slow, and one {@link Window} judges for every asking peer and root.
+ * A pact as one queue, which ends the running question with the earliest deadline when it is told
+ * to. All its sites are equally slow, and one {@link Line} judges for every asking peer.
  */
 final class QueueModel {
   static final long DEADLINE_MILLIS = 20_000;
 
+  /** Sites that have not contributed by then are left out. */
+  private static final long CEILING_MILLIS = 16_850;
+
   /** When a root gives its query up. */
   private static final long LAST_MILLIS = 18_600;
 
-  private static final long REVIEW_GAP_MILLIS = 250;
-  private static final long REUSE_MILLIS = 100;
-
-  private record Waiting(long since, long place, Consumer<Standing> counted) {}
+  private static final long REVIEW_GAP_MILLIS = 100;
 
   private final World world = new World(1);
   private final Loop loop = world.addHost("site").loop();
-  private final OwnLoad own = new OwnLoad(loop);
-  private LoadReport ownReport = LoadReport.getDefaultInstance();
-  private final PactLoad load = new PactLoad(loop, () -> ownReport);
-  private final Window window = new Window(loop, load);
-  private final Throttle throttle = new Throttle(loop);
-  private final Deque<Waiting> queue = new ArrayDeque<>();
-
-  /** The peers of the cell that take turns at counting the queries. */
-  private final List<OwnLoad> aggregators = new ArrayList<>(List.of(own));
+  private final Line line = new Line(loop);
+  private final List<Seat> waiting = new ArrayList<>();
+  private final List<Seat> queue = new ArrayList<>();
 
   private LongSummaryStatistics waits = new LongSummaryStatistics();
   private boolean analystsAskAgain;
   private long laterStepsMillis;
 
-  /** From a decision to when the query is counted. */
+  /** From a question's start to its arrival at the sites. */
   private long lagMillis = 300;
 
-  private long reportedAt;
-  private int admitted;
+  private int asked;
   private int turnedAway;
   private int lostLate;
 
@@ -54,21 +47,12 @@ final class QueueModel {
     review();
   }
 
-  void shareAmong(int peers, boolean includesThisOne) {
-    if (!includesThisOne) {
-      aggregators.clear();
-    }
-    while (aggregators.size() < peers) {
-      aggregators.add(new OwnLoad(loop));
-    }
-  }
-
   /** As in a large pact, a query stays open for this long after its turn, and holds up no other. */
   void letLaterStepsTake(long millis) {
     laterStepsMillis = millis;
   }
 
-  void countQueriesAfter(long millis) {
+  void letStartsTake(long millis) {
     lagMillis = millis;
   }
 
@@ -90,8 +74,11 @@ final class QueueModel {
     schedule(questions, 0, this::ask);
   }
 
-  void beginEndlessQuery() {
-    var _ = own.begin(OwnLoad.Kind.LAST_PASS, 0);
+  /** They take none of the time of the others, as sites run them behind those. */
+  void beginLongScans(int questions) {
+    for (int question = 0; question < questions; question++) {
+      line.join(seat(10 * DEADLINE_MILLIS));
+    }
   }
 
   /** Goes on for good. */
@@ -99,13 +86,13 @@ final class QueueModel {
     world.schedule(
         1_000L * atATime / perSecond,
         () -> {
-          schedule(atATime, 0, this::endOldest);
+          schedule(atATime, 0, this::endEarliest);
           serve(perSecond, atATime);
         });
   }
 
   void serveFor(int perSecond, int seconds) {
-    schedule(perSecond * seconds, 1_000L * seconds, this::endOldest);
+    schedule(perSecond * seconds, 1_000L * seconds, this::endEarliest);
     runFor(1_000L * seconds);
   }
 
@@ -113,11 +100,7 @@ final class QueueModel {
     world.runFor(millis);
   }
 
-  int length() {
-    return queue.size();
-  }
-
-  /** How many queries were admitted, and got no answer. */
+  /** How many questions were started, and got no answer. */
   int lostLate() {
     return lostLate;
   }
@@ -142,81 +125,78 @@ final class QueueModel {
     }
   }
 
+  private Seat seat(long millis) {
+    var request = SeatRequest.newBuilder().setRemainingMillis(millis).build();
+    return new Seat("site " + asked++ % 50, loop, 0, request, 0);
+  }
+
   private void ask() {
-    if (world.now() - reportedAt >= REUSE_MILLIS) {
-      report();
-    }
-    double chance =
-        Throttle.chance(
-            window.room(load.open(), DEADLINE_MILLIS),
-            window.rate(),
-            load.rateAmong(
-                1 + (int) aggregators.stream().filter(mate -> !mate.equals(own)).count(),
-                LoadReport::getTurnedAway));
-    if (!throttle.lets(chance)) {
+    Seat seat = seat(DEADLINE_MILLIS);
+    line.join(seat);
+    waiting.add(seat);
+    follow(seat);
+  }
+
+  private void follow(Seat seat) {
+    if (seat.verdict == Verdict.GO) {
+      waiting.remove(seat);
+      world.schedule(lagMillis, () -> queue.add(seat));
+    } else if (seat.verdict == Verdict.TURNED_AWAY
+        || ageOf(seat) >= Patience.forSeatMillis(DEADLINE_MILLIS)) {
+      waiting.remove(seat);
       turnedAway++;
-      askAgainAfter(1_000);
-      return;
+      end(seat, 1_000);
     }
-    long since = world.now();
-    int place = admitted++;
-    OwnLoad aggregator = aggregators.get(place % aggregators.size());
-    world.schedule(
-        lagMillis,
-        () ->
-            queue.add(new Waiting(since, place, aggregator.begin(OwnLoad.Kind.LAST_PASS, place))));
   }
 
-  private void askAgainAfter(long millis) {
+  private void endEarliest() {
+    queue.stream()
+        .min(Comparator.comparingLong(Seat::place))
+        .ifPresent(
+            seat -> {
+              queue.remove(seat);
+              tell(seat, Awaited.NO_SITES);
+              world.schedule(
+                  laterStepsMillis,
+                  () -> {
+                    waits.accept(ageOf(seat));
+                    end(seat, 0);
+                  });
+            });
+  }
+
+  private void end(Seat seat, long pauseMillis) {
+    line.leave(seat);
     if (analystsAskAgain) {
-      world.schedule(millis, this::ask);
+      world.schedule(pauseMillis, this::ask);
     }
   }
 
-  private void endOldest() {
-    Waiting done = queue.poll();
-    if (done != null && laterStepsMillis > 0) {
-      world.schedule(laterStepsMillis, () -> answer(done));
-    } else if (done != null) {
-      answer(done);
-    }
+  private void tell(Seat seat, Awaited awaited) {
+    line.update(
+        seat,
+        seat.request.toBuilder().setStanding(Standing.newBuilder().setAwaited(awaited)).build());
   }
 
-  private void answer(Waiting done) {
-    waits.accept(world.now() - done.since());
-    done.counted().accept(Standing.IN_TIME);
-    askAgainAfter(0);
-  }
-
-  private void report() {
-    reportedAt = world.now();
-    ownReport = own.report().setTurnedAway(throttle.recentlyTurnedAway()).build();
+  private long ageOf(Seat seat) {
+    return loop.now() - seat.askedAt;
   }
 
   private void review() {
-    for (int mate = 0; mate < aggregators.size(); mate++) {
-      if (!aggregators.get(mate).equals(own)) {
-        load.heard("mate " + mate, aggregators.get(mate).report().build(), true);
-      }
-    }
-    report();
-    window.review();
+    line.review();
+    List.copyOf(waiting).forEach(this::follow);
     List.copyOf(queue).forEach(this::judge);
     world.schedule(REVIEW_GAP_MILLIS, this::review);
   }
 
-  private void judge(Waiting query) {
-    long waited = world.now() - query.since();
-    boolean isRefused = waited >= LAST_MILLIS - laterStepsMillis;
-    if (isRefused
-        || (window.wasLongSince(query.since())
-            && waited > 0.38 * LAST_MILLIS
-            && !window.keeps(load.ahead(query.place()), waited, LAST_MILLIS - waited, true))) {
-      queue.remove(query);
-      query.counted().accept(Standing.MISSED_BY_MANY);
+  private void judge(Seat seat) {
+    boolean isLate = ageOf(seat) >= Math.min(CEILING_MILLIS, LAST_MILLIS - laterStepsMillis);
+    if (isLate || seat.verdict == Verdict.TURNED_AWAY) {
+      tell(seat, isLate ? Awaited.LATE_SITES_NO_LONGER : Awaited.MANY_SITES);
+      queue.remove(seat);
       lostLate++;
-      turnedAway += isRefused ? 0 : 1;
-      askAgainAfter(1_000);
+      turnedAway += isLate ? 0 : 1;
+      end(seat, 1_000);
     }
   }
 }

@@ -1,4 +1,4 @@
-package org.muster.protocol.scheduling.admission;
+package org.muster.protocol.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,9 +15,9 @@ class SteppingDownTest {
       int millis, int slowdownPercent, boolean stepsDown) {
     Loop loop = new World(1).addHost("site").loop();
     LoadReport own = report(millis, slowdownPercent);
-    PactLoad pact = new PactLoad(loop, () -> own);
+    LoadReports pact = new LoadReports(loop);
     for (int mate = 0; mate < 8; mate++) {
-      pact.heard("mate " + mate, report(10, 50), true);
+      pact.heard("mate " + mate, report(10, 50));
     }
     SteppingDown site = new SteppingDown(loop);
 
@@ -32,12 +32,12 @@ class SteppingDownTest {
     World world = new World(1);
     Loop loop = world.addHost("site").loop();
     LoadReport own = report(100, 50);
-    PactLoad pact = new PactLoad(loop, () -> own);
+    LoadReports pact = new LoadReports(loop);
     SteppingDown site = new SteppingDown(loop);
 
     for (int millis : new int[] {10, othersMillis}) {
       for (int mate = 0; mate < 8; mate++) {
-        pact.heard("mate " + mate, report(millis, 50), true);
+        pact.heard("mate " + mate, report(millis, 50));
       }
       world.runFor(1_000);
       site.review(own, pact, () -> {});

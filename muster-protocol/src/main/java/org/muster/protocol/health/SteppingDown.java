@@ -1,4 +1,4 @@
-package org.muster.protocol.scheduling.admission;
+package org.muster.protocol.health;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -38,19 +38,19 @@ final class SteppingDown {
   }
 
   /** Compares this site with its cell. */
-  void review(LoadReport own, PactLoad pact, Runnable announce) {
-    long medianMillis = pact.median(LoadReport::getContributionMillis);
+  void review(LoadReport own, LoadReports others, Runnable announce) {
+    long medianMillis = others.median(own, LoadReport::getContributionMillis);
     boolean isSlow =
         own.getContributionMillis() > Math.max(LEAST_MILLIS, TIMES_THE_MEDIAN * medianMillis);
     boolean isCrowded =
         100 + own.getSlowdownPercent()
-            > CROWDED * (100 + pact.median(LoadReport::getSlowdownPercent));
+            > CROWDED * (100 + others.median(own, LoadReport::getSlowdownPercent));
     // Before the first contributions, the figures only show who is still starting.
     boolean isMeasured = medianMillis > 0 && own.getContributionMillis() > 0;
     boolean standsOut = isMeasured && (isSlow || isCrowded);
     standsOutSince = standsOut ? Math.min(standsOutSince, loop.now()) : Long.MAX_VALUE;
     // When a load begins, every site is slower than the others were when they last reported.
-    if (standsOut && !isDown() && pact.areMostNewSince(standsOutSince)) {
+    if (standsOut && !isDown() && others.areMostNewSince(standsOutSince)) {
       announcedAt = loop.now();
       announce.run();
     }

@@ -6,11 +6,9 @@ import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.muster.core.testing.ExpectedFailure;
 
-class WindowTest {
+class LineTest {
   private static final int ANALYSTS = 200;
-  private static final long FAR_FROM_THE_DEADLINE = QueueModel.DEADLINE_MILLIS * 6 / 10;
 
   private final QueueModel pact = new QueueModel();
 
@@ -31,7 +29,7 @@ class WindowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11, 1", "12, 6", "13, 1"})
+  @CsvSource({"13, 1", "13, 6"})
   void norAreAnalystsWhoseAnswersComeJustInTime(int perSecond, int atATime) {
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, atATime, 0);
   }
@@ -78,49 +76,34 @@ class WindowTest {
     assertThat(pact.takeTurnedAway()).isZero();
   }
 
-  /** Its first seconds cannot be told from analysts who arrive one by one, and may wait longer. */
+  /** Its first seconds cannot be told from analysts who arrive one by one, and are let in. */
   @ParameterizedTest
-  @CsvSource({"15, 1", "15, 15", "100, 50"})
-  void aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
+  @CsvSource({
+    "5, 1, false",
+    "5, 1, true",
+    "10, 1, false",
+    "15, 1, false",
+    "15, 1, true",
+    "15, 15, true",
+    "100, 50, false",
+    "100, 50, true"
+  })
+  void aFloodSoonCostsOnlyItsExcessAndThePactStaysBusy(
+      int perSecond, int atATime, boolean followsHeavyUse) {
     pact.serve(perSecond, atATime);
-
-    checkFlood(perSecond);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"15, 1, 1", "15, 15, 1", "100, 50, 1", "15, 1, 3"})
-  void soItIsAfterHeavyUseAndInACellOfThree(int perSecond, int atATime, int aggregators) {
-    pact.shareAmong(aggregators, true);
-    pact.serve(perSecond, atATime);
-    useHeavily(perSecond);
-    checkFlood(perSecond);
-  }
-
-  @Test
-  void soItIsAtAPeerThatOnlyHearsOfIt() {
-    pact.shareAmong(8, false);
-
-    aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(15, 1);
-  }
-
-  /** Until it has missed, such a pact cannot be told from one with a single slow site. */
-  @ParameterizedTest
-  @CsvSource({"5, 80, 12000, false", "5, 80, 12000, true", "10, 0, 15000, false"})
-  void aFloodOnASlowPactLosesLittleAndThePactStaysBusy(
-      int perSecond, int mostLost, long longestMillis, boolean followsHeavyUse) {
-    pact.serve(perSecond, 1);
     if (followsHeavyUse) {
       useHeavily(perSecond);
     }
-    pact.flood(3 * perSecond, 60);
-    pact.runFor(50_000);
+    pact.flood(3 * perSecond, 90);
+    pact.runFor(45_000);
     var early = pact.takeWaits();
-    pact.runFor(10_000);
+    int lostAtFirst = pact.lostLate();
+    pact.runFor(45_000);
     var later = pact.takeWaits();
 
-    assertThat(pact.lostLate()).isLessThanOrEqualTo(mostLost);
-    assertThat(early.getCount() + later.getCount()).isGreaterThan(58L * perSecond);
-    assertThat(later.getMax()).isLessThan(longestMillis);
+    assertThat(lostAtFirst).isLessThan(256);
+    assertThat(pact.lostLate() - lostAtFirst).isLessThan(perSecond / 3);
+    assertThat(early.getCount() + later.getCount()).isGreaterThan(88L * perSecond);
   }
 
   @ParameterizedTest
@@ -134,21 +117,10 @@ class WindowTest {
     assertThat(pact.takeWaits().getCount()).isGreaterThan(58L * perSecond);
   }
 
-  @Test
-  void aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers() {
-    pact.startAnalysts(ANALYSTS, ANALYSTS);
-    pact.runFor(6_000);
-    pact.serve(13, 1);
-    pact.runFor(60_000);
-
-    assertThat(pact.lostLate()).isPositive();
-    assertThat(pact.takeTurnedAway()).isZero();
-  }
-
   @ParameterizedTest
   @CsvSource({"5, 1000", "5, 3000", "7, 3000"})
   void aPactThatIsSlowToCountItsQueriesDoesNotAdmitThemInBunches(int perSecond, long lagMillis) {
-    pact.countQueriesAfter(lagMillis);
+    pact.letStartsTake(lagMillis);
     pact.letLaterStepsTake(3_000);
     pact.startAnalysts(ANALYSTS, 0);
     pact.serve(perSecond, 1);
@@ -165,11 +137,11 @@ class WindowTest {
   @Test
   void aPactThatHasCaughtUpIsOpenAtOnceThoughItHasJustMissed() {
     pact.flood(7, 60);
-    pact.serveFor(0, 14);
+    pact.serveFor(0, 20);
     pact.serveFor(40, 3);
-    assertThat(pact.takeTurnedAway()).isPositive();
+    assertThat(pact.takeTurnedAway() + pact.lostLate()).isGreaterThan(4);
 
-    pact.serveFor(15, 43);
+    pact.serveFor(15, 37);
 
     assertThat(pact.takeTurnedAway()).isZero();
   }
@@ -180,31 +152,6 @@ class WindowTest {
     pact.stopAnalysts();
     pact.runFor(7_000);
     var _ = pact.takeWaits();
-  }
-
-  private void checkFlood(int perSecond) {
-    pact.flood(3 * perSecond, 60);
-    pact.runFor(35_000);
-    var early = pact.takeWaits();
-    pact.runFor(25_000);
-    var later = pact.takeWaits();
-
-    assertThat(pact.lostLate()).isZero();
-    assertThat(early.getCount() + later.getCount()).isGreaterThan(58L * perSecond);
-    assertThat(later.getMax()).isLessThan(FAR_FROM_THE_DEADLINE);
-  }
-
-  @Test
-  void aPactThatHasShownItselfSlowSeesAFloodBeforeAnyOfItHasEnded() {
-    pact.flood(ANALYSTS, 1);
-    pact.serveFor(11, 35);
-    assertThat(pact.takeTurnedAway()).isZero();
-
-    pact.flood(20, 60);
-    pact.runFor(10_000);
-
-    assertThat(pact.takeTurnedAway()).isPositive();
-    assertThat(pact.length()).isLessThan(120);
   }
 
   @Test
@@ -221,15 +168,15 @@ class WindowTest {
   }
 
   @Test
-  void aQueryThatNeverEndsDoesNotMakeAFloodOfTheNextBurst() {
-    pact.beginEndlessQuery();
+  void longScansDoNotMakeAFloodOfTheNextBurst() {
+    pact.beginLongScans(10);
     pact.runFor(18_500);
 
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(15, 1, 1_000);
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 10", "7, 12"})
+  @CsvSource({"11, 11", "7, 12"})
   void aBurstThatIsServedJustInTimeLosesNothing(int atFirst, int later) {
     pact.burst(170);
     pact.serveFor(atFirst, 5);
@@ -238,60 +185,25 @@ class WindowTest {
     assertThat(pact.takeWaits().getCount()).isEqualTo(170);
   }
 
-  /** A burst that was taken on trust is given longer, since its first answers lag. */
   @ParameterizedTest
-  @CsvSource({"2, 13", "10, 8", "40, 8"})
-  void mostOfABurstsExcessIsGivenUpEarlyAndNoneLate(int perSecond, int seconds) {
+  @CsvSource({"2", "10"})
+  void mostOfABurstsExcessIsGivenUpEarlyAndNoneLate(int perSecond) {
     pact.burst(60 * perSecond);
-    pact.serveFor(perSecond, seconds);
+    pact.serveFor(perSecond, 8);
     assertThat(pact.takeTurnedAway()).isGreaterThan(30 * perSecond);
-    pact.serveFor(perSecond, 13 - seconds);
+    pact.serveFor(perSecond, 5);
     var _ = pact.takeTurnedAway();
     pact.serveFor(perSecond, 7);
 
-    // Places are known only by a sample, so one of thousands can be misjudged.
-    assertThat(pact.takeTurnedAway()).isLessThanOrEqualTo(perSecond / 40);
-    assertThat(pact.takeWaits().getCount()).isGreaterThanOrEqualTo(17L * perSecond);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "5, 1, false",
-    "15, 1, false",
-    "15, 15, false",
-    "5, 1, true",
-    "15, 1, true",
-    "15, 15, true"
-  })
-  @ExpectedFailure("first-burst-is-turned-away-late")
-  void aFloodIsKeptFarFromItsDeadlineFromItsStart(
-      int perSecond, int atATime, boolean followsHeavyUse) {
-    pact.serve(perSecond, atATime);
-    if (followsHeavyUse) {
-      useHeavily(perSecond);
-    }
-    pact.flood(3 * perSecond, 60);
-    pact.runFor(60_000);
-
-    var waits = pact.takeWaits();
-    assertThat(pact.lostLate()).isZero();
-    assertThat(waits.getMax()).isLessThan(FAR_FROM_THE_DEADLINE);
-    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void soItIsOnAFastPact(boolean followsHeavyUse) {
-    aFloodIsKeptFarFromItsDeadlineFromItsStart(100, 50, followsHeavyUse);
+    assertThat(pact.takeTurnedAway()).isZero();
+    assertThat(pact.takeWaits().getCount()).isGreaterThanOrEqualTo(16L * perSecond);
   }
 
   @Test
-  @ExpectedFailure("first-burst-is-turned-away-late")
-  void mostOfABurstsExcessIsGivenUpAfterAQuarterOfItsTime() {
+  void onlyWhatIsBeyond256OpenQuestionsIsTurnedAwayAtOnce() {
     pact.burst(800);
-    pact.serve(10, 1);
-    pact.runFor(QueueModel.DEADLINE_MILLIS * 4 / 15);
+    pact.serveFor(10, 5);
 
-    assertThat(pact.takeTurnedAway()).isGreaterThan(400);
+    assertThat(pact.takeTurnedAway()).isEqualTo(800 - 256);
   }
 }

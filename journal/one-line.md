@@ -1,0 +1,58 @@
+# One line, which is trusted until it is late
+
+## The problem
+
+Each asking peer estimated the pact's queue and rate from its cell-mates' reports, in five classes with some thirty constants. In [the corner](the-corner.md#040-against-030) that missed 74% of a surge at 15 answers a second, a rate at which 200 analysts could all have been served.
+A prompt 429 brings its analyst back within a second, so the misses leap as soon as there are any. [Lines with a keeper each](a-window-for-each-line.md) had been tried, and turned away questions that a pact could answer.
+
+With no admission at all, the real corner gave 8.9, 10.6 and 6.5 answers a second, missed 15 to 37%, and left out 3 to 6% of the healthy rows. So some control is needed, but only below about 13 a second.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| No line: slow sites drop questions by a common lot | Reasoned: analysts with bad lots pile up until their deadline, so about ten a second miss at any rate |
+| A slow start, as in TCP | Reasoned: a burst at 3,000 sites loses four round trips of 2.5 s, and a cold pact turns away what it would have answered |
+| A short window, so that a question is committed late | Collapses if an idle question takes longer than the window. That was measured with the earlier lines: 194 answers of 900 |
+| 16 lines | Each needs the others' rates and its share, which is where the last try grew its estimators |
+| One keeper | One member could stop the pact |
+| **One line, kept twice** | Built. Counts are exact, so nothing is estimated from reports. Either keeper's word starts a question |
+
+## The rules, and what each was worth
+
+All figures are simulated, of seed 1: 16 sites, three of which serve 8 questions a second, in a flood of 24 a second. *Partial* answers lack a healthy site.
+
+| variant | from 35 to 70 s |
+| --- | --- |
+| A waiting question may be put ahead of running ones that have slack, as in the classic test for earliest deadline first | 104 partial answers of about 290. The slack is all used, so every question ends at its ceiling |
+| Each must fit by a fixed age, with all running ones counted | 6 partial, in the first seconds. It is also simpler |
+| And no hope of a faster pact, once it has been late | The dip at the flood's start is gone: 72 answers from 25 to 35 s, for 38. But 53 partial ones came later, for the next reason |
+| And a question that one keeper had turned away is no longer counted as an end when the other follows | **0 partial, at 8.0 a second.** The window had been 146 where 124 was right |
+
+- **A question starts without waiting** until some keeper says that the line is long. Its peer then marks its queries, so every site knows. So the usual question pays no round trip, and a stalled keeper delays nothing.
+- **A question is planned after its wait**, but for 16 at each peer. The earlier lines planned first, and a flood of plans is the likely cause of their 39% in `chaos overload`.
+- **The keeper uses the sites' own order.** With its own, 40 questions of 4 s on a pact of one a second left one answer, which lacked 12 of 24 sites: it had kept another question than the sites were working on. With the root's precedence that answer is whole.
+- **A burst's first answers lag**, since the quick sites work ahead on all of it. 200 flagships on 100 sites end at 7 a second for 8 s, and then at 12 to 20. Hoping for 1.5 times the rate, and for no more after five misses, turned 183 of them away. A hope that faded from 2.7 turned away 76. Three times, until the pact has been late, answers all 200, of which 55 are partial. That costs the flood above 20 partial answers in its first 30 s.
+- **The rate is measured from the first end** in a question's time, so a cold pact's delay does not count as slowness.
+
+## What it costs
+
+The old window's cases were carried over to `LineTest`. These differ, in its model of one queue:
+
+| case | the window | the line |
+| --- | --- | --- |
+| A flood of three times 15 a second: the longest wait, once settled | under 12 s | 15.5 s |
+| The same at 10 a second: questions started and then lost | 0 | about 100, all at the start |
+| At 5 a second | up to 80 | 176 |
+| 200 analysts at 11 and 12 a second | no 429, in a model that let questions run to 18.6 s | 429s. Real aggregators go on without late sites at 16.85 s |
+| A burst after a stall of 6 s, at 13 a second | a few lost, and no 429 | 56 429s, and none after 45 s |
+| A burst of 2,400 on an idle pact of 40 a second | 680 answers | 256 |
+
+The first and the last follow from the promise: 256 wait, and no more.
+
+## Wrong guesses
+
+- I took holding a question to be useful in itself. In one queue it only puts off the decision: a question that does not fit on arrival never will, unless the rate rises.
+- I judged "a long queue" by the requests since a query's start. The last questions of a surge have none behind them, and lost their slowest site.
+- I judged only the running questions that this keeper had let in. One that the other keeper had started could then never be turned away, and 52 of 80 were refused.
+- I counted an end as late by its time. The later steps take 0.3 s in a small pact and 3 s in a large one, so the root now says so.

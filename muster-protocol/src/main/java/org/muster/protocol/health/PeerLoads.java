@@ -1,0 +1,129 @@
+package org.muster.protocol.health;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.LoadReport;
+import org.muster.protocol.overlay.Overlay;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How much work waits at this peer and at those that it deals with, which decides who gets roles.
+ * Each peer adds its own figures to frames that it sends anyway.
+ */
+public final class PeerLoads {
+  /** A peer with this much work waiting is behind. */
+  private static final long BEHIND_MILLIS = 500;
+
+  /** An engine that has finished nothing for this long is not working. */
+  private static final long STANDSTILL_MILLIS = 1_000;
+
+  /** A peer stands out if at most this share of the neighbours are half as far behind. */
+  private static final double OUTLIER_SHARE = 1 / 3.0;
+
+  private static final long REVIEW_GAP_MILLIS = 500;
+
+  /** Many frames carry a report, so one is used for this long. */
+  private static final long REUSE_MILLIS = 100;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final Overlay overlay;
+  private final Loop loop;
+  private final Supplier<LoadReport.Builder> ofEngine;
+  private final List<LongSupplier> queues = new ArrayList<>();
+  private final LoadReports others;
+  private final SteppingDown steppingDown;
+  private LoadReport report = LoadReport.getDefaultInstance();
+  private long reportedAt = NEVER;
+  private long reviewedAt = NEVER;
+
+  /**
+   * @param ofEngine gives the engine's part of this peer's report
+   */
+  public PeerLoads(Overlay overlay, Supplier<LoadReport.Builder> ofEngine) {
+    this.overlay = overlay;
+    this.loop = overlay.loop();
+    this.ofEngine = ofEngine;
+    this.others = new LoadReports(loop);
+    this.steppingDown = new SteppingDown(loop);
+    queues.add(overlay.links()::backlogMillis);
+    overlay.links().shareLoad(this::report, this::heard);
+  }
+
+  /** Adds a queue of this peer that queries wait in, such as the engine's. */
+  public void watch(LongSupplier backlogMillis) {
+    queues.add(backlogMillis);
+  }
+
+  /** See {@link SteppingDown}. */
+  public boolean hasSteppedDown(String site) {
+    return steppingDown.hasSteppedDown(site);
+  }
+
+  /** Whether the site has much more work waiting than most of this peer's neighbours. */
+  public boolean isBehindOthers(String site) {
+    long millis = others.of(site).getBacklogMillis();
+    return millis >= BEHIND_MILLIS
+        && others.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
+  }
+
+  /**
+   * For how long the site's engine has finished nothing that its roles wait for, by its own word.
+   */
+  public long standstillMillisOf(String site) {
+    return reportOf(site).getStandstillMillis();
+  }
+
+  /** Whether the site has lately said that its engine keeps finishing work, or has none. */
+  public boolean isWorking(String site) {
+    LoadReport said = reportOf(site);
+    return said.hasStandstillMillis() && said.getStandstillMillis() < STANDSTILL_MILLIS;
+  }
+
+  private LoadReport reportOf(String site) {
+    return site.equals(overlay.self()) ? report() : others.of(site);
+  }
+
+  private LoadReport report() {
+    if (loop.now() - reportedAt >= REUSE_MILLIS) {
+      reportedAt = loop.now();
+      long backlogMillis = 0;
+      for (LongSupplier queue : queues) {
+        backlogMillis = Math.max(backlogMillis, queue.getAsLong());
+      }
+      report =
+          ofEngine
+              .get()
+              .setBacklogMillis(backlogMillis)
+              .setStepsDown(steppingDown.isDown())
+              .build();
+    }
+    return report;
+  }
+
+  private void heard(String site, LoadReport heard) {
+    steppingDown.heard(site, heard);
+    others.heard(site, heard);
+    if (loop.now() - reviewedAt >= REVIEW_GAP_MILLIS) {
+      reviewedAt = loop.now();
+      steppingDown.review(report(), others, this::stepDown);
+    }
+  }
+
+  private void stepDown() {
+    if (!hasSteppedDown(overlay.self())) {
+      LoggerFactory.getLogger(PeerLoads.class)
+          .info(
+              "event=stepped_down site={} contribution_ms={} slowdown_percent={}",
+              overlay.self(),
+              report.getContributionMillis(),
+              report.getSlowdownPercent());
+    }
+    reportedAt = NEVER;
+    steppingDown.heard(overlay.self(), report());
+    overlay.links().tellLoadToAll();
+  }
+}
