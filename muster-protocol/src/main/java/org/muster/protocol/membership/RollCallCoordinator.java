@@ -97,7 +97,20 @@ final class RollCallCoordinator {
           reportTo(waiters, attendance);
           finished.run();
         };
-    requests.gathering(CellRollCall.CALL_CELL, report).start(parties, PACT_PATIENCE);
+    requests
+        .gathering(CellRollCall.CALL_CELL, report)
+        .contentWith(plentyFor(request))
+        .start(parties, PACT_PATIENCE);
+  }
+
+  /**
+   * A large pact nearly always has a slow cell. Records should reach that too, but a reader needs
+   * only a majority, with a margin that keeps its {@link AttendanceProof} short.
+   */
+  private int plentyFor(RollCallRequest request) {
+    return request.getRecordsCount() > 0 || SpotCheck.callsWholeQuorum(overlay.roster())
+        ? Integer.MAX_VALUE
+        : Math.ceilDiv(2 * overlay.roster().members().size(), 3);
   }
 
   private void reportTo(List<Waiter<Tally>> waiters, Attendance attendance) {

@@ -10,8 +10,8 @@ import org.muster.protocol.overlay.Procedure;
 
 /**
  * One level of a roll call. It asks several parties, learns what each knows, and adds up who
- * attended. It ends when all have replied or fallen silent, or when the time allowed for stragglers
- * is over.
+ * attended. It ends when all have replied or fallen silent, when plenty have attended, or when the
+ * time allowed for stragglers is over.
  */
 final class ScatterGather {
   /** Gives the next site to try for one party. */
@@ -41,6 +41,7 @@ final class ScatterGather {
   private int replied;
   private int lost;
   private long repliesPerStraggler = Integer.MAX_VALUE;
+  private int plenty = Integer.MAX_VALUE;
   private boolean ended;
 
   ScatterGather(
@@ -54,6 +55,15 @@ final class ScatterGather {
     this.procedure = procedure;
     this.overdue = overdue;
     this.done = done;
+  }
+
+  /**
+   * Awaits no stragglers once so many members with a vote have attended. Two thirds of the parties
+   * must have replied too, so that a few liars cannot cut the round short.
+   */
+  ScatterGather contentWith(int members) {
+    plenty = members;
+    return this;
   }
 
   void start(List<Party> all, Patience patience) {
@@ -118,7 +128,8 @@ final class ScatterGather {
    */
   private void endIfDue() {
     int awaited = parties - replied - lost;
-    if (!ended && replied >= repliesPerStraggler * awaited) {
+    boolean hasPlenty = attendance.getEstablishedCount() >= plenty && 3 * replied >= 2 * parties;
+    if (!ended && (hasPlenty || replied >= repliesPerStraggler * awaited)) {
       ended = true;
       underWay.forEach(Cancellable::cancel);
       done.accept(attendance.setDigest(gossip.digest()).build());
