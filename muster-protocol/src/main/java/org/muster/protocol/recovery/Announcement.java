@@ -26,6 +26,9 @@ final class Announcement {
 
   final long sentAt;
 
+  /** How long the witnesses may put its write off. It is neither awaited nor late until then. */
+  final long slackMillis;
+
   /** The witnesses through which it has gone to each of the others. */
   final SetMultimap<String, String> relays = HashMultimap.create(0, 1);
 
@@ -46,13 +49,19 @@ final class Announcement {
       Witnesses named,
       Predicate<Predicate<String>> isQuorum,
       Set<String> audience,
-      long sentAt) {
+      long sentAt,
+      long slackMillis) {
     this.number = number;
     this.note = note;
     this.named = named;
     this.isQuorum = isQuorum;
     this.audience = audience;
     this.sentAt = sentAt;
+    this.slackMillis = slackMillis;
+  }
+
+  long slackLeftMillis(long now) {
+    return Math.max(0, sentAt + slackMillis - now);
   }
 
   boolean isAwaited() {

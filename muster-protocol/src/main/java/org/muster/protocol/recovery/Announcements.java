@@ -125,18 +125,22 @@ final class Announcements {
   }
 
   Announcement send(
-      Note note, Witnesses named, Predicate<Predicate<String>> isQuorum, Set<String> audience) {
+      Note note,
+      Witnesses named,
+      Predicate<Predicate<String>> isQuorum,
+      Set<String> audience,
+      long slackMillis) {
     if (hasQuorumSince(lastNumber)) {
       stalledSince = loop.now();
     }
     Announcement announcement =
-        new Announcement(++lastNumber, note, named, isQuorum, audience, loop.now());
+        new Announcement(++lastNumber, note, named, isQuorum, audience, loop.now(), slackMillis);
     while (!recent.isEmpty()
         && loop.now() - recent.getFirst().sentAt > 2 * Recovery.ACKNOWLEDGE_WITHIN_MILLIS) {
       recent.removeFirst();
     }
     recent.add(announcement);
-    announcement.timer = loop.schedule(GRACE_MILLIS, () -> endGrace(announcement));
+    announcement.timer = loop.schedule(slackMillis + GRACE_MILLIS, () -> endGrace(announcement));
     audience.forEach(member -> tell(member, announcement));
     // The only member needs nobody's reply.
     checkQuorum(announcement);
@@ -178,8 +182,10 @@ final class Announcements {
     }
     waiters.add(waiter);
     if (!announcement.isAwaited()) {
-      announcement.awaitedSince = loop.now();
-      announcement.lastCall = loop.schedule(LAST_CALL_MILLIS, () -> hurry(announcement));
+      long slackMillis = announcement.slackLeftMillis(loop.now());
+      announcement.awaitedSince = loop.now() + slackMillis;
+      announcement.lastCall =
+          loop.schedule(slackMillis + LAST_CALL_MILLIS, () -> hurry(announcement));
       if (announcement.isLate) {
         tellSpares(announcement);
       }
@@ -255,6 +261,7 @@ final class Announcements {
     return NoteRequest.newBuilder()
         .setNote(announcement.note)
         .setDurable(true)
+        .setSlackMillis((int) announcement.slackLeftMillis(loop.now()))
         .setSpare(!announcement.audience.contains(member) && hasQuorumInReach(announcement))
         .build();
   }

@@ -33,12 +33,14 @@ final class Announcer {
   private static final long REVIEW_EVERY_MILLIS = 2_000;
 
   /**
-   * A question may read a snapshot that is a second old. That second must hold the gap between two
-   * questions, the gathering, and the note's round trip.
+   * A question may read a snapshot that was the newest a second ago. Its successor's note has this
+   * much of that second to spare, and the rest for its round trip.
    */
+  private static final long LEISURE_MILLIS = 750;
+
+  /** Gathering batches takes up to half of that. The rest is the witnesses' slack. */
   private static final long GATHERING_MILLIS = 250;
 
-  private static final long LONGEST_GAP_AMID_QUESTIONS_MILLIS = 250;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Overlay overlay;
@@ -69,7 +71,7 @@ final class Announcer {
   private long revision;
   private Note lastSigned = Note.getDefaultInstance();
   private volatile Note lastNoted = Note.getDefaultInstance();
-  private long questionsEndAt = Long.MIN_VALUE;
+  private long leisureEndsAt;
   private boolean isGathering;
   private long repeatAt = NEVER;
 
@@ -95,6 +97,7 @@ final class Announcer {
     settled = inquiry.witnesses();
     named = settled;
     revision = inquiry.revision() + 1;
+    leisureEndsAt = loop.now();
   }
 
   void start() {
@@ -161,24 +164,26 @@ final class Announcer {
 
   /**
    * Has the newest batch noted. A lone question reads it, and so waits for that. Amid others, it
-   * reads a snapshot that is noted already, and the batches of the next moment can share the note.
+   * reads a snapshot that is noted already. The batches of the next moment can then share the note,
+   * and other sites' notes can share its write.
    */
   void announceForQuestion(LongSupplier newest) {
-    boolean isAmidOthers = loop.now() < questionsEndAt;
-    questionsEndAt = loop.now() + LONGEST_GAP_AMID_QUESTIONS_MILLIS;
+    long leisureMillis = leisureEndsAt - loop.now();
+    leisureEndsAt = loop.now() + LEISURE_MILLIS;
     if (isNoted(newest.getAsLong())) {
       return;
     }
-    if (!isAmidOthers || mayBeOvertaken()) {
+    if (leisureMillis <= 0 || mayBeOvertaken()) {
       var _ = announce(newest.getAsLong());
     } else if (!isGathering && newest.getAsLong() > announcements.newestSequence()) {
       isGathering = true;
+      long gatheringMillis = leisureMillis >= 2 * GATHERING_MILLIS ? GATHERING_MILLIS : 0;
       loop.schedule(
-          GATHERING_MILLIS,
+          gatheringMillis,
           () -> {
             isGathering = false;
             if (newest.getAsLong() > announcements.newestSequence()) {
-              announce();
+              announceWithin(leisureMillis - gatheringMillis);
             }
           });
     }
@@ -199,6 +204,7 @@ final class Announcer {
     boolean serves =
         newest != null
             && newest.number >= firstTrusted
+            && newest.slackLeftMillis(loop.now()) == 0
             && Notes.withoutEdition(newest.note).equals(Notes.withoutEdition(unsigned()));
     return announcements.await(newest != null && serves ? newest : announce(), true, task);
   }
@@ -247,6 +253,10 @@ final class Announcer {
   }
 
   private Announcement announce() {
+    return announceWithin(0);
+  }
+
+  private Announcement announceWithin(long slackMillis) {
     chooseWitnesses();
     Witnesses before = settled;
     Witnesses after = named;
@@ -255,7 +265,11 @@ final class Announcer {
     audience.addAll(Witnesses.inReach(overlay));
     repeatAt = loop.now() + REPEAT_EVERY_MILLIS;
     return announcements.send(
-        sign(), after, has -> after.haveWriteQuorum(has) && canAppoint(before, has), audience);
+        sign(),
+        after,
+        has -> after.haveWriteQuorum(has) && canAppoint(before, has),
+        audience,
+        slackMillis);
   }
 
   private void reachedQuorum(Announcement announcement) {

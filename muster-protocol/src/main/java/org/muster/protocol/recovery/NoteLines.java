@@ -18,9 +18,9 @@ import org.muster.protocol.overlay.ReplyListener;
 /**
  * Carries this site's notes to other members. A call is never repeated or cancelled for being late.
  * A note that comes meanwhile waits for the reply, and gives way to any newer one. Only a call that
- * has taken half a second may have a second one beside it, which keeps a slow disk busy. So a slow
- * member gets fewer calls, and never more. A note whose batches are about to be confirmed waits no
- * longer, and leaves as a notice.
+ * has taken half a second may have a second one beside it, which keeps a slow disk busy, and one
+ * with slack a second one without. So a slow member gets fewer calls, and never more. A note whose
+ * batches are about to be confirmed waits no longer, and leaves as a notice.
  */
 final class NoteLines {
   private static final Procedure<NoteRequest, NoteReply> TO_SLOW = Witness.note(RenewalPolicy.RARE);
@@ -83,7 +83,7 @@ final class NoteLines {
     }
 
     void goOn() {
-      if (next != null && hasRoom()) {
+      if (next != null && hasRoomFor(next.request())) {
         Call call = new Call(this, next);
         lastSent = next.request().getNote();
         next = null;
@@ -94,9 +94,13 @@ final class NoteLines {
       }
     }
 
-    private boolean hasRoom() {
-      return open.isEmpty()
-          || (open.size() == 1 && open.getFirst().waitedMillis() >= SECOND_CALL_AFTER_MILLIS);
+    private boolean hasRoomFor(NoteRequest request) {
+      if (open.size() != 1) {
+        return open.isEmpty();
+      }
+      Call first = open.getFirst();
+      return first.waitedMillis() >= SECOND_CALL_AFTER_MILLIS
+          || (request.getSlackMillis() == 0 && first.sent.request().getSlackMillis() > 0);
     }
 
     void close() {

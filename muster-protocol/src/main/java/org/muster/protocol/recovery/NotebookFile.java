@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 
 /**
  * Knows which entries of a witness's notebook are on the disk. A request causes a write only if its
  * site's entry is neither there nor on its way, and all that come during one write share the next.
+ * A note that has slack waits for others to share its write.
  */
 final class NotebookFile {
   /** On a slower disk, a spare's note would not be written before its batch is acknowledged. */
@@ -20,7 +22,11 @@ final class NotebookFile {
   /** How long a spare's note on such a disk waits for a write that is needed anyway. */
   static final long SPARE_DELAY_MILLIS = 5_000;
 
-  private record Waiter(long change, boolean isSpare, Consumer<Boolean> done) {}
+  /** No caller can keep a note in memory for longer. */
+  private static final long LONGEST_SLACK_MILLIS = 1_000;
+
+  /** A spare's note is needed only once this peer is not resting. */
+  private record Waiter(long change, long neededAt, boolean isSpare, Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final SavedFile file;
@@ -34,6 +40,9 @@ final class NotebookFile {
   private long savedNews;
   private boolean isWriting;
   private long startedAt;
+  private long lastWriteMillis;
+  private Cancellable timer = Cancellable.NOTHING;
+  private long timerAt = Long.MAX_VALUE;
   private long sparesDueAt = Long.MIN_VALUE;
 
   /**
@@ -67,17 +76,18 @@ final class NotebookFile {
   }
 
   void saveAll() {
-    await(changes, false, _ -> {});
+    await(new Waiter(changes, loop.now(), false, _ -> {}));
   }
 
   /** Tells {@code done} whether the site's entry is on the disk. */
-  void save(String site, Consumer<Boolean> done) {
-    await(lastChangeOf.getOrDefault(site, 0L), false, done);
+  void save(String site, long slackMillis, Consumer<Boolean> done) {
+    long neededAt = loop.now() + Math.clamp(slackMillis, 0, LONGEST_SLACK_MILLIS);
+    await(new Waiter(lastChangeOf.getOrDefault(site, 0L), neededAt, false, done));
   }
 
   /** The same, for a site whose witnesses are late. If this disk is slow too, that is no hurry. */
   void saveSpare(String site, Consumer<Boolean> done) {
-    await(lastChangeOf.getOrDefault(site, 0L), true, done);
+    await(new Waiter(lastChangeOf.getOrDefault(site, 0L), loop.now(), true, done));
   }
 
   /** Whether a spare's note would have to wait, because of a slow write. */
@@ -92,20 +102,35 @@ final class NotebookFile {
     }
   }
 
-  private void await(long change, boolean isSpare, Consumer<Boolean> done) {
-    if (change <= savedChanges) {
-      done.accept(true);
+  private void await(Waiter waiter) {
+    if (waiter.change() <= savedChanges) {
+      waiter.done().accept(true);
     } else {
-      waiting.add(new Waiter(change, isSpare, done));
+      waiting.add(waiter);
       writeIfDue();
     }
   }
 
   private void writeIfDue() {
-    if (isWriting
-        || waiting.stream().allMatch(waiter -> waiter.isSpare() && loop.now() < sparesDueAt)) {
+    if (isWriting) {
       return;
     }
+    long dueAt = Long.MAX_VALUE;
+    for (Waiter waiter : waiting) {
+      dueAt = Math.min(dueAt, waiter.isSpare() ? sparesDueAt : waiter.neededAt() - lastWriteMillis);
+    }
+    if (dueAt <= loop.now()) {
+      write();
+    } else if (dueAt < timerAt) {
+      timer.cancel();
+      timerAt = dueAt;
+      timer = loop.schedule(dueAt - loop.now(), this::write);
+    }
+  }
+
+  private void write() {
+    timer.cancel();
+    timerAt = Long.MAX_VALUE;
     isWriting = true;
     long written = changes;
     long writtenNews = news;
@@ -119,7 +144,8 @@ final class NotebookFile {
             savedNews = writtenNews;
           }
           sparesDueAt = loop.now();
-          if (loop.now() - startedAt > SLOW_MILLIS) {
+          lastWriteMillis = loop.now() - startedAt;
+          if (lastWriteMillis > SLOW_MILLIS) {
             sparesDueAt += SPARE_DELAY_MILLIS;
             loop.schedule(SPARE_DELAY_MILLIS, this::goOn);
           }

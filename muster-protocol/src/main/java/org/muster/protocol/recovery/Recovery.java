@@ -361,14 +361,16 @@ public final class Recovery {
     } else {
       Announcement announcement = started.announce(sequence);
       once.waits.add(started.whenQuorumHas(announcement, () -> afterLookUps(once)));
+      long awaitedSince = loop.now() + announcement.slackLeftMillis(loop.now());
       if (isUnmarked) {
         // The mark may be this batch's only trace, so it gets a whole second to reach the disk.
-        announcement.awaitedSince = loop.now();
+        announcement.awaitedSince = awaitedSince;
       }
       // An earlier answer or acknowledgement that gave up has confirmed these batches already.
       if (beingLookedUp.isEmpty() && !started.mayBeOvertaken()) {
-        deadline = Math.min(announcement.awaitedSince, loop.now()) + ACKNOWLEDGE_WITHIN_MILLIS;
+        awaitedSince = Math.min(announcement.awaitedSince, awaitedSince);
       }
+      deadline = awaitedSince + ACKNOWLEDGE_WITHIN_MILLIS;
     }
     if (!once.isDone()) {
       once.waits.add(loop.schedule(Math.max(0, deadline - loop.now()), once));
@@ -636,7 +638,8 @@ public final class Recovery {
   }
 
   private void noted(String site, NoteReply reply) {
-    if (!reply.getUnsaved()) {
+    Incarnation own = incarnation.get();
+    if (!reply.getUnsaved() && (!own.getWitnessed() || own.hasUnheardRise())) {
       incarnation.update(next -> next.setWitnessed(true).clearUnheardRise());
       // The last witness may have replied just before it departed.
       rosterChanged();
@@ -662,7 +665,9 @@ public final class Recovery {
     if (heard.add(site)) {
       inherited.addAll(List.of(reply.getEarlier(), reply.getProvisional()));
     }
-    witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCurrent(reply.getEarlier());
+    if (announcer == null && !witnessHadNote) {
+      witnessHadNote = !reply.getForgetful() && reply.hasEarlier() && isCurrent(reply.getEarlier());
+    }
     if (reply.hasProvisional()) {
       compare(reply.getProvisional(), !anchor.wasMissing());
     }

@@ -264,7 +264,7 @@ final class Witness {
         }
       }
     } else if (request.getDurable()) {
-      file.save(site, replyOnceSaved);
+      file.save(site, request.getSlackMillis(), replyOnceSaved);
     } else {
       responder.reply(reply.build());
     }
@@ -348,7 +348,7 @@ final class Witness {
       }
     }
     tellNews();
-    file.save(site, _ -> responder.reply(Empty.getDefaultInstance()));
+    file.save(site, 0, _ -> responder.reply(Empty.getDefaultInstance()));
   }
 
   /**

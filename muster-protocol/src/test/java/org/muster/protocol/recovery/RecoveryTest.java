@@ -526,6 +526,55 @@ class RecoveryTest {
     return told;
   }
 
+  /** Each site has a batch a second, at a moment of its own. Eight writes would be one for each. */
+  @Test
+  void amidQuestionsAWitnessWritesTheNotesOfSeveralSitesTogether() {
+    startPact();
+    world.runFor(20_000);
+    long before = writes();
+    for (int tick = 0; tick < 200; tick++) {
+      int phase = 0;
+      for (Site site : sites.values()) {
+        if (phase++ % 20 == tick % 20) {
+          // The last batch is a second old, so a question would have to wait for it.
+          assertThat(site.recovery.confirmedSequence()).isEqualTo(site.batches.size());
+          site.batches.add(++contents);
+        }
+        site.recovery.announce();
+      }
+      world.runFor(50);
+    }
+    assertThat(writes() - before).isLessThan(10L * sites.size() * Witnesses.COUNT / 3);
+  }
+
+  @Test
+  void aClientsBatchDoesNotWaitForTheSlackOfACollectorsNote() {
+    Site site = startPactAndSendANoteWithSlack();
+
+    assertThat(site.ingest()).isLessThan(300);
+    assertThat(site.witnesses()).allMatch(witness -> witness.lastBatchOnDiskOf(site) == 2);
+  }
+
+  @Test
+  void aQuestionThatMeetsANoteWithSlackGivesTheSparesTheirTimeToo() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPactAndSendANoteWithSlack();
+    site.witnesses().forEach(witness -> witness.host.loop().stallDisk());
+    site.contribute();
+
+    assertThat(sites.values()).filteredOn(each -> each.hasOnDiskABatchOf(site)).hasSize(24);
+  }
+
+  private Site startPactAndSendANoteWithSlack() {
+    Site site = startPact();
+    world.runFor(20_000);
+    site.recovery.announce();
+    site.batches.add(++contents);
+    site.recovery.announce();
+    world.runFor(260);
+    return site;
+  }
+
   /** One spare outlives the site and all its witnesses, and was resting until then. */
   @ParameterizedTest
   @CsvSource({"8, false", "31, false", "8, true", "31, true"})

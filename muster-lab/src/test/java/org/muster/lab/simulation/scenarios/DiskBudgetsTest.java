@@ -32,17 +32,15 @@ class DiskBudgetsTest {
     }
   }
 
-  /**
-   * Eight calls and replies, eight notebooks and a mark, and a share of the editions and quotas.
-   */
+  /** Eight calls and replies, a mark, and a share of the notebooks, editions and quotas. */
   @Test
-  void aBatchTakesSixteenFramesAndTenSavesAndAFifthMoreAtMostOnSlowDisks() {
+  void aBatchTakesSixteenFramesAndFiveSavesAndAFifthMoreAtMostOnSlowDisks() {
     int batches = SITES * SPAN_MILLIS / 1_000;
     Cost quick = cost(1_000, 0);
     Cost slow = cost(1_000, HUNDRED_TIMES_SLOWER_MILLIS);
 
     assertThat((double) quick.noteFrames() / batches).as("%s", quick).isBetween(15.0, 16.5);
-    assertThat((double) quick.saves() / batches).as("%s", quick).isLessThan(10.5);
+    assertThat((double) quick.saves() / batches).as("%s", quick).isLessThan(5);
     assertCostsAFifthMoreAtMost(slow, quick);
   }
 
