@@ -100,6 +100,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [scopes.md](scopes.md): local questions, and questions for some sites
 - [checking-steps.md](checking-steps.md): checking every step
 - [seams-of-the-query-path.md](seams-of-the-query-path.md): seams of the query path
+- [batch-log.md](batch-log.md): a small batch is one record of a log
 - [commit-log.md](commit-log.md): a group commit for each process, and no redo log
 - [notes-at-a-fixed-cost.md](notes-at-a-fixed-cost.md): notes at a fixed cost
 - [one-lease.md](one-lease.md): one lease, and liveness at a constant rate

@@ -81,6 +81,7 @@ final class ReopeningDatabase implements Closeable {
   private volatile boolean lacksRows;
   private ConfirmedBatches noted = ConfirmedBatches.NONE;
   private boolean hasBeenOpen;
+  private boolean isTurnTaken;
   private boolean closed;
 
   /** Each opening publishes the newest head that is on disk. */
@@ -187,7 +188,12 @@ final class ReopeningDatabase implements Closeable {
   }
 
   private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
+    if (isTurnTaken) {
+      // A transaction is looking something up.
+      return work.run(current);
+    }
     Database database = current.database();
+    isTurnTaken = true;
     try (Closeable _ = database::endTurn;
         var _ = database.company().enter(this)) {
       current.log().replaceIfTouched();
@@ -199,6 +205,8 @@ final class ReopeningDatabase implements Closeable {
     } catch (SQLException | IOException | RuntimeException | Error e) {
       database.fail();
       throw e;
+    } finally {
+      isTurnTaken = false;
     }
   }
 

@@ -236,8 +236,11 @@ public final class SiteStore implements Closeable {
           if (earlier.isPresent()) {
             return earlier.get();
           }
-          if (addsRows) {
+          if (addsRows && !limits.hasRoom(0, folder.freeBytes(), 0)) {
+            // The room inside the database may do, but then no long log of batches may gather.
+            open.database().prepareToWrite();
             storage.checkRoom(open, 0);
+            open.log().moveToDatabase();
           }
           deleteReplacedBlocklists(open);
           withdrawals.settle(open.database().writer());

@@ -139,6 +139,7 @@ class BatchLogTest {
         ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule
         2027-01-04T13:00:00.123Z,ffff::ffff:ffff:ffff:fffe,255.255.255.255,65535,,255,deny,a rule with a long name
         1969-12-31T23:59:59Z,0.0.0.0,8000::,,0,0,allow,
+        2027-01-04T13:00:00Z,192.0.2.1,::1,1,2,6,drop,Gäste\t禁止
         2027-01-04T13:00:00Z,192.0.2.1,::1,1,2,6,deny,a rule with a long name
         """;
     LogBatch odd = LogBatch.ofCsv(Table.FIREWALL, ByteSource.wrap(csv.getBytes(UTF_8)));
@@ -153,9 +154,10 @@ class BatchLogTest {
         assertThat(Database.number(early.connection(), "SELECT count(*) FROM flows")).hasValue(0);
         List<String> logged = everything(early);
         assertThat(logged)
-            .hasSize(3 * 1_006)
+            .hasSize(3 * 1_007)
             .filteredOn(row -> row.contains("long name"))
             .hasSize(6);
+        assertThat(logged).filteredOn(row -> row.contains("Gäste\t禁止")).hasSize(3);
         assertThat(everything(replayed)).isEqualTo(logged);
         store.append(odd);
         assertThat(everything(early)).isEqualTo(logged);
@@ -282,6 +284,33 @@ class BatchLogTest {
       assertThat(count(store, Table.FLOWS)).isEqualTo(10);
       store.append(flows(100, 50_000));
       assertThat(count(store, Table.FLOWS)).isEqualTo(50_010);
+    }
+  }
+
+  @Test
+  void aTransactionMayAskTheStore() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(numbered(0, 0, 10));
+      store.transact(
+          null,
+          transaction -> {
+            assertThat(store.position("source")).contains("0");
+            transaction.append(SampleRows.blocklist("192.0.2.0/24"));
+            assertThat(store.position("source")).contains("0");
+          });
+      assertThat(count(store, Table.FLOWS)).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void keysAreKnownAfterTheirFilterHasBeenMadeAnew() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      Receipt first = store.append(numbered(0, 0, 1));
+      store.emptyBatchLog();
+      assertThat(store.append(numbered(0, 0, 1))).isEqualTo(first);
+      try (SiteStore afterCrash = SiteStore.open(crash(folder), "site")) {
+        assertThat(afterCrash.append(numbered(0, 0, 1))).isEqualTo(first);
+      }
     }
   }
 

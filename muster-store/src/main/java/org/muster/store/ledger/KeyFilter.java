@@ -18,12 +18,12 @@ final class KeyFilter {
   private static final long LEAST_ROOM = 10_000;
   private static final double FALSE_HITS = 0.005;
 
-  private final Connection connection;
+  private final Database database;
   private @Nullable BloomFilter<UUID> filter;
   private long room;
 
-  KeyFilter(Connection connection) {
-    this.connection = connection;
+  KeyFilter(Database database) {
+    this.database = database;
   }
 
   boolean mayHave(UUID keyHash) throws SQLException {
@@ -40,6 +40,8 @@ final class KeyFilter {
   }
 
   private BloomFilter<UUID> load() throws SQLException {
+    database.prepareToWrite();
+    Connection connection = database.writer();
     long keys = Database.number(connection, "SELECT count(key_hash) FROM ledger").orElse(0);
     room = Math.max(LEAST_ROOM, keys);
     BloomFilter<UUID> loaded = BloomFilter.create(KeyFilter::funnel, keys + room, FALSE_HITS);

@@ -91,7 +91,7 @@ public final class Ledger {
   public Ledger(Database database) throws SQLException {
     this.database = database;
     connection = database.writer();
-    keys = new KeyFilter(connection);
+    keys = new KeyFilter(database);
     findKey =
         connection.prepareStatement(
             "SELECT coalesce(first_of_request, sequence), sequence, request_hash FROM ledger WHERE key_hash = ? LIMIT 1");

@@ -158,7 +158,7 @@ public final class HeldBatch {
   private int addNewText(String text) {
     for (int i = 0; whole && i < text.length(); i++) {
       // Other text might come back from the database in another form.
-      whole = text.charAt(i) >= ' ' && text.charAt(i) <= '~';
+      whole = text.charAt(i) != 0 && !Character.isSurrogate(text.charAt(i));
     }
     weightOfTexts += 11 + text.length() / Long.BYTES;
     textNumbers.put(text, texts.size());

@@ -46,6 +46,7 @@ public final class BatchLog implements Closeable {
   private final Set<UUID> keys = new HashSet<>();
   private volatile ImmutableList<HeldBatch> batches = ImmutableList.of();
   private long weight;
+  private boolean hasBegun;
 
   public BatchLog(StoreFolder folder, Database database, Ledger ledger)
       throws SQLException, IOException {
@@ -140,18 +141,25 @@ public final class BatchLog implements Closeable {
   void begin() throws SQLException {
     database.prepareToWrite();
     database.execute("BEGIN");
+    hasBegun = true;
     insert(batches);
     addLines();
   }
 
   /** Commits what {@link #begin} has begun. */
   void commit() throws SQLException {
+    hasBegun = false;
     database.commit(database.writer());
     commits.clear();
     keys.clear();
     batches = ImmutableList.of();
     weight = 0;
     file.continueAt(0);
+  }
+
+  void rollBack() throws SQLException {
+    hasBegun = false;
+    database.execute("ROLLBACK");
   }
 
   /** Adds rows to the database's open transaction. */
@@ -192,7 +200,7 @@ public final class BatchLog implements Closeable {
 
   /** Runs them while the ledger lists these batches too. That needs no room on the disk. */
   public <T> T withLinesInLedger(Lookup<T> lookup) throws SQLException, IOException {
-    if (commits.isEmpty()) {
+    if (commits.isEmpty() || hasBegun) {
       return lookup.run();
     }
     database.execute("BEGIN");

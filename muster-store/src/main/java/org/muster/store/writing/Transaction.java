@@ -271,7 +271,7 @@ public final class Transaction {
 
   private void rollBack() throws SQLException {
     if (hasBegun) {
-      open.database().execute("ROLLBACK");
+      open.log().rollBack();
     }
   }
 
