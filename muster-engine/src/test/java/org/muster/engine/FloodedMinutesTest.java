@@ -74,6 +74,10 @@ class FloodedMinutesTest {
         "SELECT CASE WHEN dst_port < 1024 THEN 'low' WHEN packets > 1 THEN 'long' END, packets + dst_port, host(dst_ip), count(*), min(bytes) FROM %s GROUP BY 1, 2, 3",
         "WITH wide AS (SELECT src_ip FROM %1$s GROUP BY 1 HAVING count(DISTINCT site) > 1) SELECT subnet(src_ip, 24), sum(bytes) FROM %1$s AND src_ip IN (SELECT src_ip FROM wide) AND %2$s GROUP BY 1",
         "WITH wide AS (SELECT src_ip FROM %1$s AND src_ip <<= '128.0.0.0/1' GROUP BY 1 HAVING count(DISTINCT site) > 1) SELECT sum(bytes) FROM %1$s AND src_ip <<= '128.0.0.0/1' AND src_ip IN (SELECT src_ip FROM wide) AND %2$s",
+        "SELECT site, src_ip, count(DISTINCT dst_port) FROM %s GROUP BY 1, 2 HAVING count(*) > 4",
+        "SELECT proto || '/' || dst_port, upper(direction), sum(bytes) FROM %s GROUP BY 1, 2",
+        "SELECT site, src_ip, dst_ip, sum(bytes) FROM %s GROUP BY 1, 2, 3 HAVING sum(bytes) > 1400000 ORDER BY 4 DESC, 2, 3 LIMIT 90",
+        "SELECT site, src_ip, dst_ip, sum(bytes) FROM %s GROUP BY 1, 2, 3 HAVING sum(bytes) < 900000 ORDER BY 4 DESC, 2, 3 LIMIT 9",
         "SELECT src_ip, count(*) FROM %s AND NOT %s GROUP BY 1"
       })
   void groupsAreThoseOfDuckDbWhileTheFloodGoesOn(String shape) throws IOException {

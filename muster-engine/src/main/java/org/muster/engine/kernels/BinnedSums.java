@@ -79,12 +79,33 @@ public final class BinnedSums {
     return LEAST_EXPONENT + BIN_BITS * (highestBins[group] - (BINS - 1));
   }
 
+  /** The double that is nearest to the {@link #digits}, times their power of two. */
   public double sum(int group) {
-    return Math.scalb(digits(group).doubleValue(), exponent(group));
+    int at = BINS * group;
+    // The digits are the 64 bits of the high part, with their sign, and then 96 more.
+    long third = sums[at + 2] + (sums[at + 3] >> BIN_BITS);
+    long second = sums[at + 1] + (third >> BIN_BITS);
+    long high = sums[at] + (second >> BIN_BITS);
+    long middle = second << BIN_BITS | third & BIN_MASK;
+    long low = sums[at + 3] << BIN_BITS;
+    int exponent = 3 * BIN_BITS;
+    for (int word = 0; word < 2 && high == middle >> 63; word++) {
+      high = middle;
+      middle = low;
+      low = 0;
+      exponent -= Long.SIZE;
+    }
+    // With over 54 bits, a last one for all that is dropped makes the conversion round correctly.
+    int shift = Long.numberOfLeadingZeros(high ^ high >> 63) - 1;
+    long leading = high << shift | middle >>> 1 >>> (63 - shift);
+    double digits = (double) (leading | ((middle << shift | low) == 0 ? 0 : 1));
+    return Math.scalb(Math.scalb(digits, exponent - shift), exponent(group));
   }
 
   public void clear(int group) {
-    Arrays.fill(sums, BINS * group, BINS * (group + 1), 0);
+    for (int bin = 0; bin < BINS; bin++) {
+      sums[BINS * group + bin] = 0;
+    }
     highestBins[group] = 0;
   }
 
@@ -101,7 +122,8 @@ public final class BinnedSums {
 
   private void raise(int group, int bin) {
     int rise = bin - highestBins[group];
-    for (int place = BINS - 1; place >= 0; place--) {
+    // A group that has had no value has nothing to move.
+    for (int place = rise == bin ? -1 : BINS - 1; place >= 0; place--) {
       sums[BINS * group + place] = place >= rise ? sums[BINS * group + place - rise] : 0;
     }
     highestBins[group] = bin;

@@ -52,6 +52,39 @@ public final class Calculations {
     return bits >>> SMALL_BITS == 0;
   }
 
+  /**
+   * Gives the quotients, or else the remainders, by a product with the divisor's inverse, which is
+   * at most one too small. False if the divisor is below two or a value is negative.
+   */
+  public static boolean divideLarge(
+      long[] values, long divisor, boolean remainder, long[] target, int size) {
+    if (divisor < 2) {
+      return false;
+    }
+    long inverse = Long.divideUnsigned(-1, divisor);
+    long bits = 0;
+    for (int row = 0; row < size; row++) {
+      long value = values[row];
+      bits |= value;
+      long quotient = Math.multiplyHigh(value, inverse);
+      quotient += (divisor - 1 - (value - quotient * divisor)) >>> 63;
+      target[row] = remainder ? value - quotient * divisor : quotient;
+    }
+    return bits >= 0;
+  }
+
+  /** Stops at the first divisor of 0 or -1 from a row on, and returns its row or else the size. */
+  public static int divide(
+      long[] left, long[] right, boolean remainder, long[] target, int from, int size) {
+    for (int row = from; row < size; row++) {
+      if (right[row] == 0 || right[row] == -1) {
+        return row;
+      }
+      target[row] = remainder ? left[row] % right[row] : left[row] / right[row];
+    }
+    return size;
+  }
+
   public static void roundDown(long[] values, long width, long[] target, int size) {
     for (int row = 0; row < size; row++) {
       target[row] = values[row] - Math.floorMod(values[row], width);

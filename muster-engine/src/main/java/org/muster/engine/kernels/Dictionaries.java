@@ -4,51 +4,7 @@ import java.util.Arrays;
 
 /** Loops that keep a dictionary of addresses up to date. */
 public final class Dictionaries {
-  /** Few blocks of so many bits' codes have a gap among them. */
-  private static final int BLOCK_BITS = 6;
-
   private Dictionaries() {}
-
-  /**
-   * Codes as they are once a new one has been put before each of some, and then those new ones.
-   * Unlike {@link #inverse}, this writes in order.
-   *
-   * @param gaps in ascending order
-   */
-  public static int[] shifted(int[] codes, int[] gaps) {
-    // For each block, the gaps before it, with the bits inverted if there is one within it.
-    int[] before = new int[(codes.length >> BLOCK_BITS) + 1];
-    for (int block = 0, count = 0; block < before.length; block++) {
-      int first = count;
-      while (count < gaps.length && gaps[count] >> BLOCK_BITS == block) {
-        count++;
-      }
-      before[block] = count > first ? ~first : first;
-    }
-    int[] moved = Arrays.copyOf(codes, codes.length + gaps.length);
-    for (int i = 0; i < codes.length; i++) {
-      int code = moved[i];
-      int shift = before[code >> BLOCK_BITS];
-      moved[i] = code + (shift >= 0 ? shift : countUpTo(gaps, ~shift, code));
-    }
-    for (int gap = 0; gap < gaps.length; gap++) {
-      moved[codes.length + gap] = gaps[gap] + gap;
-    }
-    return moved;
-  }
-
-  /** How many of some ascending numbers are at most this. The first so many are. */
-  private static int countUpTo(int[] sorted, int known, int limit) {
-    int count = known;
-    int step = 1;
-    for (; count + step <= sorted.length && sorted[count + step - 1] <= limit; step *= 2) {
-      count += step;
-    }
-    for (step /= 2; step > 0; step /= 2) {
-      count += count + step <= sorted.length && sorted[count + step - 1] <= limit ? step : 0;
-    }
-    return count;
-  }
 
   /** Sets a bit, from the first on, for each of some ones and zeros. */
   public static void setBits(long[] truths, int count, int first, long[] bits) {

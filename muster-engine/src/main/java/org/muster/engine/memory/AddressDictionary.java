@@ -388,9 +388,7 @@ final class AddressDictionary {
         moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    AddressDictionary larger =
-        new AddressDictionary(
-            moreIpv4, moreHighs, moreLows, moreSerials, Dictionaries.shifted(codeOfSerial, codes));
+    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, moreSerials);
     larger.inherited.putAll(inherited.asMap());
     marks
         .asMap()

@@ -49,6 +49,9 @@ final class Aggregation {
    */
   static final int CODES_IN_RANGE = 1 << 17;
 
+  /** A range has fewer codes if their totals would take more. */
+  private static final int TOTALS_IN_RANGE_BYTES = 5 << 19;
+
   private static final int ROWS_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_LISTED_RANGE = 1 << 16;
   private static final long MOST_BYTES = 48 << 20;
@@ -269,12 +272,14 @@ final class Aggregation {
       return start > from ? start : roundUp(end);
     }
     boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
-    return endOfRange(
-        from,
-        keys.mayVisit(end()) ? CODES_IN_RANGE : end(),
-        usualKeys.isPresent() || totals.hashesFewValues()
-            ? CODES_IN_RANGE
-            : growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
+    boolean isUsual = usualKeys.isPresent() || totals.hashesFewValues();
+    int codes =
+        Math.clamp(
+            Long.highestOneBit(TOTALS_IN_RANGE_BYTES / totals.bytesPerGroup()),
+            ROWS_IN_RANGE,
+            CODES_IN_RANGE);
+    int rows = isUsual ? codes : growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE;
+    return endOfRange(from, keys.mayVisit(end()) ? codes : end(), rows);
   }
 
   /**

@@ -22,6 +22,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyTable;
 
 /**
  * Turns the keys of a grouping into <em>parts</em> that tell the same groups apart, but are cheaper
@@ -177,6 +178,7 @@ final class GroupKeys {
               .or(() -> eitherAddress(key))
               .or(() -> codedText(key))
               .or(() -> label(key))
+              .or(() -> computedText(key))
               .orElseGet(() -> plain(key)));
     }
   }
@@ -296,6 +298,31 @@ final class GroupKeys {
         .flatMap(_ -> numbered(key, labels))
         .filter(_ -> !labels.isEmpty())
         .map(numbers -> addTexts(key.getType(), numbers, List.copyOf(labels.keySet())));
+  }
+
+  /** A text of ports, protocols and stored texts is made once for each value of those. */
+  private Optional<Expression> computedText(Expression key) {
+    if (!key.hasCall()
+        || key.getType().getKind() != Type.Kind.TEXT
+        || !(source instanceof Pipeline.Stored log)) {
+      return Optional.empty();
+    }
+    List<Expression> numbers = new ArrayList<>();
+    for (int column : Expressions.columnsOf(key)) {
+      Expression read = Expressions.column(column);
+      if (!FewValues.suit(Field.of(source.types().get(column)).getFirst())) {
+        return Optional.empty();
+      }
+      numbers.add(log.codesOfText(read).orElse(read));
+    }
+    if (numbers.isEmpty() || numbers.size() > KeyTable.MOST_FIELDS) {
+      return Optional.empty();
+    }
+    Vector all = new Vector(Field.VARCHAR);
+    texts.put(parts.size(), all.dictionary());
+    Scalar places = interpreter.compileAsPlaces(key, numbers, all);
+    return Optional.of(
+        addPart(new Part(key.getType(), places, Optional.empty(), Optional.empty())));
   }
 
   private static Optional<Expression> numbered(Expression choice, Map<String, Integer> labels) {

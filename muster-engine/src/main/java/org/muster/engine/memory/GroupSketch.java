@@ -64,6 +64,17 @@ final class GroupSketch {
         && types.stream().anyMatch(type -> type.getKind() == Type.Kind.INET);
   }
 
+  /** The column, if the only key is an address. Its groups are many only in a flood. */
+  static Optional<Integer> onlyAddress(Pipeline input, List<Expression> keys) {
+    if (!(input.source() instanceof Pipeline.Stored log) || !input.supports(keys)) {
+      return Optional.empty();
+    }
+    List<Expression> read = varying(input, keys);
+    return read.size() == 1 && read.getFirst().hasColumn()
+        ? Optional.of(read.getFirst().getColumn()).filter(log::isAddress)
+        : Optional.empty();
+  }
+
   private static List<Expression> varying(Pipeline input, List<Expression> keys) {
     return input.project(keys).outputs().stream().filter(key -> !key.hasLiteral()).toList();
   }
@@ -75,17 +86,19 @@ final class GroupSketch {
    */
   static Optional<GroupSketch> of(
       Pipeline input, List<Expression> keys, int mostBuckets, Resources resources) {
-    if (!suits(input, keys)) {
+    Optional<Integer> address = onlyAddress(input, keys);
+    if (address.isEmpty() && !suits(input, keys)) {
       return Optional.empty();
     }
     StoredPages pages = (StoredPages) Pages.of(input, resources);
     long rows = pages.mostRows();
-    if (rows < LEAST_ROWS) {
+    CodedRows coded = pages.coded().orElseThrow();
+    if (rows < LEAST_ROWS
+        || address.filter(column -> coded.dictionaryOf(column).size() < rows * 3 / 4).isPresent()) {
       return Optional.empty();
     }
     int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
     resources.requireHeap(rows + buckets / 2, Long.BYTES);
-    CodedRows coded = pages.coded().orElseThrow();
     SharedCodes.Maker sharedCodes = new SharedCodes.Maker(rows, resources);
     List<Scalar> values = new ArrayList<>();
     for (Expression key : varying(input, keys)) {

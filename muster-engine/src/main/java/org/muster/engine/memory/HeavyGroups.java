@@ -30,7 +30,8 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
 
   /** Whether a sketch by these columns is likely to pay. */
   public static boolean suit(Pipeline input, List<Integer> keys) {
-    return GroupSketch.suits(input, keys.stream().map(Expressions::column).toList());
+    List<Expression> columns = keys.stream().map(Expressions::column).toList();
+    return GroupSketch.suits(input, columns) || GroupSketch.onlyAddress(input, columns).isPresent();
   }
 
   /** Whether the ranking wants a few of many groups, by the greatest count or sum. */

@@ -22,14 +22,14 @@ record TopGroups(HashAggregate whole, Ranking ranking) implements Operator {
         .map(step::over);
   }
 
-  /**
-   * A HAVING in between often leaves too few of the heavy groups, and the sketch is then wasted.
-   */
+  /** See {@link Ranking#of} for a HAVING in between. */
   private static Optional<Step> sketched(Step step, Supplier<Optional<Ranking>> ranking) {
-    if (step.operator() instanceof ProjectRows) {
+    if (step.operator() instanceof ProjectRows || step.operator() instanceof FilterRows) {
       return sketched(step.input(), ranking).map(step::over);
     }
-    return step.operator() instanceof HashAggregate whole && step.input().readsLogs()
+    return step.operator() instanceof HashAggregate whole
+            && step.input().readsLogs()
+            && !(step.input().operator() instanceof FrequentGroups)
         ? ranking
             .get()
             .filter(found -> HeavyGroups.suit(step.input().outline(), whole.grouping(), found))

@@ -74,6 +74,20 @@ class DoublesTest {
     }
   }
 
+  @Test
+  void aSumIsTheDoubleNearestToItsDigits() {
+    for (int trial = 0; trial < 20_000; trial++) {
+      long[] values = Arrays.copyOf(values(random.nextInt(-1074, 800), 130), random.nextInt(2, 6));
+      // Terms that all but cancel leave only the lowest bins.
+      values[1] = trial % 2 == 0 ? values[1] : (values[0] ^ Long.MIN_VALUE) ^ random.nextInt(2);
+      BinnedSums sums = new BinnedSums();
+      sums.resize(1);
+      sums.add(new int[values.length], values.length, values);
+
+      assertThat(sums.sum(0)).isEqualTo(Math.scalb(sums.digits(0).doubleValue(), sums.exponent(0)));
+    }
+  }
+
   private long[] values(int leastExponent, int exponents) {
     return random
         .doubles(100, 1, 2)

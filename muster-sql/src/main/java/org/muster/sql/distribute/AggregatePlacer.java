@@ -73,13 +73,14 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
   }
 
   /**
-   * Rows are sorted by their route's keys before they are packed. Addresses pack several times as
-   * tightly in a few long sorted runs as in many short ones.
+   * Rows are sorted by their route's keys before they are packed. Addresses pack tightly in one
+   * long run, and a site makes its groups in their order.
    */
   private static Collection<Variable> addressFirst(Collection<Variable> keys) {
     return keys.stream()
         .sorted(
-            Comparator.comparing(key -> !key.type().isAddress() && Variety.of(key) != Variety.FEW))
+            Comparator.comparing(
+                key -> key.type().isAddress() ? 0 : Variety.of(key) == Variety.FEW ? 1 : 2))
         .toList();
   }
 

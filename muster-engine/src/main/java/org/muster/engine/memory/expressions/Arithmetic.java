@@ -110,25 +110,23 @@ final class Arithmetic {
       List<List<Vector>> arguments, boolean remainder, long[] target, int size) {
     long[] left = Kernel.numbers(arguments.getFirst());
     long[] right = Kernel.numbers(arguments.getLast());
-    if (size > 0
-        && arguments.getLast().getFirst().isConstant()
+    boolean isConstant = size > 0 && arguments.getLast().getFirst().isConstant();
+    if (isConstant
         && Calculations.divideSmall(left, 0, right[0], remainder ? right[0] : 1, target, size)) {
       if (remainder) {
         add(left, target, -1, target, size);
       }
       return;
     }
-    for (int row = 0; row < size; row++) {
-      if (left[row] >= 0 && left[row] < right[row]) {
-        // A division of longs is a call into the JVM for the quick compiler.
-        target[row] = remainder ? left[row] : 0;
-      } else if (right[row] == 0 || right[row] == -1) {
-        // A NULL holds zero. With -1, the least number of a type overflows.
-        Fallback.unless(arguments.getLast().getFirst().isNull(row), Fallback.Reason.UNUSUAL_VALUE);
-        target[row] = 0;
-      } else {
-        target[row] = remainder ? left[row] % right[row] : left[row] / right[row];
-      }
+    if (isConstant && Calculations.divideLarge(left, right[0], remainder, target, size)) {
+      return;
+    }
+    for (int row = 0;
+        (row = Calculations.divide(left, right, remainder, target, row, size)) < size;
+        row++) {
+      // A NULL holds zero. With -1, the least number of a type overflows.
+      Fallback.unless(arguments.getLast().getFirst().isNull(row), Fallback.Reason.UNUSUAL_VALUE);
+      target[row] = 0;
     }
   }
 

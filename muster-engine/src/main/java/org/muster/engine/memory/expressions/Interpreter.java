@@ -19,6 +19,7 @@ import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -120,6 +121,31 @@ public final class Interpreter {
   /** The same, for a caller that gives it each value of the columns only once. */
   public Scalar compileForDistinctRows(Expression expression) {
     return programOf(List.of(expression), Input.DISTINCT_CODES);
+  }
+
+  /**
+   * Gives the place of a text among some, which grow. It is computed once for each value of some
+   * whole numbers, which must decide it.
+   */
+  public Scalar compileAsPlaces(Expression text, List<Expression> numbers, Vector texts) {
+    Scalar spelled = programOf(List.of(text), Input.DISTINCT_ROWS);
+    Vector places = new Vector(Field.INTEGER);
+    HeapPeak room = new HeapPeak(heap);
+    Scalar placed =
+        page -> {
+          places.clear();
+          places.appendPlaces(spelled.evaluate(page).getFirst(), texts::intern);
+          room.reach(texts.textBytes());
+          return List.of(places);
+        };
+    Type type = Type.newBuilder().setKind(Type.Kind.INTEGER).setNullable(true).build();
+    return new DistinctValues(
+        Expressions.typesOf(numbers, columns),
+        compile(numbers),
+        type,
+        placed,
+        new Page(columns),
+        heap);
   }
 
   private Scalar programOf(List<Expression> expressions, Input input) {

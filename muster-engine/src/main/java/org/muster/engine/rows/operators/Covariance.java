@@ -71,7 +71,10 @@ final class Covariance implements Accumulator {
     }
     BinnedSums.multiply(ones, others, count, ones, others);
     products.add(groups, count, ones);
-    products.add(groups, count, others);
+    // The products of whole numbers are mostly exact.
+    if (!Doubles.areBelow(Double.MIN_VALUE, others, count)) {
+      products.add(groups, count, others);
+    }
   }
 
   private static void addValues(int[] groups, int count, long[] values, BinnedSums sums) {

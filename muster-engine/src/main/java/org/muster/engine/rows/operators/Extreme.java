@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.Doubles;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
@@ -83,16 +84,17 @@ final class Extreme implements Accumulator {
     for (int field = 0; field < result.size(); field++) {
       Vector target = result.get(field);
       int first = target.grow(count);
+      if (!isText()) {
+        ValueCopies.pick(numbers[field], groups, 0, count, target.values(), first);
+      }
       for (int i = 0; i < count; i++) {
         int group = groups[i];
-        if (present[group]) {
-          target.values()[first + i] =
-              isText()
-                  ? target.intern(Objects.requireNonNull(texts[group]))
-                  : numbers[field][group];
-          target.setCarry(first + i, kind == Type.Kind.HUGEINT ? numbers[1][group] : 0);
-        } else {
+        if (!present[group]) {
           target.setNull(first + i);
+        } else if (isText()) {
+          target.values()[first + i] = target.intern(Objects.requireNonNull(texts[group]));
+        } else if (kind == Type.Kind.HUGEINT) {
+          target.setCarry(first + i, numbers[1][group]);
         }
       }
     }

@@ -67,6 +67,10 @@ public final class Totals {
     bytesPerGroup = bytes() - empty;
   }
 
+  public long bytesPerGroup() {
+    return bytesPerGroup;
+  }
+
   /** What to reserve before making room for so many groups. */
   public long bytesWithRoomFor(int groups) {
     return bytes() + bytesPerGroup * (capacityFor(groups) - capacity);

@@ -108,6 +108,26 @@ class PackingTest {
         .hasToString("1f9d761c43c40a185d8c4e619c52fa2f86e0cf692d540f7a2d037fd565ef4415");
   }
 
+  /** Whole blocks of narrow numbers are written by other loops than the rest. */
+  @Test
+  void soAreTheBitsOfNarrowNumbers() {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (int round = 0; round < 600; round++) {
+      int bits = 1 + round % 18;
+      boolean isSkewed = random.nextBoolean();
+      Rows rows = Rows.empty(List.of(Field.BIGINT));
+      long value = 0;
+      for (int row = 0; row < 300; row++) {
+        long number = random.nextInt(1 << bits) >> (isSkewed ? random.nextInt(bits) : 0);
+        value = round % 3 == 0 ? number : value + (random.nextInt(200) == 0 ? -number : number);
+        rows.vector(0).repeat(value, 1);
+      }
+      digest.putBytes(BatchWriter.pack(rows).getData().toByteArray());
+    }
+    assertThat(digest.hash())
+        .hasToString("d69e661d8802830db3aa1337ac71aeabb80fd513f05ea358ca31fef29f49e3d6");
+  }
+
   @Test
   void theBytesDoNotDependOnWhereRunsEnd() {
     Exchange exchange = Exchange.newBuilder().addAllTypes(RandomRows.TYPES).build();
