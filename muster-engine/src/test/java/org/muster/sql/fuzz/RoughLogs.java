@@ -3,6 +3,7 @@ package org.muster.sql.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -128,9 +129,16 @@ final class RoughLogs implements AutoCloseable {
                   """,
                   random));
       case BATCH_WITHDRAWN -> {
-        // Of any three neighbours, one is of flows.
-        long last = store.head().sequence() - random.nextInt(3);
-        store.withdraw(Withdrawal.ofBatches(List.of(last - 2, last - 1, last)));
+        // Of any three neighbours, one is of flows. A withdrawal has a number too, but is final.
+        long withdrawal = store.head().withdrawalSequence();
+        store.withdraw(
+            Withdrawal.ofBatches(
+                LongStream.iterate(store.head().sequence() - random.nextInt(3), batch -> batch - 1)
+                    .filter(batch -> batch != withdrawal)
+                    .limit(3)
+                    .sorted()
+                    .boxed()
+                    .toList()));
       }
       case RETENTION -> {
         new Retention(store, Duration.ZERO, OptionalLong.empty()).apply(HOUR_START);
