@@ -22,6 +22,11 @@ import org.muster.engine.rows.Rows;
 final class AscendingRuns extends AbstractIterator<Rows> {
   private static final int ROWS_IN_RANGE = 1 << 17;
 
+  /** Wider rows are held in ranges of fewer codes, or they would take the room of their input. */
+  private static final int MOST_FIELDS_IN_LONG_RANGE = 8;
+
+  private static final int CODES_IN_SHORT_RANGE = 1 << 15;
+
   /** So many are sorted in one piece as cheaply. */
   private static final int FEW_ROWS = 1 << 15;
 
@@ -80,8 +85,9 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     while (run.size() == 0 && (range.hasNext() || nextCode < dictionary.size())) {
       if (!range.hasNext()) {
         int from = nextCode;
-        int mostCodes =
-            pages.mostRows() <= FEW_ROWS ? dictionary.size() : Aggregation.CODES_IN_RANGE;
+        boolean isLong = pagesAscend || run.vectors().size() <= MOST_FIELDS_IN_LONG_RANGE;
+        int codes = isLong ? Aggregation.CODES_IN_RANGE : CODES_IN_SHORT_RANGE;
+        int mostCodes = pages.mostRows() <= FEW_ROWS ? dictionary.size() : codes;
         nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
         range = pages.read(from, nextCode);
       }
