@@ -141,6 +141,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [optimising-the-kernels.md](optimising-the-kernels.md): the optimising compiler, for the kernels alone
 - [listed-optimizers.md](listed-optimizers.md): only listed optimizers of DuckDB run
 - [a-cheaper-shuffle.md](a-cheaper-shuffle.md): a cheaper shuffle, with every step checked
+- [sampling-checks.md](sampling-checks.md): checking a sample of a large pass
+- [replacing-holders.md](replacing-holders.md): replacing no holder for lateness alone
 - [a-second-order.md](a-second-order.md): the logs in a second order
 - [shapes-and-loops.md](shapes-and-loops.md): cheaper stages for shapes that nobody tuned for
 - [column-roles.md](column-roles.md): a table is a definition, and its columns have roles

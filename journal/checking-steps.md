@@ -63,7 +63,7 @@ The corner, on a machine of its own: 620402e02 against 177e68efb, three runs of 
 
 The bytes have doubled. Three runs do not tell the rates apart.
 
-Nothing was measured at 3,000 sites. Sampling was not built.
+Nothing was measured at 3,000 sites. Sampling [came later](sampling-checks.md).
 
 ## Wrong guesses, and what each change gained
 
