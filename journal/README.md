@@ -103,6 +103,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [batch-log.md](batch-log.md): a small batch is one record of a log
 - [commit-log.md](commit-log.md): a group commit for each process, and no redo log
 - [notes-at-a-fixed-cost.md](notes-at-a-fixed-cost.md): notes at a fixed cost
+- [notes-share-a-write.md](notes-share-a-write.md): a witness writes several sites' notes together
 - [one-lease.md](one-lease.md): one lease, and liveness at a constant rate
 - [one-queue.md](one-queue.md): one queue at a site
 - [ticks.md](ticks.md): ticks and trains, while processors are short

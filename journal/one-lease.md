@@ -53,6 +53,7 @@ The census's look, the timer for relays and the allowance of retries were not me
 `FrameBudgetsTest` counts at 256 sites.
 
 - **A site that is away for 20 s** costs, for each link and with its return: 4.3 frames if it pauses, 2.6 if it crashes, and 9.7 if it loses power. The aim for the last was 5. It looks like a cut, so relays are tried, and its return is told as a healing.
+  That figure swings with the timing of the retries through relays: five seeds gave 5.7 to 10.1, and 4.7 to 11.6 after a change that only shifted the random numbers. So the test's bound of 11 does not hold for every seed.
 - **Half the processor** adds 10% to a question's frames where the wait goes from 2.6 to 3.6 s, or 17 to 22% with admission's load reports, which the test leaves out. From 3.6 to 6.9 s it adds 46%, or 27% without admission's load reports.
   A root that is to notice a stall within about 2 s must hear from each holder that often, so this part grows with the wait. The allowance caps it only beyond 128 links.
 

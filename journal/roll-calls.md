@@ -53,6 +53,15 @@ costs a little time, because a latecomer must wait for a round that began after 
 seven eighths of a mass start. At 3,000 sites and 5% churn a minute, a start takes 1.2 s at the median
 and 2.5 s at worst, and costs the pact 1.3 MB.
 
+## Not waiting for the slowest cell
+
+Among 3,000 real sites under load, a restart was ready 8.5 s after it had begun to listen. Such sites were four fifths of the healthy ones that answers lacked.
+A coordinator waited up to 5 s for its last cells, with a majority long in hand. In a pact of over 64, a round that carries no records now ends once two thirds of the members and of the cells have replied.
+A round with records still waits, since it is also how they spread.
+
+In `RollCallCosts churn 1500`, which has no load and no pauses, the median fell from 2.1 to 1.8 s, and the worst from 4.9 to 4.0 s. That is one seed. The gain under load was not measured, nor how the 8.5 s divide.
+Delegates still finish their rounds and rest as before. Ending those early too would hold a round for every start, at 94 frames for each delegate (reasoned).
+
 ## What went wrong
 
 **A slow start dialled the whole pact.** On real processes, 3,000 peers took minutes to come up, and we
