@@ -29,7 +29,7 @@ final class CellRollCall {
 
   /**
    * The pause after a round in which a large cell had to store records. It lets sites that join at
-   * the same time share a few rounds.
+   * the same time share a few rounds. A few that join a running pact need none.
    */
   private static final long CELL_REST_MILLIS = 2_000;
 
@@ -71,17 +71,24 @@ final class CellRollCall {
     for (Member member : new Cells(overlay.roster(), cell.bits()).members(cell.number())) {
       parties.add(new Candidates(List.of(member).iterator(), request));
     }
+    boolean isLarge = parties.size() >= RollCallRequests.FAIR_SAMPLE;
+    int plenty =
+        isLarge && AttendanceProof.isWantedBy(request) && !RollCallRequests.isCrowd(waiters)
+            ? Math.ceilDiv(4 * parties.size(), 5)
+            : Integer.MAX_VALUE;
     Consumer<Attendance> report =
         attendance -> {
           Attendance signed =
               AttendanceProof.bundle(attendance, AttendanceProof.challengesOf(waiters), request);
           waiters.forEach(waiter -> waiter.responder().reply(signed));
-          if (parties.size() < RollCallRequests.FAIR_SAMPLE || request.getRecordsCount() == 0) {
+          if (!isLarge
+              || request.getRecordsCount() == 0
+              || attendance.getEstablishedCount() >= plenty) {
             finished.run();
           } else {
             overlay.loop().schedule(CELL_REST_MILLIS, finished);
           }
         };
-    requests.gathering(CALL_MEMBER, report).start(parties, CELL_PATIENCE);
+    requests.gathering(CALL_MEMBER, report).contentWith(plenty).start(parties, CELL_PATIENCE);
   }
 }

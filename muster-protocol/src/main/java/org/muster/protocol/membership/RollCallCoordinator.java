@@ -99,16 +99,17 @@ final class RollCallCoordinator {
         };
     requests
         .gathering(CellRollCall.CALL_CELL, report)
-        .contentWith(plentyFor(request))
+        .contentWith(plentyFor(request, waiters))
         .start(parties, PACT_PATIENCE);
   }
 
   /**
-   * A large pact nearly always has a slow cell. Records should reach that too, but a reader needs
-   * only a majority, with a margin that keeps its {@link AttendanceProof} short.
+   * A large pact nearly always has a slow cell. A roll call needs only a majority, with a margin
+   * that keeps its {@link AttendanceProof} short. But gossip would be slow with a crowd's records.
    */
-  private int plentyFor(RollCallRequest request) {
-    return request.getRecordsCount() > 0 || SpotCheck.callsWholeQuorum(overlay.roster())
+  private int plentyFor(RollCallRequest request, List<Waiter<Tally>> waiters) {
+    return (request.getRecordsCount() > 0 && RollCallRequests.isCrowd(waiters))
+            || SpotCheck.callsWholeQuorum(overlay.roster())
         ? Integer.MAX_VALUE
         : Math.ceilDiv(2 * overlay.roster().members().size(), 3);
   }

@@ -21,6 +21,11 @@ final class RollCallRequests {
   /** A cell with at least this many members is taken as a fair sample of the whole pact. */
   static final int FAIR_SAMPLE = 16;
 
+  /**
+   * A pact of 3,000 under churn has one to three in a round, and one that is starting has dozens.
+   */
+  private static final int MOST_WAITERS_UNDER_CHURN = 6;
+
   private static final long PASSED_OVER_MILLIS = 600_000;
 
   record Waiter<R>(RollCallRequest request, Responder<R> responder) {}
@@ -78,6 +83,14 @@ final class RollCallRequests {
    */
   boolean isSwamped() {
     return overlay.detector().handshakesWith(overlay.neighbours()) >= FAIR_SAMPLE;
+  }
+
+  /**
+   * A crowd is served by few rounds that wait for everyone, and others by quick ones. See
+   * journal/cheap-starts.md.
+   */
+  static boolean isCrowd(List<?> waiters) {
+    return waiters.size() > MOST_WAITERS_UNDER_CHURN;
   }
 
   boolean seemsAlive(String site) {

@@ -36,6 +36,19 @@ class StartingSitesTest {
     assertThat(missing(Trial.TERMS)).isEmpty();
   }
 
+  /** A cell would wait 1.5 s for that member, and then rest for 2. */
+  @Test
+  void aRollCallDoesNotWaitForAMemberWhoseDiskHasStalled() {
+    sites.get(300).host().loop().stallDisk();
+    trial.pact.admit();
+    trial.world.runFor(1_500);
+    long startedAt = trial.world.now();
+
+    awaitReady(trial.pact.admit());
+
+    assertThat(trial.world.now() - startedAt).isLessThan(3_500);
+  }
+
   private void awaitReady(Site site) {
     trial.world.runUntil(10_000, () -> isReady(site));
   }
