@@ -73,6 +73,7 @@ public final class ProtocolStack {
   private final Answers answers;
   private final Dataflow dataflow;
   private BooleanSupplier hasLoadedLogs = () -> true;
+  private BooleanSupplier isWarm = () -> true;
 
   /** The stack of a simulated site, which has no policy and no audit log. */
   public ProtocolStack(
@@ -191,8 +192,10 @@ public final class ProtocolStack {
       return Readiness.AWAITING_NEIGHBOURS;
     } else if (recovery.standing() == Standing.CHECKING) {
       return Readiness.AWAITING_WITNESSES;
+    } else if (!answers.isCaughtUp()) {
+      return Readiness.AWAITING_ANSWERS;
     }
-    return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
+    return isWarm.getAsBoolean() ? Readiness.READY : Readiness.WARMING_UP;
   }
 
   /**
@@ -249,6 +252,11 @@ public final class ProtocolStack {
    */
   public void contributeOnlyIf(BooleanSupplier hasLoadedLogs) {
     this.hasLoadedLogs = hasLoadedLogs;
+  }
+
+  /** This changes only what {@link #readiness} says. Call it before the start. */
+  public void sayReadyOnlyIf(BooleanSupplier isWarm) {
+    this.isWarm = isWarm;
   }
 
   /** See {@link Dataflow#keepReceiptsWith}. */

@@ -25,5 +25,7 @@ public enum Readiness {
   AWAITING_WITNESSES,
   /** The peer is fetching its share of the stored answers. */
   AWAITING_ANSWERS,
+  /** The peer takes part in everything, but is compiling its code while no question comes. */
+  WARMING_UP,
   READY
 }

@@ -259,6 +259,9 @@ record HealthReport(
               "This site is fetching its share of the stored answers. After a lost disk it waits for"
                   + " their other holders; if those are gone for good, have them expelled, or run"
                   + " `muster site accept-loss` once more.";
+          case WARMING_UP ->
+              "This site is compiling its code, which takes under two minutes. It already takes part"
+                  + " in questions, and the first one makes it ready.";
           case READY -> null;
         });
   }

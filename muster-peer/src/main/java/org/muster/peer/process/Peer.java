@@ -67,6 +67,8 @@ final class Peer implements Closeable {
   private final AuditFiles audit;
   private final PolicyLedger ledger;
   private final WarmUp warmUp;
+  private final Warming warming;
+  private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
   private volatile @Nullable ClientServices served;
   private Supplier<CompletableFuture<?>> windDown = () -> CompletableFuture.completedFuture(null);
 
@@ -76,12 +78,13 @@ final class Peer implements Closeable {
       SiteStore store,
       SharedResources resources,
       PeerHooks hooks,
-      boolean isFirstStart)
+      Warming warming)
       throws IOException {
     this.configuration = configuration;
     this.store = store;
     this.resources = resources;
     this.hooks = hooks;
+    this.warming = warming;
     this.loop = resources.loops.newLoop();
     try {
       networks = NetworkDatabases.open(configuration.contextDatabases());
@@ -100,7 +103,7 @@ final class Peer implements Closeable {
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, resources.workers, store, profile);
       warmUp = closer.register(new WarmUp(resources, loop, store, profile));
-      warmUp.begin(isFirstStart, this::plansRun);
+      warmUp.begin(warming.isFirstStart(), this::plansRun);
       audit = AuditFiles.under(configuration.stateDir());
       ledger = SiteRules.openLedger(configuration, loop, resources.volumes, audit);
       closer.register(ledger::close);
@@ -130,6 +133,8 @@ final class Peer implements Closeable {
       stack.keepDisputesWith(
           new DisputeFiles(state).keeperOn(resources.volumes.of(state).chores()));
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
+      stack.sayReadyOnlyIf(warming::isWarmOrNeeded);
+      loop.execute(() -> stack.membership().whenReady(() -> joined.complete(true)));
       StatisticsCache statistics =
           closer.register(
               new StatisticsCache(store, identity.pseudonyms(), resources.housekeeping));
@@ -360,6 +365,10 @@ final class Peer implements Closeable {
   void refuseReload(IOException why) {
     logs.noteRefusedReload();
     LOG.error("{} keeps its old configuration. {}", configuration.site(), why.getMessage());
+  }
+
+  CompletableFuture<?> joined() {
+    return joined;
   }
 
   long plansRun() {

@@ -107,10 +107,13 @@ public final class PeerProcess implements Closeable {
     for (int index = 0; index < sites.size(); index++) {
       peers.add(
           closer.register(
-              new Peer(sites.get(index), stores.get(index), resources, hooks, isFirstStart)));
+              new Peer(sites.get(index), stores.get(index), resources, hooks, warming)));
     }
     startTogether();
-    warming.peersStarted(() -> peers.stream().mapToLong(Peer::plansRun).sum());
+    warming.peersStarted(
+        () -> peers.stream().mapToLong(Peer::plansRun).sum(),
+        CompletableFuture.allOf(
+            peers.stream().map(Peer::joined).toArray(CompletableFuture[]::new)));
   }
 
   /**

@@ -13,23 +13,29 @@ import org.muster.peer.warming.Precompiler;
 import org.muster.peer.warming.SpareTime;
 
 /**
- * Decides when a process warms its JVM up. That takes nothing from a peer which is coming back, nor
+ * Decides when a process warms its JVM up. That takes nothing from a peer which is joining, nor
  * from the questions on its machine. See journal/cheap-starts.md.
  */
 final class Warming {
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
+
+  /** A busy pact has given a peer a question by then. */
   private static final Duration QUIET_TIME = Duration.ofSeconds(2);
 
-  /**
-   * By then a peer that has come back to a busy pact has been given questions, and so knows to give
-   * way.
-   */
+  /** A pact that takes longer is itself just starting. */
   private static final Duration LONGEST_JOINING = Duration.ofSeconds(20);
+
+  /** With a third of a core, compiling takes about a minute. */
+  private static final Duration LONGEST_UNREADY = Duration.ofSeconds(90);
 
   /** Counts the plans that the peers have run, once they have started. */
   private final CompletableFuture<LongSupplier> plans = new CompletableFuture<>();
 
-  private final CompletableFuture<Boolean> hadTimeToJoin = new CompletableFuture<>();
+  /** Completes when the peers have been members for long enough to be asked, or are leaving. */
+  private final CompletableFuture<Boolean> couldBeAsked = new CompletableFuture<>();
+
+  private final CompletableFuture<Boolean> warm = new CompletableFuture<>();
+  private volatile boolean isFirstStart;
   private volatile boolean leaving;
   private CompletableFuture<?> rehearsal = CompletableFuture.completedFuture(null);
 
@@ -38,78 +44,87 @@ final class Warming {
    *     starting too
    */
   void begin(SharedResources resources, Path scratchFolder, boolean isFirstStart) {
+    this.isFirstStart = isFirstStart;
     Optional<Precompiler> precompiler = Precompiler.ofThisProcess();
-    if (isFirstStart) {
+    if (isFirstStart && precompiler.isPresent()) {
       // Beside threads that initialise the same classes in another order, this could deadlock.
-      precompiler.ifPresent(Precompiler::initialiseClasses);
+      precompiler.get().initialiseClasses();
+    } else {
+      warm.complete(true);
     }
     if (precompiler.isPresent() || HeapPages.areSetAside()) {
-      Thread.ofPlatform().name("warming").daemon().start(() -> warm(precompiler, isFirstStart));
+      Thread.ofPlatform().name("warming").daemon().start(() -> warmInSpareTime(precompiler));
     }
     // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
+    // After a restart, real questions warm a peer as well as a rehearsal does.
     rehearsal =
         CompletableFuture.runAsync(
             () -> {
-              if (isFirstStart || isUnaskedInSpareTime()) {
+              if (isFirstStart || isUnasked()) {
                 Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME, this::isUnasked);
               }
             },
             Thread.ofPlatform().name("rehearsal").daemon()::start);
   }
 
-  /** Real questions warm a peer as well as a rehearsal does. */
-  private boolean isUnaskedInSpareTime() {
-    if (isUnasked()) {
-      BooleanSupplier atWork = new AtWork(LONGEST_JOINING);
-      new SpareTime(() -> isUnasked() && atWork.getAsBoolean()).run();
-    }
-    return isUnasked();
-  }
-
-  private void warm(Optional<Precompiler> precompiler, boolean isFirstStart) {
-    if (!isFirstStart) {
-      plans.join();
-    }
-    SpareTime pause = new SpareTime(new AtWork(isFirstStart ? Duration.ZERO : LONGEST_JOINING));
+  private void warmInSpareTime(Optional<Precompiler> precompiler) {
+    SpareTime pause = new SpareTime(new AtWork(plans.join()));
     if (HeapPages.areSetAside()) {
       HeapPages.take(pause);
     }
     precompiler.ifPresent(present -> present.compile(pause));
+    warm.complete(true);
   }
 
-  void peersStarted(LongSupplier plansRun) {
+  void peersStarted(LongSupplier plansRun, CompletableFuture<?> joined) {
     plans.complete(plansRun);
-    var _ = hadTimeToJoin.completeOnTimeout(true, QUIET_TIME.toMillis(), MILLISECONDS);
+    var _ = couldBeAsked.completeOnTimeout(true, LONGEST_JOINING.toMillis(), MILLISECONDS);
+    var _ =
+        joined.thenRun(
+            () -> {
+              var _ = couldBeAsked.completeOnTimeout(true, QUIET_TIME.toMillis(), MILLISECONDS);
+              var _ = warm.completeOnTimeout(false, LONGEST_UNREADY.toMillis(), MILLISECONDS);
+            });
+  }
+
+  boolean isFirstStart() {
+    return isFirstStart;
+  }
+
+  /** A new site that nobody asks can finish compiling before it says that it is ready. */
+  boolean isWarmOrNeeded() {
+    return warm.isDone() || plansRun() > 0;
   }
 
   /** Completes when the rehearsal has left nothing behind. */
   CompletableFuture<?> stop() {
     leaving = true;
-    hadTimeToJoin.complete(false);
+    couldBeAsked.complete(false);
     return rehearsal;
   }
 
   private boolean isUnasked() {
-    return hadTimeToJoin.join() && !leaving && plansRun() == 0;
+    return couldBeAsked.join() && !leaving && plansRun() == 0;
   }
 
   /** Whether the peers have lately run a plan, or have had no time to be given one. */
   private final class AtWork implements BooleanSupplier {
+    private final LongSupplier plansRun;
     private long plansSeen;
-    private long untilNanos;
+    private long untilNanos = System.nanoTime();
 
-    AtWork(Duration atLeast) {
-      untilNanos = System.nanoTime() + atLeast.toNanos();
+    AtWork(LongSupplier plansRun) {
+      this.plansRun = plansRun;
     }
 
     @Override
     public boolean getAsBoolean() {
-      long run = plansRun();
+      long run = plansRun.getAsLong();
       if (run != plansSeen) {
         plansSeen = run;
         untilNanos = System.nanoTime() + QUIET_TIME.toNanos();
       }
-      return System.nanoTime() - untilNanos < 0;
+      return !couldBeAsked.isDone() || System.nanoTime() - untilNanos < 0;
     }
   }
 
