@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile what a peer at work needs, without running any of it. Otherwise every site
  * would compile some ten thousand methods in the first seconds of an attack. See
- * journal/compiling-ahead.md.
+ * journal/compiling-ahead.md and journal/cheap-starts.md.
  *
  * <p>It follows a script that {@code muster prepare} has recorded. Each line names a class to
  * initialise. A compiler's tier and some of the class's methods may follow.
