@@ -12,8 +12,8 @@ import org.muster.engine.rows.Picks;
 
 /** One scan's place in one segment. It finds the rows of wanted sources by searching for them. */
 final class SegmentScan {
-  /** A search costs about as much as testing so many rows. */
-  private static final int ROWS_PER_SEARCH = 32;
+  /** A search misses the cache, and so costs about as much as testing so many rows. */
+  private static final int ROWS_PER_SEARCH = 256;
 
   private static final int[] EVERY_CODE = {0, Integer.MAX_VALUE};
 

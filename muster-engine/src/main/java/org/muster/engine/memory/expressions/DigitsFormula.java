@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
 import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Numerics;
@@ -33,6 +34,21 @@ final class DigitsFormula {
 
   String apply(RowOperands row) {
     return value.apply(row).toPlainString();
+  }
+
+  /** The formula, if the expression is one or turns one into a double. */
+  static Optional<Expression> within(Expression expression) {
+    Call call = expression.getCall();
+    boolean isCast =
+        call.getOperator() == Call.Operator.CAST
+            && call.getArgumentsCount() == 1
+            && expression.getType().getKind() == Type.Kind.DOUBLE;
+    return Optional.of(isCast ? call.getArguments(0) : expression)
+        .filter(inner -> DigitsFunction.of(inner.getCall().getOperator()).isPresent());
+  }
+
+  Double asDouble(RowOperands row) {
+    return value.apply(row).doubleValue();
   }
 
   private Function<RowOperands, BigDecimal> of(Expression number) {

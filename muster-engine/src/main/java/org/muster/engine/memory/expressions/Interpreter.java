@@ -160,12 +160,21 @@ public final class Interpreter {
   /** Expressions that are all evaluated on the same page, and so can share their calls' results. */
   private final class Program implements Scalar {
     private final Input input;
-    private final Map<Expression, Scalar> calls = new HashMap<>();
+    private final Map<Expression, Program.OncePerPage> calls = new HashMap<>();
     private final Map<List<SortableQuotient.Operand>, SortableQuotient> quotients = new HashMap<>();
+    private final Map<Expression, Program.OncePerPage> outer;
     private final List<Scalar> outputs;
     private long pages;
 
     Program(List<Expression> expressions, Input input) {
+      this(expressions, input, Map.of());
+    }
+
+    /**
+     * That of a branch, which is given some rows of a page on which these calls may have been made.
+     */
+    Program(List<Expression> expressions, Input input, Map<Expression, Program.OncePerPage> outer) {
+      this.outer = outer;
       this.input = input;
       outputs = scalarsOf(expressions);
     }
@@ -195,9 +204,11 @@ public final class Interpreter {
       if (!expression.hasCall()) {
         return expression.hasColumn() ? column(expression.getColumn()) : constant(expression);
       }
-      Scalar scalar = calls.get(expression);
+      OncePerPage scalar = calls.get(expression);
       if (scalar == null) {
-        scalar = new OncePerPage(forEachCombination(expression).orElseGet(() -> call(expression)));
+        Scalar own = forEachCombination(expression).orElseGet(() -> call(expression));
+        OncePerPage ofAll = outer.get(expression);
+        scalar = new OncePerPage(ofAll == null ? own : ofAll.pickedOr(own));
         calls.put(expression, scalar);
       }
       return scalar;
@@ -234,14 +245,15 @@ public final class Interpreter {
 
     private Scalar byKernel(Expression expression) {
       List<Expression> operands =
-          DigitsFunction.of(expression.getCall().getOperator()).isPresent()
-              ? new DigitsFormula(expression).operands()
-              : operands(expression);
+          DigitsFormula.within(expression)
+              .map(formula -> new DigitsFormula(formula).operands())
+              .orElseGet(() -> operands(expression));
       if (expression.getCall().getOperator() == Call.Operator.CASE
           && isWorthAvoiding(operands.subList(1, operands.size()))) {
         List<Scalar> branches = Lists.newArrayList(scalarOf(operands.getFirst()));
         for (Expression later : operands.subList(1, operands.size())) {
-          Supplier<Scalar> branch = Suppliers.memoize(() -> new Program(List.of(later), input));
+          Supplier<Scalar> branch =
+              Suppliers.memoize(() -> new Program(List.of(later), input, calls));
           branches.add(page -> branch.get().evaluate(page));
         }
         return new Branches(branches, expression.getType(), columns);
@@ -277,6 +289,19 @@ public final class Interpreter {
 
       OncePerPage(Scalar scalar) {
         this.scalar = scalar;
+      }
+
+      /** For some of a page's rows: what this has computed for all of them, if it has. */
+      Scalar pickedOr(Scalar otherwise) {
+        return some -> {
+          if (computedAt != pages) {
+            return otherwise.evaluate(some);
+          }
+          Rows all = new Rows(values);
+          return all.size() == some.size()
+              ? values
+              : all.pick(some.placesInOther(), some.size()).vectors();
+        };
       }
 
       @Override

@@ -48,6 +48,7 @@ public final class Page {
   private int[] rows = {};
   private int size;
   private int[] some = {};
+  private int[] placesInOther = {};
 
   public Page(List<Type> types) {
     this.types = types;
@@ -77,7 +78,13 @@ public final class Page {
     some =
         some.length < count ? new int[Math.max(count, Math.min(MOST_ROWS, 2 * some.length))] : some;
     Matching.pick(other.rows, places, count, some);
+    placesInOther = places;
     return turnTo(other.block, some, count);
+  }
+
+  /** Those that {@link #turnToSome} was last given. */
+  int[] placesInOther() {
+    return placesInOther;
   }
 
   public int size() {

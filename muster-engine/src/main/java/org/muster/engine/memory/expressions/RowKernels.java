@@ -140,7 +140,12 @@ final class RowKernels {
           from == TEXT
               ? when(true, in -> spelled(Numerics.parse(in.digits())))
               : when(EXACT.contains(from), in -> spelled(in.exact(0)));
-      case DOUBLE -> when(from == TEXT, in -> Double.parseDouble(in.digits()));
+      case DOUBLE ->
+          when(
+              from == TEXT,
+              DigitsFormula.within(Expression.newBuilder().setType(type).setCall(call).build())
+                  .<OfRow>map(formula -> new DigitsFormula(formula)::asDouble)
+                  .orElse(in -> Double.parseDouble(in.digits())));
       case TEXT ->
           from == INET || from == CIDR
               ? when(true, RowOperands::network)
