@@ -39,4 +39,4 @@ An independent model reviewer collected the first fourteen from this journal. A 
 | --- | --- |
 | `FileFollowerTest` stored 7,500 rows for 6, once | A follower looks for its rotated file in the folders beside its own, which were other tests'. [That was reproduced, and is fixed](bugs/neighbours-log-was-taken-for-a-rotation.md) |
 | `OperatingGuideIT` did not end in its five minutes, once | The machine's load was 150 to 190 on 32 cores. It takes 186 s on a quiet machine. Not traced |
-| `EnginesAgreeTest` with a file of 36 further shapes, at seeds 9 and 11 | The store refused the fixture's withdrawal of a batch that had taken records away. Not traced |
+| `EnginesAgreeTest` with a file of 36 further shapes, at seeds 9 and 11 | The fixture withdrew three batches by number, and one could be its own withdrawal of an address. The store was right to refuse. The fixture now passes over that number |

@@ -156,7 +156,7 @@ public final class Accumulators {
     for (int first = 0; first < limit; first += Long.SIZE) {
       long bits = 0;
       for (int next = 0; next < Long.SIZE; next += Long.BYTES) {
-        bits |= ((long) EIGHT_MARKS.get(marks, first + next) * GATHERING >>> 56) << next;
+        bits |= (((long) EIGHT_MARKS.get(marks, first + next) * GATHERING) >>> 56) << next;
       }
       bits &= -1L >>> Math.max(0, first + Long.SIZE - limit);
       for (; bits != 0; bits &= bits - 1) {

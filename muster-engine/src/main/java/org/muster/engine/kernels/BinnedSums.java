@@ -86,7 +86,7 @@ public final class BinnedSums {
     long third = sums[at + 2] + (sums[at + 3] >> BIN_BITS);
     long second = sums[at + 1] + (third >> BIN_BITS);
     long high = sums[at] + (second >> BIN_BITS);
-    long middle = second << BIN_BITS | third & BIN_MASK;
+    long middle = second << BIN_BITS | (third & BIN_MASK);
     long low = sums[at + 3] << BIN_BITS;
     int exponent = 3 * BIN_BITS;
     for (int word = 0; word < 2 && high == middle >> 63; word++) {

@@ -128,7 +128,7 @@ public final class NumberEncoder {
   }
 
   private static long asLanes(long first, long second, long third, long fourth) {
-    return first | second << LANE_BITS | third << 2 * LANE_BITS | fourth << 3 * LANE_BITS;
+    return first | second << LANE_BITS | third << (2 * LANE_BITS) | fourth << (3 * LANE_BITS);
   }
 
   private static long halved(long four) {

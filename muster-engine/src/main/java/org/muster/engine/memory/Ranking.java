@@ -36,10 +36,7 @@ public record Ranking(Expression score, int total, boolean nullsLead, int wanted
           Type.Kind.DECIMAL,
           Type.Kind.DOUBLE);
 
-  /**
-   * The sort's input is a projection of the aggregate's result. It may have a floor on the total,
-   * which drops only groups that come last. Any other condition could drop the leaders.
-   */
+  /** The sort's input is a projection of the aggregate's result. */
   public static Optional<Ranking> of(Sort sort, Pipeline input) {
     if (!InMemoryEngine.hasSmallLimit(sort, input.types()) || !sort.getKeys(0).getDescending()) {
       return Optional.empty();
@@ -48,7 +45,6 @@ public record Ranking(Expression score, int total, boolean nullsLead, int wanted
     Expression key = input.outputs().get(sort.getKeys(0).getColumn());
     Expression score = Estimates.ofSortKey(key, columns).orElseGet(() -> asDouble(key));
     return risesWith(score)
-        .filter(total -> input.conditions().stream().allMatch(test -> isFloorOn(total, test)))
         .filter(_ -> Interpreter.supports(score, columns))
         .map(
             total ->
@@ -57,14 +53,6 @@ public record Ranking(Expression score, int total, boolean nullsLead, int wanted
                     total,
                     sort.getKeys(0).getNullsFirst(),
                     (int) Math.max(1, sort.getOffset() + sort.getLimit())));
-  }
-
-  private static boolean isFloorOn(int total, Expression test) {
-    Call call = test.getCall();
-    return (call.getOperator() == Call.Operator.GREATER
-            || call.getOperator() == Call.Operator.GREATER_OR_EQUAL)
-        && call.getArguments(0).equals(Expressions.column(total))
-        && call.getArguments(1).hasLiteral();
   }
 
   /** The groups that rank before any whose total is at most a bound. */

@@ -159,7 +159,8 @@ final class StoredPages implements Pages {
   /** The same ranges, but of only some codes. */
   RangeReader only(CodeSet codes) {
     StoredCondition test = new StoredCondition.HasAddress(sortedBy().orElseThrow(), codes);
-    Map<List<StoredCondition>, List<StoredCondition>> narrower = new IdentityHashMap<>();
+    IdentityHashMap<List<StoredCondition>, List<StoredCondition>> narrower =
+        new IdentityHashMap<>();
     UnaryOperator<List<StoredCondition>> narrowing =
         own -> narrower.computeIfAbsent(own, _ -> StoredConditions.and(own, test));
     Reading reading = new Reading(Lists.transform(scans, scan -> scan.with(narrowing)));

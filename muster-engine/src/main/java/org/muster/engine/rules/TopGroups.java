@@ -22,14 +22,14 @@ record TopGroups(HashAggregate whole, Ranking ranking) implements Operator {
         .map(step::over);
   }
 
-  /** See {@link Ranking#of} for a HAVING in between. */
+  /**
+   * A HAVING in between often leaves too few of the heavy groups, and the sketch is then wasted.
+   */
   private static Optional<Step> sketched(Step step, Supplier<Optional<Ranking>> ranking) {
-    if (step.operator() instanceof ProjectRows || step.operator() instanceof FilterRows) {
+    if (step.operator() instanceof ProjectRows) {
       return sketched(step.input(), ranking).map(step::over);
     }
-    return step.operator() instanceof HashAggregate whole
-            && step.input().readsLogs()
-            && !(step.input().operator() instanceof FrequentGroups)
+    return step.operator() instanceof HashAggregate whole && step.input().readsLogs()
         ? ranking
             .get()
             .filter(found -> HeavyGroups.suit(step.input().outline(), whole.grouping(), found))

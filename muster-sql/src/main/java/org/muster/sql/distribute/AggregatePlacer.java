@@ -79,7 +79,7 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
   private static Collection<Variable> addressFirst(Collection<Variable> keys) {
     return keys.stream()
         .sorted(
-            Comparator.comparing(
+            Comparator.comparingInt(
                 key -> key.type().isAddress() ? 0 : Variety.of(key) == Variety.FEW ? 1 : 2))
         .toList();
   }
