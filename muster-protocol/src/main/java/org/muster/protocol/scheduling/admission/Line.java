@@ -182,14 +182,13 @@ final class Line {
         Seat seat = queue.get(index);
         if (seat.verdict != Verdict.TURNED_AWAY && seat.isCollecting() && hasHadItsTrial(seat)) {
           seat.wasInLongLine |= queue.size() > LONG;
-          double hope = hasBeenLate ? ERROR : HOPE;
-          double reach = hope * rateFor(seat) * (seat.dueAt - now);
+          double reach = reachOf(seat, hasBeenLate ? ERROR : HOPE);
           // Later, an answer that lacks a few sites is better than a 429.
           boolean isInTime =
               hasBeenLate || now < Patience.forBusySiteUntil(seat.askedAt, seat.lastAt);
           if (seat.wasInLongLine
               && isInTime
-              && reach > 0
+              && now < seat.dueAt
               && index > reach
               && countAhead(seat, index, other -> other.isCollecting() && now < other.dueAt)
                   > reach) {
@@ -210,10 +209,12 @@ final class Line {
       }
     }
 
-    /** How many questions a millisecond the sites have finished since this one was asked. */
-    private double rateFor(Seat seat) {
+    /** How many the sites can finish before it is due, at so many times their rate in its time. */
+    private double reachOf(Seat seat, double factor) {
       double rate = collections.rateInLast(now - seat.askedAt, now);
-      return rate == 0 ? PRESUMED_RATE : Math.max(leastRate, rate);
+      double millis = factor * (seat.dueAt - now);
+      // Sites that are seen to work are well into the next question.
+      return rate == 0 ? PRESUMED_RATE * millis : 1 + Math.max(leastRate, rate) * millis;
     }
 
     private boolean fits(Seat seat, int index) {
