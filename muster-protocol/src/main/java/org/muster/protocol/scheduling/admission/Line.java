@@ -1,5 +1,7 @@
 package org.muster.protocol.scheduling.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -253,7 +255,7 @@ final class Line {
           Multisets.copyHighestCountFirst(askers).entrySet().asList();
       int second = most.size() > 1 ? most.get(1).getCount() : 0;
       return !most.isEmpty() && most.getFirst().getCount() > 2 * second + FEW
-          ? most.getFirst().getElement()
+          ? requireNonNull(most.getFirst().getElement())
           : "";
     }
   }

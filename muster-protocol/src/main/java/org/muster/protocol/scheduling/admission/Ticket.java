@@ -131,6 +131,7 @@ public final class Ticket implements Cancellable {
       if (report.getLineIsLong()) {
         onLongLine.run();
       }
+      turnedAwayBy.remove(keeper.site());
       switch (report.getVerdict()) {
         case GO -> go();
         case WAIT, UNRECOGNIZED -> {
