@@ -180,7 +180,7 @@ A second reading found that an error thrown by a shared sync left its group with
 - No run had more than 100 real sites, and none was repeated. So it is not shown that the collapse at 3,000 has ended. XFS and Btrfs were not tried, nor a disk that really fails or fills.
 - The simulator still prices each save as a replacement, and knows no groups. It can count a budget of syncs once `SimulatedDisk` implements `Disk.save`.
 - A site that has its own process still makes 11 syncs for a batch: eight notes, a mark and two in the store. Fewer need [fewer notes](notes-at-a-fixed-cost.md).
-- The store's two syncs for a batch, the answers' copies and the roster are not in the groups. `Commit` can carry the last two.
+- The store's syncs ([now one for a batch](batch-log.md)), the answers' copies and the roster are not in the groups. `Commit` can carry the last two.
 - The tripwire's new inode after each write is the largest cost of a save in CPU.
 - The edition is still a file with a timer.
 - All processes still close their audit hours at the same time.
