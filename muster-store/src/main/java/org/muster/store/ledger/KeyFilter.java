@@ -1,7 +1,7 @@
 package org.muster.store.ledger;
 
 import com.google.common.hash.BloomFilter;
-import com.google.common.hash.PrimitiveSink;
+import com.google.common.hash.Funnels;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -19,7 +19,7 @@ final class KeyFilter {
   private static final double FALSE_HITS = 0.005;
 
   private final Database database;
-  private @Nullable BloomFilter<UUID> filter;
+  private @Nullable BloomFilter<Long> filter;
   private long room;
 
   KeyFilter(Database database) {
@@ -30,32 +30,28 @@ final class KeyFilter {
     if (filter == null || room <= 0) {
       filter = load();
     }
-    return filter.mightContain(keyHash);
+    return filter.mightContain(keyHash.getLeastSignificantBits());
   }
 
   void add(UUID keyHash) {
-    if (filter != null && filter.put(keyHash)) {
+    if (filter != null && filter.put(keyHash.getLeastSignificantBits())) {
       room--;
     }
   }
 
-  private BloomFilter<UUID> load() throws SQLException {
+  private BloomFilter<Long> load() throws SQLException {
     database.prepareToWrite();
     Connection connection = database.writer();
     long keys = Database.number(connection, "SELECT count(key_hash) FROM ledger").orElse(0);
     room = Math.max(LEAST_ROOM, keys);
-    BloomFilter<UUID> loaded = BloomFilter.create(KeyFilter::funnel, keys + room, FALSE_HITS);
+    BloomFilter<Long> loaded = BloomFilter.create(Funnels.longFunnel(), keys + room, FALSE_HITS);
     try (PreparedStatement statement =
             connection.prepareStatement("SELECT key_hash FROM ledger WHERE key_hash IS NOT NULL");
         ResultSet line = statement.executeQuery()) {
       while (line.next()) {
-        loaded.put((UUID) line.getObject(1));
+        loaded.put(((UUID) line.getObject(1)).getLeastSignificantBits());
       }
     }
     return loaded;
-  }
-
-  private static void funnel(UUID keyHash, PrimitiveSink sink) {
-    sink.putLong(keyHash.getMostSignificantBits()).putLong(keyHash.getLeastSignificantBits());
   }
 }

@@ -80,8 +80,9 @@ public final class CutLines {
     // This withdrawal is final if the line turns out to give nothing, or if only this follower had
     // it.
     String own =
-        "SELECT 1 FROM cut_lines WHERE batch = %d AND import_id IS NULL AND hash.source = %d AND batch NOT IN (SELECT batch FROM shared_batches)";
-    boolean isOwn = Database.number(connection, own.formatted(batch, grown.source())).isPresent();
+        "SELECT 1 FROM cut_lines WHERE batch = %d AND import_id IS NULL AND hash.source = %d AND batch NOT IN (SELECT batch FROM shared_batches)"
+            .formatted(batch, grown.source());
+    boolean isOwn = Database.number(connection, own).isPresent();
     long successor =
         isOwn
             ? transaction.nextSequence()
