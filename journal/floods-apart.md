@@ -3,7 +3,7 @@
 ## The problem
 
 Most slow passes of the `corner` profile waited for the flooded site, and the next most for the largest. The aim was a third of the hunt's cost at both, and half on shapes that nobody tuned for.
-**It was missed.** The flooded site gained a fifth on the hunt, and the largest next to nothing.
+**It was missed.** The flooded site gained a fifth on the hunt, and the largest 2 to 6%.
 
 Times are thread CPU from `SiteBenchmark`, on a shared machine that ran two to three times slower than when it is quiet. Two builds ran on one core and took turns, question by question. That brings the noise of a mean down to about 3%. None is of a real peer.
 Each pass's bytes were the same in both builds, but for five shapes whose rows are now routed by the address. Three of those were run again with the old routes, and then agreed too.
@@ -30,8 +30,8 @@ Each pair is one new seed: the mean question before, and then after.
 
 | ms | flooded | largest | median |
 | --- | --- | --- | --- |
-| the hunt | 39.3, 32.1; 27.7, 22.5; 32.3, 26.0 | 15.6, 14.6; 17.2, 16.8 | 6.8, 6.3 |
-| its garbage, MB | 11.8, 12.0 | 5.0, 5.2 | 2.5, 2.3 |
+| the hunt | 39.3, 32.1; 27.7, 22.5; 32.3, 26.0 | 15.6, 14.6; 17.2, 16.8; 17.3, 16.6 | 6.8, 6.3 |
+| its garbage, MB | 11.8, 12.0 | 5.1, 5.3 | 2.5, 2.3 |
 | `unseen.sql` | 11.9, 8.9 | 10.5, 10.6 | |
 | `varied.sql` | 177, 168 | 136, 132 | |
 | `practice.sql` | 41.6, 34.9 | 42.2, 42.3 | |
