@@ -31,7 +31,7 @@ In the last two lines the askers had used up their budgets, so most questions we
 
 | change | its own gain |
 | --- | --- |
-| A method is compiled once running it has cost about what compiling would: C1 after 512 calls, C2 after half a million or 8 million turns | compilers 13.9 s to between 4.0 and 7.7, by the table |
+| A method is compiled once running it has cost about what compiling would: C1 after 512 calls, C2 after half a million or 8 million turns | compilers 13.9 s to between 4.0 and 7.7, by the table. The thresholds that ship lie between its lines |
 | C1 inlines methods of up to 20 bytes, not 35 | with 15 bytes, the whole list took 6.6 s for 9.7, and its code 23 MB for 29 |
 | No rehearsal after a restart, unless nobody asks | 0.9 s, and the compiling that it caused. Not measured alone |
 | A restart loads 20 minutes, and begins before the audit log is read | not measured alone. A question that needs more loads it |
@@ -39,18 +39,34 @@ In the last two lines the askers had used up their budgets, so most questions we
 | A newcomer compiles ahead only after it has joined, so its first question stops it | up to 16 s, which it used to spend while it joined |
 | [Roll calls end at a clear majority](#the-roll-call) | see there |
 
-RESTART_RESULT
+The old and the new build were then restarted in turn, twice each, at three questions a second, while the other peers on those cores were still cold. The new build has other work in it too.
 
-**The aim of a quarter was missed.** What is left is spread out: the main thread, the load, 2.5 s of C1, and the interpreter. Java 25 cannot keep compiled code, and a site does not keep its copy of the window on disk.
-Those two are the next levers, at about 6 s and 1.5 s. The floor is then the main thread's 2 s.
+| | until ready: seconds | its CPU, s | first 24 s: CPU | of which compilers | engine and loop |
+| --- | --- | --- | --- | --- | --- |
+| old | 18.3, 12.0 | 10.8, 13.5 | 15.0, 21.6 | 7.0, 11.1 | 2.8, 4.8 |
+| new | 12.3, 8.8 | 9.3, 9.3 | 16.8, 18.2 | 4.0, 4.5 | 6.8, 7.7 |
+
+**So the first 24 s cost about as much as before.** The new peer is counted sooner and so answers more in them, and spent 1.2 s of idle time on its heap's pages. But it also runs slower code for longer, and how much of the last column that is was not separated.
+
+At 3,000 real sites, one run each. The second had the first five changes, together with fewer pauses and backups, a quicker opening of the store, and an early end for readers' roll calls. So the gain is not theirs alone.
+
+| seconds: median, and 90th percentile | a restart listens | it has joined | a newcomer listens | it has joined |
+| --- | --- | --- | --- | --- |
+| before: 523 restarts, 76 newcomers | 11.0, 17.0 | 19.4, 29.3 | 20.3, 36.2 | 25.7, 39.4 |
+| after: 356 and 51 | **5.4, 9.4** | **9.4, 16.3** | 11.0, 18.2 | 15.4, 20.0 |
+
+A benchmark's newcomer first makes half an hour of logs, which a real one does not.
+
+**Both aims were missed: a quarter of the CPU, and being counted within 5 s.** What is left is spread out: the main thread, the load, 2.5 s of C1, and the interpreter. Java 25 cannot keep compiled code, and a site does not keep its copy of the window on disk.
+Those two are the next levers, at an estimated 6 s and 1.5 s. The floor is then the main thread's 2 s.
 
 ## Spare time
 
 Compiling ahead took turns of 25 methods a second under load, whether or not the machine was full. Now it takes 50 ms, rests for 250, and goes on only if the cores that it may use were at least 15% idle during the rest.
 The compilers keep their priority. A low one would stall every thread, since they hold locks that others need, and the collector waits for them. That is reasoned, and was not tried.
 
-A founder can no longer count on compiling while it loads its logs. So at a first start a peer says `ready` when it has compiled, or at its first question, or 90 s after joining. It takes part meanwhile.
-This makes a benchmark's pact like one that has been idle for days, as the head start did before by luck. Nobody measured a founding that is attacked at once.
+A first start now takes about 37 s of CPU in all, where it took 29. A founder can no longer count on compiling while it loads its logs. So at a first start a peer says `ready` when it has compiled, or at its first question, or 90 s after joining. It takes part meanwhile.
+This makes a benchmark's pact like one that has been idle for days, as the head start did before by luck. Eight sites on four cores were ready after 89 s, and missed none of their first 80 questions. Nobody measured a founding that is attacked at once.
 
 ## The knee
 
@@ -74,7 +90,7 @@ The last two are against the new policy with only the kernels optimised, and the
 - Methods that run once for a question gain nothing. After a trap they stay in profiling code for thousands of questions, which probably sank the 7,600.
 - In one profile the loop's Java code fell by 39%. A third of the loop is native code and the kernel, and a tenth is stubs for interface calls, mostly in streams, whose profiles every caller shares.
 
-So about a tenth of a site's CPU is saved, where [the earlier trial](optimising-everything.md) saved 18% for 40 s. Anonymous memory is 889 to 904 MB, where it was 888 to 932. The cache has grown by 20 MB.
+So up to a tenth of a site's CPU is saved once the compilers are at rest, which no run waited for. That rests on single runs of pacts that differ. [The earlier trial](optimising-everything.md) saved 18% for 40 s. Anonymous memory is 889 to 904 MB, where it was 888 to 932. The cache has grown by 20 MB.
 
 **Why the deferred variants of that trial gained nothing.** The JVM follows a method's highest recorded tier. One that was profiled but never optimised gets C1's counting code, and not its plain code.
 And a method that was only interpreted in the recording had a profile of a dozen calls. This is from HotSpot's policy, and those runs were not repeated.
@@ -82,8 +98,8 @@ And a method that was only interpreted in the recording had a profile of a dozen
 ## The roll call
 
 Between listening and joining, a restart waited 9 s. By the code, each cell rests for 2 s after any newcomer's round and waits 1.5 s for a straggler, and a coordinator waits 5 s for its slowest cell. At 3,000 sites there is always one of each.
-[An early end](cold-sites.md) had been taken back, because a start of 3,000 failed with it and one other change. It now applies only to rounds with at most six waiters, so a pact that starts together keeps the slow, full rounds.
-`StartingSitesTest` shows a newcomer ready within 3.5 s beside a stalled disk. **This entry has no measurement of it on real machines, nor of 3,000 that start together.**
+[An early end](cold-sites.md) had been taken back, because a start of 3,000 failed with it and one other change. A coordinator now goes on at two thirds of the pact if its round only reads. In rounds with at most six waiters it does so for records too, and a cell goes on at four fifths and does not rest. A pact that starts together keeps its cells' slow, full rounds.
+`StartingSitesTest` shows a newcomer ready within 3.5 s beside a stalled disk. **The rules for few waiters were not in the real run above**, and no start of 3,000 had tried them when this was written.
 
 ## Levers that were left
 
@@ -92,9 +108,10 @@ Between listening and joining, a restart waited 9 s. By the code, each cell rest
 | Compact headers; huge pages for the heap and the code | Already on. `smaps` shows both wholly in huge pages |
 | Sharing the cache between processes | Its read-only half, 56 MB, is shared. Linking dirties all of the other half, and Linux gives a file's private pages no huge ones |
 | Switching `TieredStopAtLevel` while running, to bar C2 between turns | C1 reads it in the middle of a compilation. Not tried |
-| Timers, safepoints and trimming | Under 0.5% of a profile |
+| Timers and trimming | Each under 0.5% of one profile. Not changed |
+| The code cache's layout; the collector | Not tried here |
 
 ## Wrong guesses
 
 - A process that only follows the list took 15 s for the 4,800, and 13 s with far less inlining. So I took inlining for harmless, and raised it. Real peers took twice to four times as long. Why they differ was not found.
-- I expected code without traps to win, since the recording's pact is small. It saved two thirds of the later compiling, and cost the kernels more.
+- I expected code without traps to win, since the recording's pact is small. It saved about half of the later compiling, and cost the kernels more.

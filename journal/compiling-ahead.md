@@ -1,5 +1,7 @@
 # Compiling ahead
 
+A peer with a recording now follows [a later design](cheap-starts.md).
+
 ## The problem
 
 An attack does not warm a pact up. [The corner](the-corner.md) missed 60 of its first 280 questions on a quiet host, and none later. The first hundred waited 10 to 18 s.

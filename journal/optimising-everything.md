@@ -1,5 +1,7 @@
 # The optimising compiler for all the code
 
+A peer with a recording now follows [a later design](cheap-starts.md).
+
 ## The problem
 
 A peer with a third of a core gives only its kernels to C2 ([why](optimising-the-kernels.md)). With every step checked, its event loop had become the largest cost: 17 ms of the 43 that an answer took at each of nine sites, on a crowded machine.

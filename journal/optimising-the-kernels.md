@@ -1,5 +1,7 @@
 # The optimising compiler, for the kernels alone
 
+A peer with a recording now follows [a later design](cheap-starts.md).
+
 ## The problem
 
 A peer with a third of a core ran only the quick compiler, C1, since C2 spent over a minute of CPU on the whole program. But C1 checks every index, uses no vectors, and calls a routine to count leading zeroes.
