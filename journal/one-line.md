@@ -41,14 +41,13 @@ The old window's cases were carried over to `LineTest`. These differ, in its mod
 
 | case | the window | the line |
 | --- | --- | --- |
-| A flood of three times 15 a second: the longest wait, once settled | under 12 s | 15.5 s |
-| The same at 10 a second: questions started and then lost | 0 | about 100, all at the start |
-| At 5 a second | up to 80 | 176 |
-| 200 analysts at 11 and 12 a second | no 429, in a model that let questions run to 18.6 s | 429s. Real aggregators go on without late sites at 16.85 s |
-| A burst after a stall of 6 s, at 13 a second | a few lost, and no 429 | 56 429s, and none after 45 s |
+| A flood of three times 15 a second: the longest wait, once settled | under 12 s | 16.9 s, and 2 of 680 are late |
+| The same at 10 a second: questions started and then lost | 0 | 92, all at the start |
+| At 5 a second | up to 80 | 175 |
+| 200 analysts at 11 a second | no 429, in a model that let questions run to 18.6 s | 316 beside 1,330 answers. Real aggregators go on without late sites at 16.85 s, and so does the model now. At 12 a second there are none |
 | A burst of 2,400 on an idle pact of 40 a second | 680 answers | 256 |
 
-The first and the last follow from the promise: 256 wait, and no more.
+A burst that just fits is now one of 11 a second, not 10, for the same reason. The first and the last follow from the promise: 256 wait, and no more.
 
 ## Wrong guesses
 
