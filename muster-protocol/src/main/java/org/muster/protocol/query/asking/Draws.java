@@ -53,9 +53,7 @@ public final class Draws {
   private final RandomGenerator random;
   private final Map<Long, OfQuery> queries = new HashMap<>();
 
-  /**
-   * @param random must be one that no other member can foresee
-   */
+  /** No other member must be able to foresee the random numbers. */
   public Draws(RandomGenerator random) {
     this.random = random;
   }

@@ -18,6 +18,8 @@ public final class Sampling {
   private Sampling() {}
 
   /**
+   * Whether the pass is large, and its question allows a sample.
+   *
    * @param rowsOfASite estimates what the mean site sends
    */
   public static boolean suits(Pass pass, Terms terms, int sites, DoubleSupplier rowsOfASite) {
