@@ -30,7 +30,7 @@ The simulated hunt at 376 sites, on one seed, with the command and admission of 
 | and the rules for the starved and the stalled | 0, 23, 8 | 2.03, 4.44 | 21, 85, 25 | 9,493 |
 
 The first surge is not comparable, since most questions were turned away and the median answer took 5 s, not 10. Between the other two, the patience with stalls removed two thirds of the failovers, and the steady tail did not move.
-The 21 backups were not traced. The simulator has no collector, and few starved peers, so **the rules for those two were not measured**.
+With the later admission in place, a surge of 9,973 aggregators had 15 backups, and 97 and 45 failovers. Those backups were not traced. The simulator has no collector, and few starved peers, so **the rules for those two were not measured**.
 
 `RestartsTest` took 228 s on a busy machine, where it had been recorded at 670. In `mixed`, reviewing checks was only 5% of the processor, so `ScenariosTest` is slow for other reasons.
 
