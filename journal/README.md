@@ -31,6 +31,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [pier.md](pier.md): what comes from PIER, and what does not
 - [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
 - [the-corner.md](the-corner.md): the hunt's slowest machine, on one machine
+- [the-corner-again.md](the-corner-again.md): what checks and admission cost in the corner, and every run since
 - [earlier-runs.md](earlier-runs.md): every benchmark's runs up to the first release
 - [committing-as-collectors-do.md](committing-as-collectors-do.md): the benchmark commits as often as collectors do
 - [a-quarter-of-the-pact.md](a-quarter-of-the-pact.md): the new controls on a quarter of the pact

@@ -1,0 +1,111 @@
+# The corner again
+
+The corner's surge had become [worse than the release's](the-corner.md#040-against-030), and checks and admission were suspected. Here is every run that was made on a quiet machine to find out, and to time what followed.
+
+Two commits took turns, three times each, on 24 of 32 cores (AMD EPYC): `./muster bench --profile corner --warm-up 15 --seconds 20 --check-at-least 10 --check-seconds 5`.
+Each comparison had a fresh machine, so **compare only within a table**. Steal is the share of the processors' time that the host took. CPU ms are for one site and answer. A miss counts as a wait of 20 s.
+After every run 500 answers were fetched by their IDs, and none failed.
+
+## What checks and the old admission cost
+
+Both sides are 6b7b54058 with admission off: `Admission.admits` and `mayBeReached` return true, and `favoursLookUps` false. In the second, `CheckTracker.isWanted` is also false and `AnswerInspector.isConfirmed` true. Neither was kept.
+
+| | every step checked | none checked |
+| --- | --- | --- |
+| steal, % | 0.9, 0.0, 2.6 | 0.1, 0.4, 0.0 |
+| first 15 s: missed, of 105 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 6.40, 4.55, 12.07 | 2.11, 1.22, 1.64 |
+| p99, s | 11.80, 9.78, 18.77 | 6.22, 3.22, 4.45 |
+| healthy rows, % | 100, 100, 99.97 | 100, 100, 100 |
+| CPU ms, mean site | 38.6, 34.0, 48.8 | 26.7, 24.1, 26.6 |
+| CPU ms, largest site | 38.1, 37.3, 48.0 | 32.2, 27.4, 35.6 |
+| steady: missed, of 140 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.45, 1.32, 2.53 | 1.21, 1.17, 1.13 |
+| p99, s | 3.52, 2.88, 5.27 | 3.11, 2.91, 2.97 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 27.6, 26.1, 34.8 | 23.1, 21.3, 22.8 |
+| **surge: answers a second** | 8.90, 10.61, 6.50 | 11.78, 13.30, 12.72 |
+| missed, % | 24.4, 14.7, 37.4 | 8.6, 4.5, 5.0 |
+| p50, s | 18.04, 17.71, 18.79 | 17.54, 17.31, 17.42 |
+| look-ups' p99, s | 8.68, 10.81, 10.78 | 8.77, 6.95, 7.01 |
+| healthy rows, % | 96.05, 97.33, 93.65 | 95.66, 97.35, 95.85 |
+| MB an answer | 19.0, 18.5, 24.6 | 7.8, 7.5, 7.4 |
+| CPU ms, mean site | 28.3, 24.4, 40.8 | 19.5, 17.3, 17.8 |
+| CPU ms, largest site | 25.9, 26.4, 29.7 | 19.6, 19.0, 19.7 |
+| CPU ms, flooded site | 31.9, 30.9, 37.1 | 27.5, 22.5, 23.7 |
+| slow machine busy, % | 95, 96, 97 | 97, 97, 96 |
+| the others, % | 79–93, 82–93, 85–96 | 68–83, 70–83, 72–85 |
+| wrong, of those checked | 0 of 10, 0 of 10, 0 of 11 | 0 of 13, 0 of 11, 0 of 11 |
+
+- Against the one calm run with checks, they cost 5 to 7 of 24 ms, 10 to 20% of the rate and three fifths of the bytes. The medians would say 30% of the rate, but steal fell on that side.
+- **Admission does not seem to be what held the rate down.** Without it there were no 429s, and no more answers than it gave on other hosts, such as the next table's. Passes waited 16 s for a few late sites, and then went without 3 to 6% of the rows or were refused.
+- The slow machine is not alone in being full. The others are 68 to 96% busy, so 25 answers a second need half the cost at every site, even with no checks.
+
+## Sampled checks, ticks and fewer replacements
+
+Between the two lie [sampled checks](sampling-checks.md), [ticks and trains](ticks.md) and the first rules on [replacing holders](replacing-holders.md).
+
+| | 6b7b54058 | be95d7347 |
+| --- | --- | --- |
+| steal, % | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| first 15 s: missed, of 105 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 2.59, 4.67, 2.84 | 2.39, 5.65, 3.05 |
+| p99, s | 6.74, 10.17, 7.37 | 6.42, 10.70, 7.70 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 32.0, 35.0, 32.7 | 29.9, 34.6, 31.2 |
+| CPU ms, largest site | 35.0, 36.2, 31.5 | 33.4, 39.1, 44.1 |
+| steady: missed, of 140 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.28, 1.30, 1.27 | 1.37, 1.37, 1.38 |
+| p99, s | 2.79, 3.15, 3.68 | 3.44, 3.32, 3.23 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 23.8, 25.9, 26.0 | 22.9, 23.9, 23.7 |
+| **surge: answers a second** | 12.34, 11.50, 11.14 | 12.80, 13.78, 13.38 |
+| missed, % | 83.7, 86.1, 84.2 | 81.9, 81.3, 78.9 |
+| p50, s | 20, 20, 20 | 20, 20, 20 |
+| look-ups' p99, s | 20, 20, 20 | 20, 20, 20 |
+| healthy rows, % | 99.72, 99.94, 99.98 | 99.25, 99.90, 99.92 |
+| MB an answer | 14.4, 15.3, 16.9 | 10.2, 10.5, 9.0 |
+| CPU ms, mean site | 20.1, 21.4, 22.7 | 18.2, 17.6, 17.7 |
+| CPU ms, largest site | 22.1, 20.4, 22.2 | 20.3, 20.0, 18.1 |
+| CPU ms, flooded site | 27.7, 29.4, 33.4 | 26.9, 26.5, 27.3 |
+| slow machine busy, % | 97, 96, 96 | 94, 95, 96 |
+| the others, % | 75–90, 78–87, 83–88 | 72–85, 79–86, 74–86 |
+| wrong, of those checked | 0 of 16, 0 of 10, 0 of 14 | 0 of 14, 0 of 15, 0 of 15 |
+
+The rate rose by 16% and the CPU fell by 17%, both beyond the old range. That is less than turning checks off had saved. Failovers were no fewer: 46, 51 and 60 before, and 30, 56 and 54 after.
+The misses were 429s, but for nine refusals. One site, the first, was 44 to 72% of the late sites that slow passes named.
+
+## One line, cheaper starts, floods and the batch log
+
+Between the two lie [one line](one-line.md), [cheap starts](cheap-starts.md), [floods apart](floods-apart.md), [the batch log](batch-log.md) and [shared writes of notes](notes-share-a-write.md). This host was noisy.
+
+| | be95d7347 | 6127b3894 |
+| --- | --- | --- |
+| steal, % | 5.1, 1.8, 2.4 | 1.8, 1.7, 0.8 |
+| first 15 s: missed, of 105 | 2, 0, 1 | 49, 42, 47 |
+| p50, s | 12.07, 6.51, 7.85 | 18.46, 11.27, 18.48 |
+| p99, s | 20, 12.94, 15.71 | 20, 20, 20 |
+| healthy rows, % | 100, 100, 100 | 95.01, 99.95, 96.00 |
+| CPU ms, mean site | 46.0, 37.8, 39.2 | 107.0, 58.6, 87.1 |
+| CPU ms, largest site | 53.2, 44.1, 41.5 | 159.8, 118.1, 168.3 |
+| steady: missed, of 140 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.76, 1.62, 1.82 | 2.51, 1.81, 2.13 |
+| p99, s | 3.66, 4.04, 4.32 | 5.22, 4.16, 5.11 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 28.3, 26.3, 27.7 | 26.1, 24.8, 24.3 |
+| **surge: answers a second** | 8.26, 9.61, 13.67 | 10.64, 11.08, 15.43 |
+| missed, % | 89.6, 88.0, 56.2 | 51.7, 50.8, 35.3 |
+| p50, s | 20, 20, 20 | 20, 20, 11.26 |
+| look-ups' p99, s | 20, 20, 20 | 7.16, 10.04, 6.33 |
+| healthy rows, % | 99.96, 99.89, 98.62 | 99.76, 99.89, 100 |
+| MB an answer | 11.5, 10.7, 8.3 | 9.6, 8.5, 9.8 |
+| CPU ms, mean site | 25.4, 22.2, 16.7 | 21.2, 20.5, 15.8 |
+| CPU ms, largest site | 29.1, 23.5, 20.0 | 23.3, 22.1, 14.4 |
+| CPU ms, flooded site | 40.6, 35.9, 21.4 | 31.9, 31.8, 24.9 |
+| slow machine busy, % | 91, 91, 95 | 97, 95, 93 |
+| the others, % | 65–80, 67–81, 69–84 | 71–81, 75–84, 79–85 |
+| wrong, of those checked | 0 of 16, 0 of 11, 0 of 13 | 0 of 11, 0 of 13, 0 of 20 |
+
+- **The first 15 s got much worse**, in all three runs, and the steady waits a little. The largest site used about 0.35 cores where it had used 0.22, for half the answers. The new policy of compiling is the likely cause, but it was not timed alone.
+- The surge's median rate rose by 15%, which is inside the old range, and the older commit had more steal. These runs show no gain in rate.
+- No look-up was missed, where 37 to 80% had been. The share of all misses fell too, but mostly because a question that is turned away now waits first, so that far fewer are asked.
