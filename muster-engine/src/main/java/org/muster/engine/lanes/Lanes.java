@@ -2,6 +2,7 @@ package org.muster.engine.lanes;
 
 import static java.util.Objects.requireNonNull;
 
+import org.muster.core.runtime.ThreadPriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

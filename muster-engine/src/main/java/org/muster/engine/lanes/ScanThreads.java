@@ -1,5 +1,6 @@
 package org.muster.engine.lanes;
 
+import org.muster.core.runtime.ThreadPriority;
 import com.google.common.base.Throwables;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -3,6 +3,7 @@ package org.muster.engine.lanes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.muster.core.runtime.ThreadPriority;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

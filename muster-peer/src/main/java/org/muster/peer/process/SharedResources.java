@@ -30,7 +30,7 @@ import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
 import org.muster.engine.Workers;
 import org.muster.engine.lanes.Lanes;
-import org.muster.engine.lanes.ThreadPriority;
+import org.muster.core.runtime.ThreadPriority;
 import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.peer.api.LargeRequests;
 import org.muster.peer.clients.ClientMemory;

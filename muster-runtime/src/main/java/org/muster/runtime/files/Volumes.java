@@ -2,6 +2,7 @@ package org.muster.runtime.files;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import org.muster.core.runtime.ThreadPriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +46,9 @@ public final class Volumes implements AutoCloseable {
   /** Fewer sites save too seldom for a short gap to gather a group. */
   private static final int MANY_SITES = 20;
 
+  /** Every peer closes an hour of its audit log at the same moment, and questions come first. */
+  private static final int CHORES_NICENESS = 15;
+
   private static final Duration FINISHING_TIME = Duration.ofSeconds(2);
 
   /**
@@ -76,9 +80,9 @@ public final class Volumes implements AutoCloseable {
       if (volume == null) {
         FileSystemSync syncer = new FileSystemSync(folder, grouping.mostOneByOne());
         syncers.add(syncer);
-        ExecutorService commits = newThread("commit");
-        ExecutorService renewals = newThread("tripwire");
-        ExecutorService chores = newThread("chores");
+        ExecutorService commits = newThread("commit", 0);
+        ExecutorService renewals = newThread("tripwire", 0);
+        ExecutorService chores = newThread("chores", CHORES_NICENESS);
         threads.addFirst(commits);
         threads.addAll(List.of(renewals, chores));
         Committer committer = new GroupCommitter(commits, syncer, grouping.gaps());
@@ -89,7 +93,8 @@ public final class Volumes implements AutoCloseable {
     }
   }
 
-  private ExecutorService newThread(String name) {
+  private ExecutorService newThread(String name, int niceness) {
+    Thread.Builder builder = Thread.ofPlatform().name(name + "-" + byDevice.size()).daemon();
     var thread =
         new ThreadPoolExecutor(
             1,
@@ -97,7 +102,7 @@ public final class Volumes implements AutoCloseable {
             1,
             MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-" + byDevice.size()).daemon().factory(),
+            work -> builder.unstarted(ThreadPriority.lowered(niceness, work)),
             new ThreadPoolExecutor.DiscardPolicy());
     thread.allowCoreThreadTimeOut(true);
     return thread;

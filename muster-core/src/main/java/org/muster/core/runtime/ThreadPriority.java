@@ -1,4 +1,4 @@
-package org.muster.engine.lanes;
+package org.muster.core.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
