@@ -133,3 +133,9 @@ The recorder took 0.4% of each machine. No run was made without the tracing, so 
 - **I expected the fullest machines and the largest sites to be last**, as they are in the corner. Together they have an eighth of the steady tail, and no one site has over 5% of it.
 - **The simulator has no collector**, only short freezes at random, and its restarts all take 9.5 s. It gave a steady p50 of 2.5 s, at a quarter of the size.
 - The site's queue, which was built for the surge, was nearly always empty. Admission turned the questions away first, and a quarter of the steady ones too.
+
+## The second question: which collector?
+
+A pact of eight sites showed that full collections come by themselves, as garbage fills the old generation, and that G1 or larger survivor spaces avoid most. It cannot show the cost to within a tenth, or one site's tail in a thousand.
+**With the backups, the checks and the starts changed, what is left of the tail, and which collector gives the shortest?** The same 126 machines run one load, and a third of them have each choice.
+I expect G1 to cost 3% more and to halve a site's 99.9th percentile, and a steady p50 of 4 s. The simulator has no collector, and was not run.
