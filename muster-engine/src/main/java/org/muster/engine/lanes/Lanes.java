@@ -2,7 +2,6 @@ package org.muster.engine.lanes;
 
 import static java.util.Objects.requireNonNull;
 
-import org.muster.core.runtime.ThreadPriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -22,6 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.ThreadPriority;
 import org.slf4j.LoggerFactory;
 
 /**

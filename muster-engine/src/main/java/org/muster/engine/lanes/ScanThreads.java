@@ -1,6 +1,5 @@
 package org.muster.engine.lanes;
 
-import org.muster.core.runtime.ThreadPriority;
 import com.google.common.base.Throwables;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -17,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.ThreadPriority;
 
 /**
  * Runs the slices of long scans, on as many cores as the operator allows and at a lower priority

@@ -3,7 +3,6 @@ package org.muster.engine.lanes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.muster.core.runtime.ThreadPriority;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -24,6 +23,7 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.ThreadPriority;
 
 class LanesTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);

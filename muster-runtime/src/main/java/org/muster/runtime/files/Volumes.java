@@ -2,7 +2,6 @@ package org.muster.runtime.files;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import org.muster.core.runtime.ThreadPriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.muster.core.files.Committer;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.FileSystemSync;
 import org.muster.core.files.Syncer;
+import org.muster.core.runtime.ThreadPriority;
 import org.muster.runtime.files.GroupCommitter.Gaps;
 
 /**
