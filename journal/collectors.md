@@ -95,3 +95,5 @@ A soak of 900 s on that commit passed its 15 checks, with 314.7 and then 315.3 M
 A peer that stays starved collects after 128 MB more, and then stands still for up to 2 s. Without that bound, a small machine
 with many peers would run out of memory. Young collections took up to 0.46 s, and one reply was still 0.91 s late. So a
 machine that is much slower than this one will be late.
+
+G1 was tried again [on 1,000 full-size sites](where-the-time-goes.md#the-collectors), and again did not earn a change.

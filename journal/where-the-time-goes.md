@@ -114,7 +114,7 @@ Each pass's time from the 90% to the last arrival is charged to its last site, b
 By chance, the fullest tenth would have a fifth of what the lines above it leave. In the surge, attaching the profiler stopped the peers of three machines for seconds, and one of those has 10 of the 28.
 
 - **The rest is probably the collector.** The JVMs' counters show 18,400 full collections of 0.52 s each, which is about 25 peers stopped at any moment. One such site replied to nothing for seconds at a time, with every step slow at once.
-  Of the profiles' full collections, 63% had been asked for, and `Spool.tidy` is the one caller that is due under load. This run did not record when each pause fell, and `record` now does.
+  Of the profiles' full collections, 63% had been asked for. I blamed `Spool.tidy`, but in a small pact every one was `HeapAlarm`'s, which collects when garbage has filled 94% of the heap. This run did not record when each pause fell, and `record` now does.
 - **Starts are too slow.** A restarted peer listened after 11 s and had joined after 20, where 15 are allowed. Four fifths of the missing healthy sites were `recovering`.
 - **Backups feed on themselves.** Roots appointed 22,500 further aggregators in about 2,300 passes. Under a tenth of them count as speculation, and the other way to a backup is for a holder that says it is starved, which has no budget.
   Each one makes 47 sites send again, and is checked. The steady phase moved 878 GB for 145 GB of contributions, spilled 132 GB and made 476,000 connections. That fills heaps, whose pauses look like starvation.
@@ -139,3 +139,47 @@ The recorder took 0.4% of each machine. No run was made without the tracing, so 
 A pact of eight sites showed that full collections come by themselves, as garbage fills the old generation, and that G1 or larger survivor spaces avoid most. It cannot show the cost to within a tenth, or one site's tail in a thousand.
 **With the backups, the checks and the starts changed, what is left of the tail, and which collector gives the shortest?** The same 126 machines run one load, and a third of them have each choice.
 I expect G1 to cost 3% more and to halve a site's 99.9th percentile, and a steady p50 of 4 s. The simulator has no collector, and was not run.
+
+## The answer: the tail has halved, the serial collector stays, and the surge throws its work away
+
+This is [one run](../bench/results/hunt-3000-0c3c25c3.txt) of 0c3c25c3f, with chores at a low priority and with `--seconds 120 --surge-seconds 45`. [Its timeline](../bench/results/hunt-3000-0c3c25c3-timeline.md) is whole. None of 30 answers was wrong, and 500 IDs gave the same bytes.
+**These machines were 1.4 times as quick** at the fixed piece of work, though their hosts took up to half of a few. So not all of the gain is the code's.
+
+| | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| p50, s; missed, % | 12.0; 8 | 5.5; 0.8 | a miss; 74 |
+| answers a second | 5.3 | 6.2 | **4.7** |
+| CPU ms for a site and answer; MB for an answer | 30; 446 | 24; 386 | 32; 426 |
+| healthy rows covered, % | 99.99 | 99.95 | 99.80 |
+| half, 90% and the last of the contributions have arrived, s | 0.60, 0.80, 8.2 | 0.49, 0.67, 2.8 | 0.96, 1.35, 6.3 |
+| the mean machine's idle time, % | 29 | 33 | 27 |
+| the last site had been struck or started, % of the tail | 0 | 46 | 62 |
+
+- **One machine set the first 40 s.** Its host took half of its time, and its sites have 97% of the tail.
+- **The line swung.** Of the surge's 277 answers, 259 were look-ups. It let 132 questions in at once, whose median contribution then took 5 s, and withdrew them at 11.8 s with 98% of their contributions in. In all, 405 were computed and withdrawn, and 356 never got a root.
+- A restarted peer joined after 9.5 s, against 20. One step of 95,000 was not confirmed by its checker, and we did not find out why.
+
+### The collectors
+
+Each had a third of the machines, in the same 682 MB of heap. G1 had a young generation of 150 MB, one thread of each kind, marking from 45% on, and no unloading of classes. The large survivors had 55 MB each, in a young generation of 220.
+
+| steady, unless it says otherwise | serial | serial, large survivors | G1 |
+| --- | --- | --- | --- |
+| cores for a site | **0.145** | 0.149 | 0.154 |
+| time for which a peer is paused, % | 0.98 | 1.33 | 0.94 |
+| stretches of 2 s in which one was paused for 0.4 s; in the surge | 453; 253 | 336; 310 | **249; 73** |
+| full collections in the run, of about 0.45 s each | 2,036 | 999 | **633** |
+| from the root to a site's release, ms: 90%, 99%, 99.9% | 374, 769, 1,444 | 387, 781, 1,291 | 430, 1,005, 2,222 |
+| the most resident, MB | 1,223 | 1,175 | 1,232 |
+
+**G1 halves the long pauses, but costs 6%, and its sites' tail was no shorter.** That last figure is weak, since two of the machines that their hosts starved most had G1. Its remaining full collections are probably `HeapAlarm`'s, which counts young garbage too.
+Large survivors halve the full collections, but copy more. Neither earned a change, so **the aim of no pause over 50 ms is missed**: a full collection still takes 0.4 s of processor time.
+What fills the old generation is received blocks and the vectors of merges, which live through a young collection. Keeping those off the heap, or using them again, is the way that is left.
+Generational Shenandoah ran only at two sites of the small pact, where threads took up to 0.4 s to stop.
+
+I was wrong about G1's tail, and about the steady p50.
+
+## The third question
+
+**Does the mended line carry the surge, do the held-out shapes hold, and what do a cut and two lost machines do at the surge's peak?** It takes the same 126 machines, all with the serial collector.
+I expect a steady p50 of 4.5 s with a p99 of 12, and 10 answers a second in the surge, with over a third missed. I expect no wrong answer and no lost ID.
