@@ -65,8 +65,11 @@ Those two are the next levers, at an estimated 6 s and 1.5 s. The floor is then 
 Compiling ahead took turns of 25 methods a second under load, whether or not the machine was full. Now it takes 50 ms, rests for 250, and goes on only if the cores that it may use were at least 15% idle during the rest.
 The compilers keep their priority. A low one would stall every thread, since they hold locks that others need, and the collector waits for them. That is reasoned, and was not tried.
 
-A first start now takes about 37 s of CPU in all, where it took 29. A founder can no longer count on compiling while it loads its logs. So at a first start a peer says `ready` when it has compiled, or at its first question, or 90 s after joining. It takes part meanwhile.
+A first start now takes about 37 s of CPU in all, where it took 29. A founder can no longer count on compiling while it loads its logs. So at a first start a peer says `ready` when it has compiled, or at its first question, or 120 s after joining. It takes part meanwhile.
 This makes a benchmark's pact like one that has been idle for days, as the head start did before by luck. Eight sites on four cores were ready after 89 s, and missed none of their first 80 questions. Nobody measured a founding that is attacked at once.
+
+**Before that rule, the corner's first 15 s got worse.** In three runs of 6127b3894 it missed 42 to 49 of 105 questions, where an earlier build missed 0 to 2, and its largest site took three times the CPU for an answer.
+The likely cause is that the pact was ready before the list was done, and the first question stopped the compiling. The 89 commonest kernels were then last in the list, since the recording's rehearsal runs them during its start. Kernels now come first. The cause was not proved.
 
 ## The knee
 

@@ -25,6 +25,9 @@ final class CompilingScript {
   private static final Pattern COMPILED =
       Pattern.compile("Installing method \\((\\d)\\) ([\\w.$]+)\\.([\\w$<>]+\\(\\S+)");
 
+  /** These gain the most from being optimised. */
+  static final String KERNELS = "org.muster.engine.kernels.";
+
   private static final int PLAIN_TIER = 1;
   private static final int COUNTING_TIER = 2;
 
@@ -40,7 +43,8 @@ final class CompilingScript {
   /**
    * All classes come first, since code that is compiled before its classes are ready is slower.
    * Then each method gets the quick compiler's code. Last, those that the JVM optimised are
-   * optimised in the same order, which has the busiest first, but for those of its start.
+   * optimised in the same order, which has the busiest first, but for those of its start. The
+   * kernels come before most of the quick code.
    *
    * <p>Until then their code counts its calls, so that the JVM can optimise them sooner. Compiling
    * such code also attaches the recorded profile, by which callers decide what to inline.
@@ -59,12 +63,18 @@ final class CompilingScript {
       }
     }
     optimised.addAll(optimisedInStart);
+    Set<Member> kernels = Sets.filter(optimised, member -> member.type().startsWith(KERNELS));
     return Streams.concat(
             INITIALISED.matcher(log).results().map(found -> found.group(1).replace('/', '.')),
             byClass(optimised, COUNTING_TIER),
+            optimising(kernels),
             byClass(Sets.difference(all, optimised), PLAIN_TIER),
-            optimised.stream().flatMap(each -> byClass(Set.of(each), Precompiler.OPTIMISING_TIER)))
+            optimising(Sets.difference(optimised, kernels)))
         .toList();
+  }
+
+  private static Stream<String> optimising(Set<Member> members) {
+    return members.stream().flatMap(each -> byClass(Set.of(each), Precompiler.OPTIMISING_TIER));
   }
 
   private static Stream<String> byClass(Set<Member> members, int tier) {

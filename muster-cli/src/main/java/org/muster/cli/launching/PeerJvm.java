@@ -104,7 +104,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
             "-XX:Tier4InvocationThreshold=8000",
             "-XX:Tier4MinInvocationThreshold=2",
             "-XX:Tier4CompileThreshold=40000",
-            "-XX:CompileCommand=CompileThresholdScaling,org.muster.engine.kernels.*::*,0.02");
+            "-XX:CompileCommand=CompileThresholdScaling," + CompilingScript.KERNELS + "*::*,0.02");
     options.addAll(LESS_INLINING);
     return options;
   }

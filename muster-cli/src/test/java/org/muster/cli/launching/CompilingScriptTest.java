@@ -33,4 +33,12 @@ class CompilingScriptTest {
             "a.One 4 max([J)J",
             "a.One 4 sum([J)J");
   }
+
+  @Test
+  void theKernelsAreOptimisedFirstEvenIfTheStartRanThem() {
+    String start = "Installing method (4) org.muster.engine.kernels.Sums.of([J)J\n";
+    String work = "Installing method (3) a.One.rare()V\nInstalling method (4) a.One.busy()V\n";
+    assertThat(CompilingScript.from(start + work, start.length()))
+        .endsWith("org.muster.engine.kernels.Sums 4 of([J)J", "a.One 1 rare()V", "a.One 4 busy()V");
+  }
 }

@@ -260,7 +260,7 @@ record HealthReport(
                   + " their other holders; if those are gone for good, have them expelled, or run"
                   + " `muster site accept-loss` once more.";
           case WARMING_UP ->
-              "This site is compiling its code, which takes under two minutes. It already takes part"
+              "This site is compiling its code, for up to two minutes. It already takes part"
                   + " in questions, and the first one makes it ready.";
           case READY -> null;
         });

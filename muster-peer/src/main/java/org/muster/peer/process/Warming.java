@@ -25,8 +25,8 @@ final class Warming {
   /** A pact that takes longer is itself just starting. */
   private static final Duration LONGEST_JOINING = Duration.ofSeconds(20);
 
-  /** With a third of a core, compiling takes about a minute. */
-  private static final Duration LONGEST_UNREADY = Duration.ofSeconds(90);
+  /** With a third of a core, compiling takes a minute and a half. */
+  private static final Duration LONGEST_UNREADY = Duration.ofSeconds(120);
 
   /** Counts the plans that the peers have run, once they have started. */
   private final CompletableFuture<LongSupplier> plans = new CompletableFuture<>();
