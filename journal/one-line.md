@@ -35,6 +35,17 @@ All figures are simulated, of seed 1: 16 sites, three of which serve 8 questions
 - **A burst's first answers lag**, since the quick sites work ahead on all of it. 200 flagships on 100 sites end at 7 a second for 8 s, and then at 12 to 20. Hoping for 1.5 times the rate, and for no more after five misses, turned 183 of them away. A hope that faded from 2.7 turned away 76. Three times, until the pact has been late, answers all 200, of which 55 are partial. That costs the flood above 20 partial answers in its first 30 s.
 - **The rate is measured from the first end** in a question's time, so a cold pact's delay does not count as slowness.
 
+## At 3,000 sites it failed at first
+
+[The first run](where-the-time-goes.md) with the line gave 4.7 answers a second, and 97% of all but the look-ups got a 429. Its rate was that of whole collections, and some site has always just started, so hardly any was whole before 12 s.
+132 questions were withdrawn with 98% of their contributions in. With no ends the window then closed, opened, and did the same again. In the small simulated pacts the last site's rate had been the pact's.
+
+- A question now counts as served once all but a twentieth of the sites have contributed, and is never withdrawn after that.
+- Seals showed that far too late: 21 of 64 cells had none. So the aggregators of a slow pass say how many sites are still working.
+- An answer that lacks under a hundredth of the sites is no miss.
+
+That has a price in a small pact. A flood of 30 a second on one site of 10 a second now leaves that site out of 230 answers before it settles, where it had been none.
+
 ## What it costs
 
 The old window's cases were carried over to `LineTest`. These differ, in its model of one queue:

@@ -342,6 +342,21 @@ public final class Aggregator implements BlockStore.Listener {
     }
   }
 
+  /**
+   * A seal comes long after most of its sites, so the pact's line could not tell from seals how far
+   * a slow pass has got. This changes only when the number has fallen to a quarter.
+   */
+  private int stillWorking() {
+    int told = lastReport.getStillWorking();
+    if (job.now() - startedAt < Patience.beforeNewsMillis(allowedMillis)) {
+      return told;
+    }
+    int awaited = sites.awaited().size();
+    return awaited > 0 && 4 * awaited <= (told == 0 ? awaited + sites.contributed() : told)
+        ? awaited
+        : told;
+  }
+
   private void report() {
     List<SealedRows> published = seals.stream().takeWhile(SealedRows::isPublished).toList();
     Set<String> sealed = new HashSet<>();
@@ -355,8 +370,10 @@ public final class Aggregator implements BlockStore.Listener {
     boolean complete =
         state == State.CLOSED ? sealed.size() >= owed : hasEveryLiveSite && newlySilent == 0;
     boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
+    int stillWorking = stillWorking();
 
     if (!complete
+        && stillWorking == 0
         && published.isEmpty()
         && sites.failures().isEmpty()
         && !lastReport.getComplete()) {
@@ -369,6 +386,7 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllLackingMemory(sites.lackingMemory())
             .setComplete(complete)
             .setNewlySilent(newlySilent)
+            .setStillWorking(stillWorking)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself.
@@ -377,6 +395,7 @@ public final class Aggregator implements BlockStore.Listener {
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
         && newlySilent == lastReport.getNewlySilent()
+        && stillWorking == lastReport.getStillWorking()
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }

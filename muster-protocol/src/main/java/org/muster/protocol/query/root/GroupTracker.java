@@ -249,12 +249,17 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (!isHeld() || !isAwaited() || hasBeenStarting()) {
       return 0;
     }
-    if (progress() > 0) {
-      return countLate(job.context(), best().orElseThrow().report.getMissingList());
-    }
-    // An aggregator says nothing until half of its sites have replied.
+    // An aggregator seals nothing until half of its sites have replied.
     Roster roster = job.context().overlay().roster();
-    return Math.ceilDiv(Groups.members(group, roster, Audience.of(job.query())).size(), 2);
+    long bySeals =
+        progress() > 0
+            ? countLate(job.context(), best().orElseThrow().report.getMissingList())
+            : Math.ceilDiv(Groups.members(group, roster, Audience.of(job.query())).size(), 2);
+    return attempts.values().stream()
+        .filter(attempt -> attempt.holder.isLive())
+        .mapToLong(attempt -> attempt.report.getStillWorking())
+        .filter(told -> told > 0)
+        .reduce(bySeals, Math::min);
   }
 
   /** A starved site would be late however few queries there were, so it is not counted. */

@@ -81,7 +81,10 @@ final class Root implements Cancellable {
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
   /** So many of the sites are only a few, and so is one. */
-  private static final double FEW_SHARE = 0.01;
+  private static final double FEW_SHARE = 0.05;
+
+  /** In a large pact some sites have always just started. So many late ones show no overload. */
+  private static final double LATE_BY_CHANCE_SHARE = 0.01;
 
   private final Context context;
   private final Archive archive;
@@ -292,7 +295,8 @@ final class Root implements Cancellable {
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
     if (job.now() >= timetable.queuedUntil()
-        && GroupTracker.countLate(context, choice.manifest().getMissingList()) > 0) {
+        && GroupTracker.countLate(context, choice.manifest().getMissingList())
+            > LATE_BY_CHANCE_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
     } else if (objection.isPresent()) {
       afterCollecting = Awaited.ONLY_ABSENT_SITES;

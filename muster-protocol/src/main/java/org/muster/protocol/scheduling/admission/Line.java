@@ -25,7 +25,8 @@ import org.muster.protocol.scheduling.admission.SeatReport.Verdict;
  *   <li>Until the pact has been late, all others start at once.
  *   <li>After that a question starts only if it fits: if fewer are running than have just ended in
  *       as much time as it can spare.
- *   <li>One that is so far back that it is sure to be late is turned away, though it is running.
+ *   <li>One that is so far back that many sites are sure to be late is turned away, though it is
+ *       running.
  * </ol>
  *
  * <p>journal/one-line.md has the reasons.
@@ -70,7 +71,12 @@ final class Line {
   private final Loop loop;
   private final Set<Seat> seats = new LinkedHashSet<>();
   private final Events ends = new Events();
+
+  /**
+   * When all but a few sites had finished with a question. The last few are mostly late by chance.
+   */
   private final Events collections = new Events();
+
   private final Events misses = new Events();
   private long fullUntil = Long.MIN_VALUE;
 
@@ -93,7 +99,7 @@ final class Line {
 
   void update(Seat seat, SeatRequest request) {
     seat.request = request;
-    if (seat.awaits(Awaited.NO_SITES) && !request.getLookUp()) {
+    if (!seat.awaits(Awaited.MANY_SITES) && !request.getLookUp()) {
       countCollected(seat);
     }
   }
@@ -105,7 +111,7 @@ final class Line {
     boolean isGivenUp =
         hasHadItsTrial(seat)
             && (!seat.isRunning() || (seat.verdict == Verdict.TURNED_AWAY && seat.isCollecting()));
-    if (isGivenUp || seat.awaits(Awaited.LATE_SITES_NO_LONGER) || loop.now() >= seat.lastAt) {
+    if (isGivenUp || seat.awaits(Awaited.LATE_SITES_NO_LONGER) || loop.now() >= seat.refusedAt) {
       misses.add(loop.now());
     } else if (seat.isRunning()) {
       ends.add(loop.now());
@@ -164,14 +170,9 @@ final class Line {
     /** The member with far more open questions than any other, or an empty name. */
     private final String flooder = flooder();
 
-    private final double leastRate;
-
     Order() {
       queue.removeIf(seat -> seat.request.getLookUp());
       queue.sort(Comparator.comparingLong(Seat::place));
-      long awaitingFew = queue.stream().filter(seat -> seat.awaits(Awaited.FEW_SITES)).count();
-      long collecting = queue.stream().filter(Seat::isCollecting).count();
-      leastRate = 2 * awaitingFew > collecting ? PRESUMED_RATE : 0;
     }
 
     long countOpenFor(Seat seat) {
@@ -216,16 +217,19 @@ final class Line {
       double rate = collections.rateInLast(now - seat.askedAt, now);
       double millis = factor * (seat.dueAt - now);
       // Sites that are seen to work are well into the next question.
-      return rate == 0 ? PRESUMED_RATE * millis : 1 + Math.max(leastRate, rate) * millis;
+      return rate == 0 ? PRESUMED_RATE * millis : 1 + rate * millis;
     }
 
     private boolean fits(Seat seat, int index) {
       long millis = seat.askedAt + (long) (FITTING_SHARE * (seat.lastAt - seat.askedAt)) - now;
-      double capacity = Math.max(FEW, Math.max(ends.countInLast(millis, now), leastRate * millis));
       // It would delay those behind it, so they count too. But a client whose peer has died asks
       // another in the time that is left, and keeps its place.
       int end = Precedence.isHurried(seat.allowedMillis) ? index : queue.size();
-      return countAhead(seat, end, Seat::isRunning) < capacity;
+      int running = countAhead(seat, end, Seat::isRunning);
+      return running < Math.max(FEW, ends.countInLast(millis, now))
+          || (running < PRESUMED_RATE * millis
+              && countAhead(seat, end, Seat::isCollecting)
+                  < Math.max(FEW, collections.countInLast(millis, now)));
     }
 
     private int countAhead(Seat seat, int end, Predicate<Seat> isOfInterest) {

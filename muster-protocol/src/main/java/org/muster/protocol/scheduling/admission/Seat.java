@@ -18,8 +18,10 @@ final class Seat {
   /** The sites that have not contributed by then are left out. */
   final long dueAt;
 
-  /** A question that is still open then is about to be refused. */
+  /** Its root stops hoping for enough sites. */
   final long lastAt;
+
+  final long refusedAt;
 
   /** The asking peer's latest word. */
   SeatRequest request;
@@ -42,6 +44,7 @@ final class Seat {
     Timetable timetable = Timetable.of(askedAt, rootsMillis, cellBits);
     this.dueAt = timetable.queuedUntil();
     this.lastAt = timetable.coverBy();
+    this.refusedAt = timetable.replyBy();
   }
 
   /** Its place in the order in which the sites serve questions. */
@@ -54,9 +57,9 @@ final class Seat {
     return request.getStanding().getAwaited() == whom;
   }
 
-  /** Whether the sites still have work to do for it. */
+  /** Whether more than a few sites still have work to do for it. */
   boolean isCollecting() {
-    return isRunning() && (awaits(Awaited.MANY_SITES) || awaits(Awaited.FEW_SITES));
+    return isRunning() && awaits(Awaited.MANY_SITES);
   }
 
   boolean isRunning() {
