@@ -99,7 +99,7 @@ final class Line {
 
   void update(Seat seat, SeatRequest request) {
     seat.request = request;
-    if (!seat.awaits(Awaited.MANY_SITES) && !request.getLookUp()) {
+    if ((seat.awaits(Awaited.FEW_SITES) || seat.awaits(Awaited.NO_SITES)) && !request.getLookUp()) {
       countCollected(seat);
     }
   }
