@@ -66,3 +66,8 @@ These are all frames for a batch that a client waits for, at 48 simulated sites,
 | 7 ms | 17 | 16 | 28 | 21 |
 | 0.7 s | 49 | 41 | 218 | 81 |
 | 4 s | 42 | 35 | 45 | 67 |
+
+## A second reading of the changed tests
+
+No test of a loss became weaker, and five were added. `DiskBudgetsTest` and the test of batches that no client waits on are stricter. Two bounds on cost are looser, since the extra notes are what notices those losses.
+A slow witness may get three calls for two. A short absence may cost 16 writes and 32 notes for each witnessed site, where it was exactly one of each, so that test would now miss a large rise in cost.

@@ -66,3 +66,16 @@ A burst that just fits is now one of 11 a second, not 10, for the same reason. T
 - I judged "a long queue" by the requests since a query's start. The last questions of a surge have none behind them, and lost their slowest site.
 - I judged only the running questions that this keeper had let in. One that the other keeper had started could then never be turned away, and 52 of 80 were refused.
 - I counted an end as late by its time. The later steps take 0.3 s in a small pact and 3 s in a large one, so the root now says so.
+
+## A second reading of the changed tests
+
+Four tests are **less strict about when a 429 comes**, which follows the narrower promise and is not an equal replacement.
+
+| test | demanded | now demands |
+| --- | --- | --- |
+| `overload` | 95% of the misses prompt; 80% of the best rate | 95% of them 429s, at any time; 90% of the best rate |
+| `SlowestSiteTest`, at three times the rate | no slow miss | no refusal |
+| the same, for too many analysts | no slow miss, as an expected failure | no refusal, and at least one slow miss |
+| `ExcessiveBurstTest` | at 10 questions a second, half of the 429s within 100 ms | at 200 a second, within 1 s |
+
+The third would fail if the 429s became prompt.

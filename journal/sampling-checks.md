@@ -74,3 +74,15 @@ At 3,000 real sites, with every step checked, merging and reducing were 18% of t
 | Dealing a seal into more partitions than it has buckets | 2.3%, of which half merged the buckets again, though each partition lies in one. Without that, a row took 93 and 95 ns in place of 165 and 120, on a busy machine |
 | A new array of carries for each range of a merge | 0.6%. Not changed |
 | The loops themselves | No method has over 1.1%. They are still [about three times the floor](a-cheaper-shuffle.md#the-distance-from-the-limit) of 30 ns a row |
+
+## A second reading
+
+This is from the code alone, by a reader who had not written it. No attack was run.
+
+**The draw holds.** Naming false holders, or many versions of a step, leaves each holder its chance of one in 16. The root is never spared, only the very claims that were named are, and no draw is given for a look-up, a scout or a question that asks for all checks.
+
+- **One member can still make a small question large.** A scout is unchecked, and a failed scout or hinted pass is followed by the plain plan (`PassRules`). So a ranking whose hinted pass would have been checked whole can be forced into a sampled one. The answer then has the warning.
+- Only the root knows whether one reducer was enough, and it can name false steps of its own to meet the sixteenth. So the asking peer enforces each holder's chance, and neither of those two rules.
+- A standing question's webhook is never told that its rows were sampled.
+- `mixed` now always samples, and never asks for all checks, so its storms no longer meet a large pass that is checked whole. The check of promises accepts `sampled` on any question, a look-up too.
+- `ReplacedReducerTest` is as strict as before: it now holds every survivor to two reductions, and all that check no reducer to the count of rows.
