@@ -82,7 +82,7 @@ The statement is what it costs, with up to 2 MB of heap. The hunt runs few, sinc
 
 `BatchLogTest` cuts the power amid 30 writes, with old, new and garbled sectors and a lost length, and goes on from what is left. Five bugs were planted in the log, and each failed it. It cannot show that a sync is made.
 For that, a store on an ext4 image was killed after 700 batches and the image copied at once, with a journal and without. Both copies had all 700.
-The tests of DuckDB's own log now pass the batch log by, and demand what they did.
+The tests of DuckDB's own log now pass the batch log by, and demand what they did. The outside check of promises has not been run on this design.
 
 ## What is left
 
