@@ -34,6 +34,14 @@ With the later admission in place, a surge of 9,973 aggregators had 15 backups, 
 
 `RestartsTest` took 228 s on a busy machine, where it had been recorded at 670. In `mixed`, reviewing checks was only 5% of the processor, so `ScenariosTest` is slow for other reasons.
 
+## At 3,000 sites
+
+The next real run had these rules, among many other changes. There were about 250 backups for 120,000 aggregators. The steady phase had 471 failovers of aggregators for 484 faults.
+
+**The surge still had 2,580, for 146 faults.** Nine in ten came in three waves of about 3 s: as it began, 17 s later, and 42 s later. They struck 1,200 different holders, so they are no machine's freezes.
+The first wave is the burst of 200 questions, and the others are presumably analysts who ask again together. Every site's loop is then behind by more than a timeout, and the roles are too young to be waited for.
+A stand-in is let go if the first holder is back before it has sealed, but by then it has asked its sites. What is left to try is to let a burst in gradually, or to answer probes ahead of the requests that wait.
+
 ## What they cost
 
 - A silent liar that says that it is working delays a question by up to half of its remaining time, and not by a tenth of its deadline. No bound at all would let it stop the question.

@@ -40,6 +40,9 @@ We feared that one site's sample would misjudge the pact. Over 120 of the hunt's
 
 So half of the questions are still checked whole, for next to nothing.
 
+At first each pass was judged by itself. A model reviewer found that one member could then spoil a scout, and so turn a small ranking that is checked whole into a plain pass that is sampled.
+Now a pass is sampled only if all before it were. The price is that a plain pass after a failed scout is checked whole, however large. The figures here are from before that change.
+
 ## What it gains, and costs
 
 `simulate hunt --sites 376 --seconds 21 --surge-seconds 25 --cost-factor 0.5`, one seed, with the earlier admission. The second column also has the first three rules of [replacing holders](replacing-holders.md), which had nothing to do in the calm phase.
@@ -63,6 +66,12 @@ Holders keep their inputs no longer than before, since they already kept them fo
 Sites still log, and charge for, a first checker that seldom reads their rows. That errs on the safe side.
 
 In `SampledChecksTest` a liar that held a role in 200 sampled passes was caught 10 times. A first version counted 33, because small askers took the flagship for a small question, and had it checked whole.
+
+## At 3,000 sites
+
+In the next real run, honest peers checked 94,842 steps, and disputed one. Its bytes differed from the holder's, and the comparison did not confirm it. Nobody was accused or dismissed.
+It fell in the steady phase, which had 268 of the run's 269 fallbacks for a full heap. That fits [a step with several right results](checking-steps.md#an-independent-attempt), computed once in memory and once by DuckDB.
+**It is not proved**, since nothing said which step it was. A checker now logs `event=step_disputed`, with the query, the stage and the sizes.
 
 ## What is left of the roles' cost
 

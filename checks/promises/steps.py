@@ -16,14 +16,13 @@ class Steps:
             f"it says {said}, and others have signed {confirmed} of its {len(steps)} steps",
         )
         exempt = len(covered) == 2 and asker in covered and "checks" not in query["body"]
-        sampled = warnings(answer, "sampled") and "checks" not in query["body"] and 16 * confirmed >= len(steps)
         self.expect(
             "all checked",
-            confirmed == len(steps) or exempt or sampled,
+            confirmed == len(steps) or exempt,
             query,
             f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
         )
-        if confirmed < len(steps) and not sampled:
+        if confirmed < len(steps):
             self.expect("warning of unchecked steps", warnings(answer, "unchecked"), query, "it has no warning")
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(

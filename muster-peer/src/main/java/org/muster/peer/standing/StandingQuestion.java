@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
-import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
@@ -58,9 +57,6 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class StandingQuestion {
-  /** These warnings tell how a tick was asked, and not that a site lacks rows. */
-  private static final Set<String> UNREPORTED = Set.of("past_tick", CheckedSteps.SAMPLED);
-
   static final int MOST_UNDELIVERED = 50;
 
   /** An answer is parsed into a tree, which can take fifteen times as much as its text. */
@@ -510,7 +506,7 @@ final class StandingQuestion {
    */
   private void report(Tick tick, @Nullable String id, Answer draft, ReportedRows.News news) {
     List<Answer.Warning> warnings =
-        draft.warnings().stream().filter(each -> !UNREPORTED.contains(each.code())).toList();
+        draft.warnings().stream().filter(each -> !each.code().equals("past_tick")).toList();
     Set<String> codes = codesOf(warnings);
     // A tick that is asked again cannot end a warning of the present.
     boolean hasOtherWarnings =

@@ -13,6 +13,8 @@ import org.muster.core.query.Attestation;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
 import org.muster.lab.simulation.hostile.Misconduct;
+import org.muster.lab.simulation.model.ModelQuestion;
+import org.muster.lab.simulation.model.ScoutedShape;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -91,13 +93,21 @@ class SampledChecksTest {
     assertThat(dismissals()).isPositive();
   }
 
-  private void assertCheckedWhole(Shape shape, Terms terms) throws IOException {
+  /** One member can make a proof fail. */
+  @Test
+  void soIsALargePassThatFollowsAScout() throws IOException {
+    for (ScoutedShape shape : ScoutedShape.values()) {
+      assertCheckedWhole(shape, Trial.TERMS);
+    }
+  }
+
+  private void assertCheckedWhole(ModelQuestion shape, Terms terms) throws IOException {
     SeenAnswer seen = ask(shape, terms);
     assertThat(isExact(shape, seen)).isTrue();
     assertThat(SignedAnswer.parse(seen.json()).checked().orElseThrow().areAll()).isTrue();
   }
 
-  private SeenAnswer ask(Shape shape, Terms terms) {
+  private SeenAnswer ask(ModelQuestion shape, Terms terms) {
     Site asker = askers.get(asked++ % askers.size());
     Reply reply = trial.world.await(30_000, done -> clients.ask(asker, shape, terms, done));
     assertThat(reply).isInstanceOf(Reply.Answered.class);
@@ -108,7 +118,7 @@ class SampledChecksTest {
     return Shape.FLAGSHIP.passes().rowsSentBy(site.model(), Shape.FLAGSHIP.passes().first());
   }
 
-  private static boolean isExact(Shape shape, SeenAnswer answer) {
+  private static boolean isExact(ModelQuestion shape, SeenAnswer answer) {
     return shape
         .passes()
         .exactAnswers(answer.sql(), answer.covered())

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ import org.muster.protocol.query.role.StepWork;
 import org.muster.protocol.query.trust.Disputes;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.ExhibitReply;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does one step again, and comes to a verdict.
@@ -264,10 +266,31 @@ final class StepCheck {
             value -> value.ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED)));
   }
 
+  /** The audit log has the question under this key. */
+  private void logDispute(Finding finding, boolean wasCompared) {
+    LoggerFactory.getLogger(StepCheck.class)
+        .info(
+            "event=step_disputed site={} holder={} query={} stage={} partition={} partitions={} hot_keys={} rows_in={} compared={} finding={}",
+            job.context().self(),
+            holder,
+            HexFormat.of().toHexDigits(job.query().getKey()),
+            step.stage(),
+            step.attestation().getPartition(),
+            exhibit.getLayout().getPartitions(),
+            exhibit.getLayout().getHotKeysCount(),
+            Efforts.rowsOf(inputs),
+            wasCompared,
+            finding);
+  }
+
   private void decide(Finding finding) {
     Context context = job.context();
+    boolean wasCompared = state == State.COMPARING;
     state = State.DECIDED;
     verdict = context.attestations().verdict(holder, step.claim(), finding);
+    if (finding != Finding.CONFIRMED) {
+      logDispute(finding, wasCompared);
+    }
     inputs = List.of();
     own = List.of();
     context.counters().add(Counter.STEPS_CHECKED, 1);

@@ -60,6 +60,12 @@ public final class Inquiry implements Cancellable {
   private int corrections;
   private boolean isRedated;
 
+  /**
+   * A member that spoils a pass must not thereby turn a question that is checked whole into one
+   * that is not.
+   */
+  private boolean isSampled = true;
+
   public Inquiry(
       Loop loop,
       Dataflow dataflow,
@@ -142,6 +148,7 @@ public final class Inquiry implements Cancellable {
 
   private void ask(Planned planned, AnnouncedSize size) {
     Pass pass = planned.pass();
+    isSampled &= planned.isSampled();
     if (series == 0 && pass instanceof Pass.Scout) {
       series = loop.random().nextLong();
     }
@@ -151,7 +158,7 @@ public final class Inquiry implements Cancellable {
             pass.plan(),
             question.asOfMillis(),
             size.addTo(PassRules.termsFor(pass, question.terms())).toBuilder()
-                .setSampled(planned.isSampled())
+                .setSampled(isSampled)
                 .build(),
             question.analyst(),
             pass instanceof Pass.Scout,
