@@ -84,6 +84,18 @@ The statement is what it costs, with up to 2 MB of heap. The hunt runs few, sinc
 For that, a store on an ext4 image was killed after 700 batches and the image copied at once, with a journal and without. Both copies had all 700.
 The tests of DuckDB's own log now pass the batch log by, and demand what they did. The outside check of promises has not been run on this design.
 
+## An independent attempt
+
+An independent model tester read the change and probed a store. It lost, doubled and resurrected no acknowledged batch in silence: 1,436 statements were exact amid 3,956 batches and their moves, and an older file beside a newer database was reported as a loss. It did not cut real power.
+
+| found | how |
+| --- | --- |
+| A backup opens with a loss if its copier pauses inside the file while two batches are appended. The copy then has a hole, and sound records beyond it | Run, with a forced pause. None of 20 copies had it without one |
+| Marking a loss cuts off sound records. After one opening without DuckDB's log, putting that back cannot restore them | Run |
+| Rows that retention has deleted stay in the file's tail, until a withdrawal or a clean stop | Run |
+| Pages inside old records are tried as records, and a sender chooses their bytes. The checksum has no secret | Read |
+| A repeated key of the last minute needs a write, which a full disk may refuse | Read |
+
 ## What is left
 
 - **Followed files, shippers and NetFlow's running totals gain nothing.** Their batches read and write side tables, in about a dozen statements. The recent hashes, bookmarks and bars would have to be in memory too.

@@ -60,6 +60,15 @@ The old window's cases were carried over to `LineTest`. These differ, in its mod
 
 A burst that just fits is now one of 11 a second, not 10, for the same reason. The first and the last follow from the promise: 256 wait, and no more.
 
+## An independent reading of the tests
+
+An independent model reviewer compared the tests with those that they replace, and ran none. The new promise explains that slow 429s are no longer faults. It does not explain these, which are less strict:
+
+- The simulated `overload` no longer checks that any 429 is prompt. The drill checks that only from 384 open questions on, and checks no deadline.
+- A flood may lose 255 started questions, where 92 and 175 were measured, and its longest wait has no bound.
+- Analysts whose answers come just in time are tried at 13 a second, and no longer at 11 or 12. A burst must get 16 seconds' worth of answers, for 17.
+- Nothing replaces the test of a member that lies about its load, or that of analysts after a burst whose last questions miss.
+
 ## Wrong guesses
 
 - I took holding a question to be useful in itself. In one queue it only puts off the decision: a question that does not fit on arrival never will, unless the rate rises.
