@@ -52,7 +52,7 @@ public final class GiantCheck {
       return;
     }
     long now = overlay.loop().now();
-    if (now - periodStart > PERIOD_MILLIS) {
+    if (now - periodStart > PERIOD_MILLIS && !isLinkStillFull(now)) {
       periodStart = now;
       large = 0;
       millisOnLink = 0;
@@ -76,5 +76,15 @@ public final class GiantCheck {
       membership.publish(
           Records.declare(roster, self, move -> move.setGiant(isGiant), overlay.notary()), _ -> {});
     }
+  }
+
+  /**
+   * A period lasts while its large contributions keep the link behind. The line starts questions
+   * only as fast as they end, so a full link may never be offered ten in a fixed time. A checked
+   * contribution crosses the link twice, so half the share can fill it.
+   */
+  private boolean isLinkStillFull(long now) {
+    return overlay.links().backlogMillis() > 0
+        && millisOnLink > FULL_SHARE / 2 * (now - periodStart);
   }
 }
