@@ -104,6 +104,11 @@ Between listening and joining, a restart waited 9 s. By the code, each cell rest
 [An early end](cold-sites.md) had been taken back, because a start of 3,000 failed with it and one other change. A coordinator now goes on at two thirds of the pact if its round only reads. In rounds with at most six waiters it does so for records too, and a cell goes on at four fifths and does not rest. A pact that starts together keeps its cells' slow, full rounds.
 `StartingSitesTest` shows a newcomer ready within 3.5 s beside a stalled disk. **The rules for few waiters were not in the real run above**, and no start of 3,000 had tried them when this was written.
 
+## Short commands
+
+The operating guide's test starts about a hundred JVMs, and passed its five minutes on a crowded machine. Every short command now reads the archive of classes that the first `muster query` leaves.
+In two runs each, `status` took 1.7 s of CPU for 2.6, `pact show` 1.7 for 2.0, and `steward init` 1.1 for 1.2.
+
 ## Levers that were left
 
 | lever | |
