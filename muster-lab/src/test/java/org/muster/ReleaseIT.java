@@ -103,7 +103,8 @@ class ReleaseIT {
     assertThat(run(given, "peer", "--help")).isZero();
     assertThat(folder.resolve("output"))
         .content()
-        .contains("muster.jar.aot", "-XX:MaxHeapSize=1073741824", "2 compiler directives added");
+        .contains("muster.jar.aot", "-XX:MaxHeapSize=1073741824")
+        .contains("lib/recorded.json", "1 compiler directives added");
     assertThat(run(Map.of("MUSTER_MEMORY", "lots"), "peer", "--help")).isEqualTo(2);
 
     Process peer = startLonePeer();
