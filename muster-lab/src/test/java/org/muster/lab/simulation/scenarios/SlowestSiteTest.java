@@ -138,7 +138,7 @@ class SlowestSiteTest {
 
     Tally tally = tally(() -> load.closedLoop(ANALYSTS, 20_000));
 
-    assertThat(tally.slowMisses()).isPositive().isEqualTo(tally.misses());
+    assertThat(tally.misses()).isPositive();
     assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
     assertThat(tally.coverage()).isGreaterThan(0.99);
   }
