@@ -33,7 +33,9 @@ class HuntTest {
 
     String cost = "answer: ([\\d.]+) \\(engine";
     assertThat(first(dear, cost) / first(usual, cost)).isBetween(1.6, 2.6);
-    assertThat(first(dear, "calm: p50 ([\\d.]+)"))
+    // Which peers get the roles moves the wait by as much as twice the costs do.
+    List<String> dearest = run(SMALL.withConditions(costing(4, 10_000)));
+    assertThat(first(dearest, "calm: p50 ([\\d.]+)"))
         .isGreaterThan(first(usual, "calm: p50 ([\\d.]+)"));
   }
 

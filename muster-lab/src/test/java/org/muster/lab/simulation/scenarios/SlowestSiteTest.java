@@ -138,7 +138,8 @@ class SlowestSiteTest {
 
     Tally tally = tally(() -> load.closedLoop(ANALYSTS, 20_000));
 
-    assertThat(tally.misses()).isPositive();
+    // Fewer than 256 are open, so none may be turned away at once.
+    assertThat(tally.slowMisses()).isPositive().isEqualTo(tally.misses());
     assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
     assertThat(tally.coverage()).isGreaterThan(0.99);
   }

@@ -32,6 +32,7 @@ import org.muster.protocol.scheduling.admission.SeatReport.Verdict;
  * <p>journal/one-line.md has the reasons.
  */
 final class Line {
+  /** For the usual deadline. A longer one gives more places. */
   private static final int MOST_OPEN = 256;
 
   /** A quick pact may have more open: what it ends in this time, at its recent rate. */
@@ -87,7 +88,7 @@ final class Line {
   void join(Seat seat) {
     double mostOpen =
         Math.max(
-            MOST_OPEN, FULL_MILLIS * ends.countInLast(RECENT_MILLIS, loop.now()) / RECENT_MILLIS);
+            MOST_OPEN * Math.max(1, (double) seat.allowedMillis / Events.MEMORY_MILLIS), FULL_MILLIS * ends.countInLast(RECENT_MILLIS, loop.now()) / RECENT_MILLIS);
     if (seats.size() >= mostOpen && new Order().countOpenFor(seat) >= mostOpen) {
       fullUntil = loop.now() + Events.MEMORY_MILLIS;
       turnAway(seat);

@@ -29,7 +29,7 @@ class LineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"13, 1", "13, 6"})
+  @CsvSource({"12, 1", "13, 1", "13, 6"})
   void norAreAnalystsWhoseAnswersComeJustInTime(int perSecond, int atATime) {
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, atATime, 0);
   }
