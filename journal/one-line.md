@@ -67,7 +67,7 @@ An independent model reviewer compared the tests with those that they replace, a
 - The simulated `overload` no longer checks that any 429 is prompt. The drill checks that only from 384 open questions on, and checks no deadline.
 - A flood may lose 255 started questions, where 92 and 175 were measured, and its longest wait has no bound.
 - Analysts whose answers come just in time are tried at 13 a second, and no longer at 11 or 12. A burst must get 16 seconds' worth of answers, for 17.
-- Nothing replaces the test of a member that lies about its load, or that of analysts after a burst whose last questions miss.
+- The case of 12 a second, bounds near the measured losses, and a member that feigns lateness were then put in. Nothing replaces the test of analysts after a burst whose last questions miss.
 `HuntTest` compared the medians of 21 waits, of which four fifths are distance. The tickets changed which peers got the roles, and dearer peers then seemed quicker, at 1.14 s for 1.17. It now compares with four times the cost, which takes 1.50 s.
 
 ## Wrong guesses

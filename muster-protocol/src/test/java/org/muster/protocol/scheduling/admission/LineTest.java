@@ -79,17 +79,17 @@ class LineTest {
   /** Its first seconds cannot be told from analysts who arrive one by one, and are let in. */
   @ParameterizedTest
   @CsvSource({
-    "5, 1, false",
-    "5, 1, true",
-    "10, 1, false",
-    "15, 1, false",
-    "15, 1, true",
-    "15, 15, true",
-    "100, 50, false",
-    "100, 50, true"
+    "5, 1, false, 180",
+    "5, 1, true, 180",
+    "10, 1, false, 100",
+    "15, 1, false, 20",
+    "15, 1, true, 20",
+    "15, 15, true, 40",
+    "100, 50, false, 0",
+    "100, 50, true, 0"
   })
   void aFloodSoonCostsOnlyItsExcessAndThePactStaysBusy(
-      int perSecond, int atATime, boolean followsHeavyUse) {
+      int perSecond, int atATime, boolean followsHeavyUse, int mostLostAtFirst) {
     pact.serve(perSecond, atATime);
     if (followsHeavyUse) {
       useHeavily(perSecond);
@@ -101,7 +101,7 @@ class LineTest {
     pact.runFor(45_000);
     var later = pact.takeWaits();
 
-    assertThat(lostAtFirst).isLessThan(256);
+    assertThat(lostAtFirst).isLessThanOrEqualTo(mostLostAtFirst);
     assertThat(pact.lostLate() - lostAtFirst).isLessThan(perSecond / 3);
     assertThat(early.getCount() + later.getCount()).isGreaterThan(88L * perSecond);
   }
@@ -152,6 +152,17 @@ class LineTest {
     pact.stopAnalysts();
     pact.runFor(7_000);
     var _ = pact.takeWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10", "1000"})
+  void aMemberThatFeignsLatenessCostsTheSteadyLoadNothing(int tickets) {
+    pact.feignLateness(tickets);
+    pact.serve(15, 1);
+    pact.flood(7, 60);
+    pact.runFor(65_000);
+
+    assertThat(pact.takeWaits().getCount()).isEqualTo(7 * 60);
   }
 
   @Test

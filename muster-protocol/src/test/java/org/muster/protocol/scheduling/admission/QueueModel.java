@@ -81,6 +81,22 @@ final class QueueModel {
     }
   }
 
+  /** One member keeps so many tickets for questions that it never asks, and says each was late. */
+  void feignLateness(int tickets) {
+    var request = SeatRequest.newBuilder().setRemainingMillis(DEADLINE_MILLIS).setUnderWay(true);
+    for (int ticket = 0; ticket < tickets; ticket++) {
+      Seat seat = new Seat("liar", loop, 0, request.build(), 0);
+      line.join(seat);
+      world.schedule(
+          10_000,
+          () -> {
+            tell(seat, Awaited.LATE_SITES_NO_LONGER);
+            line.leave(seat);
+          });
+    }
+    world.schedule(10_000, () -> feignLateness(tickets));
+  }
+
   /** Goes on for good. */
   void serve(int perSecond, int atATime) {
     world.schedule(
