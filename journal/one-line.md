@@ -75,6 +75,7 @@ An independent model reviewer compared the tests with those that they replace, a
 - I took holding a question to be useful in itself. In one queue it only puts off the decision: a question that does not fit on arrival never will, unless the rate rises.
 - I judged "a long queue" by the requests since a query's start. The last questions of a surge have none behind them, and lost their slowest site.
 - I judged only the running questions that this keeper had let in. One that the other keeper had started could then never be turned away, and 52 of 80 were refused.
+- I counted every miss. Two stalled peers of six then made a line of 13 hold questions back, and `TwoStarvedPeersTest` lost 14 to 429s. Only misses in a long line count now.
 - I counted an end as late by its time. The later steps take 0.3 s in a small pact and 3 s in a large one, so the root now says so.
 
 ## A second reading of the changed tests

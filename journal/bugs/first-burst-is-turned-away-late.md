@@ -1,6 +1,6 @@
 # The excess of a first burst is turned away late
 
-**Closed by a change of the promise.** An independent model reviewer listed it in an audit of 6c7137c4, from the project's own runs.
+**Fixed.** The promise was changed. An independent model reviewer listed it in an audit of 6c7137c4, from the project's own runs.
 
 **How it showed.** An overloaded pact was to say 429 promptly. The excess of a burst heard after 7 s or more, or was refused at its deadline.
 

@@ -114,7 +114,9 @@ final class Line {
         hasHadItsTrial(seat)
             && (!seat.isRunning() || (seat.verdict == Verdict.TURNED_AWAY && seat.isCollecting()));
     if (isGivenUp || seat.awaits(Awaited.LATE_SITES_NO_LONGER) || loop.now() >= seat.refusedAt) {
-      misses.add(loop.now());
+      if (seats.size() > LONG) {
+        misses.add(loop.now());
+      }
     } else if (seat.isRunning()) {
       ends.add(loop.now());
       countCollected(seat);
