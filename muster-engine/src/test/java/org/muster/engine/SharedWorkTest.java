@@ -159,9 +159,10 @@ class SharedWorkTest {
         LocalPact plain = new LocalPact(directory.resolve("plain"), 1, 0)) {
       List<LocalPact> both = List.of(sharing, plain);
       for (int round = 0; round < 8; round++) {
+        // Only NUL and surrogates make a text odd.
+        String rule = round == 6 ? "rule\ud83d\udd25" : round == 7 ? "r\u00e8gle" : "rule";
         for (int batch = 0; batch < (round == 2 ? 20 : 2); batch++) {
-          append(
-              both, events(round == 4 ? 30_000 : batch * 70, round == 6 ? "r\u00e8gle" : "rule"));
+          append(both, events(round == 4 ? 30_000 : batch * 70, rule));
           append(both, flows(START, MINUTE, 10));
         }
         Contribution expected = plain.contribute(0, query);

@@ -130,6 +130,11 @@ final class Purge {
               table.dropBefore(connection, mark);
             }
           });
+      storage.exclusively(
+          open -> {
+            open.log().trim();
+            return true;
+          });
       recordsDeletedBefore = mark;
     }
   }
@@ -241,13 +246,18 @@ final class Purge {
         return false;
       }
     }
-    storage.exclusively(open -> forget(open, due.getLast().sequence()));
+    storage.exclusively(open -> forget(open, due));
     roomIsFreed = due.stream().noneMatch(Tombstone::overwrites);
     return freeRoom(mayPause);
   }
 
-  private static boolean forget(Open open, long lastWithdrawal) throws SQLException, IOException {
-    open.log().wipe();
+  private static boolean forget(Open open, List<Tombstone> due) throws SQLException, IOException {
+    long lastWithdrawal = due.getLast().sequence();
+    if (due.stream().anyMatch(Tombstone::overwrites)) {
+      open.log().wipe();
+    } else {
+      open.log().trim();
+    }
     new FreeBlocks(open.database()).release();
     open.database().change("DELETE FROM tombstones WHERE sequence <= " + lastWithdrawal);
     open.tombstones().set(Tombstone.readAll(open.database().writer()));

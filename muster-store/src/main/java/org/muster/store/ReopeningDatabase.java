@@ -325,6 +325,7 @@ final class ReopeningDatabase implements Closeable {
           current
               .ledger()
               .correct(new LedgerCheck(current.database().writer(), pins.newest()).wrongBatches());
+          current.log().wipe();
           folder.unmarkLoss();
           lacksRows = false;
           return true;
@@ -375,7 +376,7 @@ final class ReopeningDatabase implements Closeable {
         attempt(
             current,
             _ -> {
-              current.log().wipe();
+              current.log().trim();
               return true;
             });
       }

@@ -11,6 +11,7 @@ import static org.muster.store.files.RecordFile.PAGE_BYTES;
 import com.google.common.hash.HashCode;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -245,6 +246,79 @@ class BatchLogTest {
         assertThat(restored.chainAt(2)).hasValue(last.snapshot());
         assertThat(count(restored, Table.FLOWS)).isEqualTo(10 * restored.head().sequence());
       }
+    }
+  }
+
+  @Test
+  void aBackupThatStallsInsideTheLogHasNoHole() throws Exception {
+    Path copy = Files.createDirectory(root.resolve("backup"));
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 4; batch++) {
+        store.append(flows(10L * batch, 10));
+      }
+      store.emptyBatchLog();
+      store.append(flows(40, 10));
+      HotCopy.take(
+          folder,
+          (name, content) -> {
+            try (OutputStream out = Files.newOutputStream(copy.resolve(name))) {
+              if (name.equals(StoreFolder.BATCH_LOG)) {
+                out.write(content.readNBytes(2 * PAGE_BYTES));
+                store.append(flows(50, 10));
+                store.append(flows(60, 10));
+              }
+              content.transferTo(out);
+            }
+          });
+    }
+    try (SiteStore restored = SiteStore.open(copy, "site")) {
+      assertThat(restored.hasLostLogs()).isFalse();
+      assertThat(count(restored, Table.FLOWS)).isEqualTo(50);
+    }
+  }
+
+  @Test
+  void batchesBeyondALossCountAgainWhenTheRestIsPutBack() throws Exception {
+    Path whole;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      store.emptyBatchLog();
+      store.append(flows(10, 10));
+      store.append(flows(20, 10));
+      whole = crash(folder);
+    }
+    Path damaged = crash(whole);
+    Files.delete(damaged.resolve(StoreFolder.WRITE_AHEAD_LOG));
+    for (int opening = 0; opening < 2; opening++) {
+      try (SiteStore store = SiteStore.open(damaged, "site")) {
+        assertThat(store.hasLostLogs()).isTrue();
+        for (int batch = 0; batch < 3; batch++) {
+          store.append(flows(100 + 10L * batch, 1));
+        }
+        assertThat(count(store, Table.FLOWS)).isEqualTo(3L * (opening + 1));
+      }
+    }
+    Path log = damaged.resolve(StoreFolder.BATCH_LOG);
+    Files.copy(log, whole.resolve(StoreFolder.BATCH_LOG), REPLACE_EXISTING);
+    try (SiteStore store = SiteStore.open(whole, "site")) {
+      assertThat(store.hasLostLogs()).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(30);
+    }
+    try (SiteStore store = SiteStore.open(damaged, "site")) {
+      store.acceptLoss();
+      assertThat(log).isEmptyFile();
+    }
+  }
+
+  @Test
+  void expiredRowsLeaveNoBytes() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      store.append(flows(10, 10));
+      store.retainFrom(15);
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
+      assertThat(folder.resolve(StoreFolder.BATCH_LOG)).isEmptyFile();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(5);
     }
   }
 

@@ -55,7 +55,7 @@ public final class HotCopy {
               StoreFolder.BATCH_LOG,
               LogChecksums.FILE,
               StoreFolder.WRITE_AHEAD_LOG)) {
-        try (InputStream content = Files.newInputStream(folder.resolve(name))) {
+        try (InputStream content = open(folder, name)) {
           target.add(name, content);
         } catch (NoSuchFileException absent) {
           // A sound store may lack any of them, as it does the log just after a checkpoint.
@@ -70,6 +70,12 @@ public final class HotCopy {
             "The peer stopped, started or ran short of disk space while its logs were being copied. Try again.");
       }
     }
+  }
+
+  private static InputStream open(Path folder, String name) throws IOException {
+    return name.equals(StoreFolder.BATCH_LOG)
+        ? new ByteArrayInputStream(RecordFile.copyOf(folder.resolve(name)))
+        : Files.newInputStream(folder.resolve(name));
   }
 
   /** The system waits only for other processes' locks. */

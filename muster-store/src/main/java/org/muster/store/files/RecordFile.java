@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -80,6 +81,26 @@ public final class RecordFile implements Closeable {
       }
     }
     return found;
+  }
+
+  /**
+   * The bytes of a file that another process is writing. They are read from the last page to the
+   * first, against the order of writing, so a record is never found without those before it, unless
+   * the file has since been begun anew.
+   */
+  static byte[] copyOf(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      byte[] bytes = new byte[Math.toIntExact(channel.size())];
+      for (int page = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; page >= 0; page--) {
+        int start = page * PAGE_BYTES;
+        ByteBuffer rest = ByteBuffer.wrap(bytes, start, Math.min(PAGE_BYTES, bytes.length - start));
+        int read = 0;
+        while (rest.hasRemaining() && read >= 0) {
+          read = channel.read(rest, rest.position());
+        }
+      }
+      return bytes;
+    }
   }
 
   /** Where the next record goes. */

@@ -28,6 +28,9 @@ import org.muster.store.segments.StoredTables;
  * file, and in memory for readers. They only add log records, and the next transaction of the
  * database takes them all with it. See journal/batch-log.md.
  *
+ * <p>While a loss is marked, the file is left as it is, and new batches pass it by. It may have the
+ * only copy of batches that follow the lost ones, and those count again if the rest is put back.
+ *
  * <p>Any thread may call {@link #lendUpTo}. All else happens in the writer's turn.
  */
 public final class BatchLog implements Closeable {
@@ -76,7 +79,6 @@ public final class BatchLog implements Closeable {
     }
     if (furthest > head.sequence()) {
       folder.markLoss();
-      file.cutAtEnd();
     }
     return head;
   }
@@ -101,7 +103,7 @@ public final class BatchLog implements Closeable {
   }
 
   boolean hasRoomFor(long values) {
-    return weight + values <= MOST_VALUES && file.end() < MOST_FILE_BYTES;
+    return weight + values <= MOST_VALUES && file.end() < MOST_FILE_BYTES && !folder.isLossMarked();
   }
 
   /** Memory still has the batches of a file that was changed or deleted under the store. */
@@ -112,7 +114,7 @@ public final class BatchLog implements Closeable {
       RecordFile former = file;
       file = new RecordFile(folder.batchLog());
       former.close();
-      file.cutAtEnd();
+      trim();
     }
   }
 
@@ -187,7 +189,15 @@ public final class BatchLog implements Closeable {
     }
   }
 
-  /** The same, and leaves no bytes of any batch in the file. */
+  /** The same, and empties the file unless a loss is marked. */
+  public void trim() throws SQLException, IOException {
+    moveToDatabase();
+    if (!folder.isLossMarked()) {
+      file.cutAtEnd();
+    }
+  }
+
+  /** The same, and leaves no bytes in the file, even of batches that follow lost ones. */
   public void wipe() throws SQLException, IOException {
     moveToDatabase();
     file.cutAtEnd();
