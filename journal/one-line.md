@@ -44,7 +44,9 @@ All figures are simulated, of seed 1: 16 sites, three of which serve 8 questions
 - Seals showed that far too late: 21 of 64 cells had none. So the aggregators of a slow pass say how many sites are still working.
 - An answer that lacks under a hundredth of the sites is no miss.
 
-That has a price in a small pact. A flood of 30 a second on one site of 10 a second now leaves that site out of 230 answers before it settles, where it had been none.
+The next run at 3,000 sites had no 429, and 6.2 answers a second. But 39% of its surge was refused at the deadline, while roots waited for sites that had just restarted.
+
+The change has a price in a small pact. A flood of 30 a second on one site of 10 a second now leaves that site out of 230 answers before it settles, where it had been none.
 
 ## What it costs
 
@@ -69,6 +71,8 @@ An independent model reviewer compared the tests with those that they replace, a
 - Analysts whose answers come just in time are tried at 13 a second, and no longer at 11 or 12. A burst must get 16 seconds' worth of answers, for 17.
 - The case of 12 a second, bounds near the measured losses, and a member that feigns lateness were then put in. Nothing replaces the test of analysts after a burst whose last questions miss.
 `HuntTest` compared the medians of 21 waits, of which four fifths are distance. The tickets changed which peers got the roles, and dearer peers then seemed quicker, at 1.14 s for 1.17. It now compares with four times the cost, which takes 1.50 s.
+
+The planted bug "a relayed frame's origin is believed" used to show as 429s from forged load reports, which can no longer cause any. It went uncaught for half an hour of seeds. The hostile member now counts a reply to a forged frame as a gain, which catches it in 4 seeds of 12.
 
 ## Wrong guesses
 

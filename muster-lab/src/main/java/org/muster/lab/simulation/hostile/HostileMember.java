@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Cancellable;
@@ -36,6 +38,7 @@ public final class HostileMember implements Transport {
   private final Transport transport;
   private final Map<Long, String> proceduresByCall = new HashMap<>();
   private final Map<String, Frame.Reply> lastReplies = new HashMap<>();
+  private final Set<String> deceived = new ConcurrentSkipListSet<>();
   private volatile Set<Misconduct> misconduct;
   private @Nullable Running running;
   private volatile int attempts;
@@ -66,9 +69,15 @@ public final class HostileMember implements Transport {
     return attempts;
   }
 
-  /** One sentence for each time that it got rows or a place in a queue to which it had no right. */
+  /**
+   * One sentence for each time that it got rows, belief or a place in a queue to which it had no
+   * right.
+   */
   public List<String> gains() {
-    return running().thefts().gains();
+    return Stream.concat(
+            running().thefts().gains().stream(),
+            deceived.stream().map(site -> site + " took its word for another member's"))
+        .toList();
   }
 
   @Override
@@ -77,6 +86,9 @@ public final class HostileMember implements Transport {
         new Receiver() {
           @Override
           public void received(String site, Frame frame) {
+            if (Rumours.isBelieved(frame)) {
+              deceived.add(site);
+            }
             if (frame.hasRequest() && intercepts(site, frame.getRequest())) {
               peer.heard(site);
             } else {

@@ -1,6 +1,8 @@
 package org.muster.lab.simulation.hostile;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import org.muster.core.roster.Member;
@@ -10,7 +12,7 @@ import org.muster.core.transport.OriginProof;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.overlay.Overlay;
 
-/** False reports of overload, which would have roots hold back their backups. */
+/** False reports of overload, which would have roots pass over the honest members. */
 record Rumours(Overlay overlay, Transport transport) {
   /** Ten minutes of work. */
   private static final Frame FLOODED =
@@ -34,6 +36,17 @@ record Rumours(Overlay overlay, Transport transport) {
       }
     }
     return sent;
+  }
+
+  /** Whether this is on its way to a member in whose name a rumour was spread, and answers that. */
+  static boolean isBelieved(Frame frame) {
+    try {
+      return frame.hasToRelay()
+          && Frame.parseFrom(frame.getToRelay().getFrame()).getProbeReply().getProbeSentAt()
+              == FLOODED.getProbe().getSentAt();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("An honest peer sent a malformed frame", e);
+    }
   }
 
   static List<String> others(Overlay overlay) {
