@@ -181,5 +181,5 @@ I was wrong about G1's tail, and about the steady p50.
 
 ## The third question
 
-**Does the mended line carry the surge, do the held-out shapes hold, and what do a cut and two lost machines do at the surge's peak?** It takes the same 126 machines, all with the serial collector.
+**Does the mended line carry the surge, and do the held-out shapes hold?** It takes the same 126 machines, all with the serial collector. There is no time left on them for a third load, with a cut and two lost machines.
 I expect a steady p50 of 4.5 s with a p99 of 12, and 10 answers a second in the surge, with over a third missed. I expect no wrong answer and no lost ID.
