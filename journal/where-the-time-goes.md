@@ -183,3 +183,74 @@ I was wrong about G1's tail, and about the steady p50.
 
 **Does the mended line carry the surge, and do the held-out shapes hold?** It takes the same 126 machines, all with the serial collector. There is no time left on them for a third load, with a cut and two lost machines.
 I expect a steady p50 of 4.5 s with a p99 of 12, and 10 answers a second in the surge, with over a third missed. I expect no wrong answer and no lost ID.
+
+## The answer: the machines have room, and a few sites still set every wait
+
+This is [one run](../bench/results/hunt-3000-9ff28a99.txt) of 9ff28a996, with `--seconds 120 --surge-seconds 45`, and here is [its timeline](../bench/results/hunt-3000-9ff28a99-timeline.md). **It misses the target's waits and its surge.**
+The machines were 1.2 times as quick as the first run's, but the hosts took 17% or more of a tenth of them, and 55% of one. The limits are counted as above.
+
+| | first 40 s | steady | surge | the limit | the first run: steady, surge |
+| --- | --- | --- | --- | --- | --- |
+| p50, s | 8.0 | **5.4** | 18.7 | 1.1 | 13.7, a miss |
+| p99 but for the heavy, s | 19.5 | **18.1** | a miss | | a miss, a miss |
+| missed, % | 0.4 | 0.6 | **39** | 0 | 37, 95 |
+| answers a second | 6.0 | 6.4 | **6.2** | 16; 170 by CPU alone | 4.1, 5.9 |
+| CPU ms for a site and answer | 24.5 | 20.8 | 28.6 | 2 | 48, 30 |
+| MB for an answer | 392 | 380 | 582 | 330 | 1,317, 656 |
+| healthy rows covered, % | 100.00 | 99.97 | **99.66** | 100 | 99.50, 99.55 |
+
+| s after sending: half, 90%, last | steady, typical | steady, slowest 1% | surge, typical | surge, slowest 1% |
+| --- | --- | --- | --- | --- |
+| asked | 0.04 | 0.22 | 0.10 | 0.10 |
+| an aggregator has it | 0.25, 0.30, 0.39 | 0.42, 0.46, 11.7 | 0.64, 1.24, 4.2 | 0.44, 0.73, 3.0 |
+| the request is at a site | 0.32, 0.39, 2.2 | 0.49, 0.56, 14.4 | 0.83, 1.66, 14.5 | 0.60, 1.24, 15.9 |
+| it has left the site's queues | 0.33, 0.41, 2.0 | 0.52, 0.61, 12.4 | 1.26, 2.7, 13.9 | 1.66, 2.9, 16.2 |
+| the site's stage is done | 0.34, 0.43, 2.1 | 0.59, 0.81, 14.2 | 1.35, 2.8, 14.0 | 1.73, 3.0, 16.4 |
+| **the contribution has arrived** | **0.43, 0.58, 2.8** | 0.73, 1.24, 13.6 | **1.9, 3.8, 14.4** | 2.3, 4.2, 16.6 |
+| the cell is sealed | 1.04, 1.82, 2.8 | 2.5, 9.6, 14.7 | 6.4, 11.5, 14.4 | 6.8, 13.4, 16.6 |
+| the manifest is chosen | 3.1 | 14.8 | 14.8 | 17.0 |
+| the rows are reduced | 3.6 | 15.0 | 15.4 | 17.3 |
+| every step that was drawn is checked | 4.5 | 16.9 | 16.3 | 18.5 |
+| the asker has checked it | 4.8 | 17.1 | 16.5 | 18.9 |
+| it is stored | 5.3 | 17.9 | 17.1 | 19.9 |
+
+| % of the mean machine | steady | surge |
+| --- | --- | --- |
+| **computing** | **51** | **76** |
+| the engine; the event loop | 16; 14 | 28; 20 |
+| storing batches; commits and the tripwire | 1.0; 2.7 | 1.1; 2.4 |
+| the collector; compilers | 1.7; 2.6 | 3.1; 3.3 |
+| peers in their first 30 s | 2.9 | 6.0 |
+| the virtual machine's tunnel, relay and kernel threads | 9.5 | 12 |
+| **taken by the host** | 5.7; at most 55 | 4.9; at most 45 |
+| **idle, awaiting the disk** | 3.5 | 1.3 |
+| **idle** | 40; the fullest machine 4 | 18; the fullest machine 2 |
+| **sending**: the use of the median thin link, and of the busiest | 11, 37 | 14, 53 |
+| **on disk**: the time for which it was busy | 18 | 15 |
+
+| why the last site was last, % of the tail | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| waiting for others: its aggregator came late | 1 | 5 | 4 |
+| a fault: struck or started in the 40 s before | 0 | 35 | **73** |
+| its JVM, or its aggregator's, was paused | **58** | 17 | 13 |
+| more work | 2 | 1 | 0 |
+| a slower machine: the fullest tenth | 39 | **40** | 10 |
+
+The pauses were mostly on the slow machines too. Two machines have 98% of the first phase's tail, and two have 60% of the steady one's. The hosts took over half of the time of the worst.
+
+### What stands in the way
+
+- **Every pass waits for the last of 3,000 sites.** Nine tenths have delivered in 0.6 s, which is near the limit, and the machines are 40% idle. Cheaper work will help only as far as it helps a site that has half of its processor.
+- **A restarted site is counted long before it can keep up.** It now joins after 7 s, with cold code, and meets all 200 open questions. In the surge such sites have three quarters of the tail, from 3.8 s to 14.4.
+  Nothing was turned away. The 200 questions entered together and moved in waves of about 18 s, and 238 were refused at their deadlines.
+- **From the manifest to the stored answer takes 2.2 s**, where its round trips need 0.5. The checks are 0.9 s of that, and storing 0.55.
+- **Full collections remain**: 8,600 of 0.4 s each.
+- **Five refusals in the surge came more than a second after their deadlines**, and one 3.2 s after, though their askers had not been struck.
+
+[The held-out shapes](../bench/results/held-out-3000-9ff28a99.txt) followed in the same pact, and only their totals were read. They missed 37 of 840 in the steady phase, at a p50 of 6.4 s, and 32% in the surge, at 7.5 answers a second.
+
+**The check of rows failed part of the way.** None of 23 answers of the hunt was wrong, and 500 of its IDs gave the same bytes. On seven more the reference filled its 5 GB of disk, and on a quarter of the machines `share` had ended with that error.
+The benchmark then ended too, so **the held-out shapes have their manifests checked, but no rows**, and the result of fetching their IDs was not written. The first two runs had the same disks. We do not know which shape filled them, or why `share` ended.
+The cut of a tenth of the machines and the loss of two were not run.
+
+My guesses for the p99 and for the surge's rate were both too good.
