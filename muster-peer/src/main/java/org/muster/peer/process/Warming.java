@@ -26,7 +26,7 @@ final class Warming {
   private static final Duration LONGEST_JOINING = Duration.ofSeconds(20);
 
   /** With a third of a core, compiling takes a minute and a half. */
-  private static final Duration LONGEST_UNREADY = Duration.ofSeconds(120);
+  private static final Duration LONGEST_UNREADY = Duration.ofMinutes(2);
 
   /** Counts the plans that the peers have run, once they have started. */
   private final CompletableFuture<LongSupplier> plans = new CompletableFuture<>();

@@ -89,7 +89,7 @@ final class Line {
     double mostOpen =
         Math.max(
             MOST_OPEN * Math.max(1, (double) seat.allowedMillis / Events.MEMORY_MILLIS),
-            FULL_MILLIS * ends.countInLast(RECENT_MILLIS, loop.now()) / RECENT_MILLIS);
+            (double) FULL_MILLIS * ends.countInLast(RECENT_MILLIS, loop.now()) / RECENT_MILLIS);
     if (seats.size() >= mostOpen && new Order().countOpenFor(seat) >= mostOpen) {
       fullUntil = loop.now() + Events.MEMORY_MILLIS;
       turnAway(seat);
