@@ -109,3 +109,56 @@ Between the two lie [one line](one-line.md), [cheap starts](cheap-starts.md), [f
 - **The first 15 s got much worse**, in all three runs, and the steady waits a little. The largest site used about 0.35 cores where it had used 0.22, for half the answers. The new policy of compiling is the likely cause, but it was not timed alone.
 - The surge's median rate rose by 15%, which is inside the old range, and the older commit had more steal. These runs show no gain in rate.
 - No look-up was missed, where 37 to 80% had been. The share of all misses fell too, but mostly because a question that is turned away now waits first, so that far fewer are asked.
+
+## Against the release
+
+These runs added `--load hunt --load bench/held-out.sql`. **The loads are not alike:** 0.3.0 (620402e02) commits rarely, and 9ff28a996 every second. Only the latter checks steps. The hunt:
+
+| | 0.3.0 | 9ff28a996 |
+| --- | --- | --- |
+| steal, % | 0.0, 0.0, 0.0 | 0.0, 0.1, 0.0 |
+| first 15 s: missed, of 105 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.33, 1.55, 1.33 | 1.67, 2.48, 1.84 |
+| p99, s | 3.33, 4.89, 3.58 | 3.94, 6.92, 4.54 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 20.9, 21.6, 20.0 | 25.2, 30.0, 26.1 |
+| CPU ms, largest site | 27.0, 34.6, 25.8 | 28.0, 37.5, 32.5 |
+| steady: missed, of 140 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.24, 1.31, 1.21 | 1.45, 1.61, 1.49 |
+| p99, s | 2.90, 2.79, 2.91 | 3.13, 3.81, 3.20 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 17.2, 18.5, 17.0 | 21.4, 24.3, 22.0 |
+| **surge: answers a second** | 15.62, 14.60, 16.62 | 12.84, 12.96, 12.91 |
+| missed, % | 68.5, 78.3, 0.1 | 18.4, 17.7, 17.9 |
+| p50, s | 20, 20, 12.77 | 15.80, 15.15, 17.44 |
+| look-ups' p99, s | 20, 20, 3.94 | 6.57, 7.32, 7.06 |
+| healthy rows, % | 99.45, 99.42, 99.97 | 99.16, 99.45, 98.21 |
+| MB an answer | 5.9, 6.4, 7.5 | 11.0, 11.7, 10.5 |
+| CPU ms, mean site | 13.3, 14.9, 13.9 | 18.7, 19.3, 18.8 |
+| CPU ms, largest site | 17.0, 17.6, 15.9 | 21.6, 21.0, 21.1 |
+| CPU ms, flooded site | 23.5, 24.8, 27.1 | 29.5, 30.4, 30.7 |
+| slow machine busy, % | 91, 95, 94 | 95, 94, 95 |
+| the others, % | 62–80, 63–81, 68–86 | 76–84, 80–89, 73–85 |
+| wrong, of those checked | 0 of 14, 0 of 12, 0 of 13 | 0 of 16, 0 of 10, 0 of 10 |
+
+The held-out shapes, of which only totals were read:
+
+| | 0.3.0 | 9ff28a996 |
+| --- | --- | --- |
+| steady: missed, of 140 | 0, 0, 0 | 0, 0, 0 |
+| p50, s | 1.27, 1.25, 1.25 | 1.35, 1.42, 1.32 |
+| p99, s | 8.41, 8.97, 8.89 | 9.01, 8.68, 8.38 |
+| healthy rows, % | 100, 100, 100 | 100, 100, 100 |
+| CPU ms, mean site | 19.8, 20.6, 19.7 | 25.2, 25.4, 24.9 |
+| **surge: answers a second** | 13.33, 13.00, 13.67 | 13.98, 12.92, 13.87 |
+| missed, % | 0.9, 45.1, 0.8 | 6.7, 6.0, 9.0 |
+| healthy rows, % | 99.995, 99.88, 100 | 99.49, 99.72, 99.58 |
+| MB an answer | 5.4, 5.2, 5.2 | 8.1, 7.9, 8.6 |
+| CPU ms, mean site | 15.2, 15.4, 14.9 | 16.2, 16.5, 16.8 |
+| wrong, of those checked | 0 of 23, 0 of 23, 0 of 19 | 0 of 18, 0 of 18, 0 of 24 |
+
+- **The surge misses every goal.** It gives 13 answers a second for 25, at 19 ms for 7. On the hunt that is 17% under the release's rate, and on the held-out shapes level with it. How much of the gap the frequent commits explain was not measured.
+- Misses no longer leap between none and most, and no look-up of the hunt was missed. But they are above the release's good runs, and fewer rows are covered. Of the hunt's misses 54, 51 and 30 were refusals, and the rest 429s.
+- The first 15 s have recovered from the table before. A first start takes longer: the pact was ready after 98 to 106 s, against 71 to 83.
+- One run had 106 failovers of the kind `seat/stalled`, and the others at most ten. That is not explained.
+- **These runs show no gain in rate after be95d7347.** It gave 12.8 to 13.8 on another calm host, and no calm host ran both.
