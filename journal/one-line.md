@@ -48,6 +48,11 @@ The next run at 3,000 sites had no 429, and 6.2 answers a second. But 39% of its
 
 The change has a price in a small pact. A flood of 30 a second on one site of 10 a second now leaves that site out of 230 answers before it settles, where it had been none.
 
+## In the corner
+
+[Three runs at 9ff28a996](the-corner-again.md#against-the-release) gave 12.9 answers a second, missed 18%, and covered 98.2 to 99.5% of the healthy rows. The line's own share of that was not timed apart, and `chaos overload` has not been run with it.
+The old admission had missed 79 to 82% at that rate, mostly as retries, but covered 99.3 to 99.9%. The likely cause of the lost rows is that up to three sites now count as few there, and are left out.
+
 ## What it costs
 
 The old window's cases were carried over to `LineTest`. These differ, in its model of one queue:
