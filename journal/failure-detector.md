@@ -8,7 +8,7 @@ was written down nowhere, so nobody could say what a new rule would meet.
 ## What was done
 
 Four of the flags and one enum turned out to be seven states, and the other two flags are three states of the link. `FailureDetector` now holds every
-transition, and [ARCHITECTURE.md](../ARCHITECTURE.md#who-seems-to-be-alive) draws them. It sends through one function, so a script
+transition, and the package's comment lists them. It sends through one function, so a script
 can drive it with no network, and shows each transition and each frame.
 
 The rewrite was meant to change no behaviour, because several of its rules came from failures that took thousands of seeds to find.

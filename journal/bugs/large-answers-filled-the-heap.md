@@ -9,7 +9,7 @@ thin link, one answer ended two other sites.
 a peer computed, checked, placed or fetched at once, and a receiver had no say in what was pushed to it.
 
 **Fix.** An answer of over 256 KB is only offered. The asking peer, a coordinator or a replica fetches it in parts once it has room in a budget
-that follows its heap, and all parts refer to the sender's one copy. [ARCHITECTURE.md](../../ARCHITECTURE.md#memory) lists the budgets. Of the relatives,
+that follows its heap, and all parts refer to the sender's one copy. [docs/limits.md](../../docs/limits.md#the-heap) lists the budgets. Of the relatives,
 `AnswerJson`, `AnswerCodec` and `SignedAnswer.parse` no longer copy the text, and a text is unpacked only when there is room for its stated length.
 Repair and the reading of large files wait for room. A reducer keeps large rows for one round only, and workers take turns to write large answers.
 A root drops its rows once it has packed them, and its answer after the deadline. The history of answers queues a summary, and not the text.

@@ -12,5 +12,9 @@
  *   <li>{@code ReplicaStore} holds the copies on disk, within the {@link
  *       org.muster.protocol.answers.AnswerLimits}.
  * </ul>
+ *
+ * <p>A large answer is never pushed: its receiver fetches it in parts once it has room ({@code
+ * CopyTransfers}). Any member can offer a copy, so such a transfer keeps its room only for some
+ * seconds while a new answer waits, and small answers never wait for one.
  */
 package org.muster.protocol.answers;

@@ -9,7 +9,7 @@ import org.muster.core.runtime.Cancellable;
 final class Contact {
   static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** The failure detector's states. ARCHITECTURE.md draws the transitions. */
+  /** The failure detector's states. The package's comment gives the transitions. */
   enum State {
     /** Nothing speaks against the site. A site that has never been tried starts here. */
     TRUSTED,

@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
  * twice, and the bulk of the rows is on its way while a slow or stalled site is still awaited.
  */
 public final class Aggregator implements BlockStore.Listener {
-  /** The aggregator's states. ARCHITECTURE.md draws them. */
   private enum State {
     /** It is waiting for sites. Its report is complete whenever every live site is sealed. */
     COLLECTING,

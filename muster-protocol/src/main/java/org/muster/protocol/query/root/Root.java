@@ -47,7 +47,6 @@ final class Root implements Cancellable {
   private static final String UNCHECKED =
       "No other member could check every step, since the asking site may not see other sites' rows. Address more sites, or leave out \"checks\".";
 
-  /** The root's states. ARCHITECTURE.md draws them. */
   private enum State {
     /** Too few sites are sealed to tell how many reducers the query needs. */
     SAMPLING,
