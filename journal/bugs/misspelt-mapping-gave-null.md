@@ -8,7 +8,7 @@ Some columns fare worse: without `packets` a flow has 0, and without `reply_byte
 **Cause.** CSV and Parquet have a header, and a name that it lacks stops the import. JSON has none, so its parser notes which fields it has met. Only `muster import` asked it.
 
 **Fix.** While a map names a field that no record of its token or source has had since the peer started, the source reports it, and `UnmappedRecords` holds its records.
-A `Settlement` releases them once that very map has matched. After a correction they stay held, as a gap, until the operator [drops them and delivers them again](../../docs/ingest.md#correcting-a-map).
+A `Settlement` releases them once that very map has matched. After a correction they stay held, as a gap, until the operator [drops them and delivers them again](../../docs/formats.md#correcting-a-map).
 Dropping them forgets the hashes of the file's batches that had nothing else, or the import would call them stored.
 A pattern's files are judged together. A shipper's 200 also names the mappings that found nothing in that batch.
 

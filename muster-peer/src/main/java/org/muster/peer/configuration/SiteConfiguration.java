@@ -24,8 +24,7 @@ public record SiteConfiguration(
     @Comment("Traffic with the other sites.") Links links,
     @Comment("HTTP, for this site's own analysts and log sources.") Api api,
     @Comment("PostgreSQL's protocol, with a token as the password.") @Nullable Sql sql,
-    @Comment("What may leave this site. docs/security.md gives the defaults.")
-        @Nullable Rules policy,
+    @Comment("What may leave this site. docs/policy.md gives the defaults.") @Nullable Rules policy,
     @Comment("How long flow and firewall records are kept.") @Nullable LogRetention retention,
     @Comment("Who owns an address, and where it is. See docs/lists.md.") @Nullable Context context,
     @Comment("Where logs come from. Repeat the section for each source; see docs/ingest.md.")
