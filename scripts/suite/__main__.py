@@ -1,6 +1,7 @@
-"""Runs the test classes of all modules in one pool, each in a JVM of its own. ./test builds them first."""
+"""Runs the test classes of all modules in one pool of JVMs. ./test builds them first."""
 
 import argparse
+import math
 import sys
 import time
 from collections import Counter
@@ -10,8 +11,12 @@ from fnmatch import fnmatchcase
 import costs
 import junit
 import pool
+import simulations
 
 STATIC_CHECKS = ("check-java", "check-scripts")
+
+# Of the cores. With this many, the simulations end well before the rest of a whole run.
+SIMULATIONS_SHARE = 3 / 8
 
 
 def main() -> int:
@@ -22,26 +27,27 @@ def main() -> int:
     choice.add_argument("--record-costs", action="store_true", help="rewrite costs.csv from this run")
     arguments = parser.parse_args()
 
-    known = costs.read()
-    jobs = list(junit.jobs(known))
+    tests = list(junit.classes())
     patterns = [f"org.muster.{arguments.module}.*"] if arguments.module else [f"*.{name}" for name in arguments.classes]
     for pattern in patterns:
-        if not any(matches(job, pattern) for job in jobs):
+        if not any(fnmatchcase(test.name, pattern) for test in tests):
             parser.error(f"no test class matches {pattern}")
     if patterns:
-        jobs = [job for job in jobs if any(matches(job, pattern) for pattern in patterns)]
-    else:
-        jobs += [pool.Job(name, [f"scripts/{name}"], *known.get(name, costs.UNLISTED)) for name in STATIC_CHECKS]
+        tests = [test for test in tests if any(fnmatchcase(test.name, pattern) for pattern in patterns)]
+
+    known = costs.read()
+    jobs = [job for test in tests if not simulations.includes(test) for job in junit.jobs(test, known)]
+    if not patterns:
+        for name in STATIC_CHECKS:
+            jobs.append(pool.Job(name, [*pool.YIELDING, f"scripts/{name}"], *known.get(name, costs.UNLISTED)))
+    if simulated := list(filter(simulations.includes, tests)):
+        others = math.ceil(sum(job.cores for job in jobs))
+        jobs.append(simulations.job(simulated, max(math.ceil(SIMULATIONS_SHARE * pool.CORES), pool.CORES - others)))
 
     results = run(jobs)
     if arguments.record_costs:
         costs.record(results)
     return int(any(result.exit_code for result in results))
-
-
-def matches(job: pool.Job, pattern: str) -> bool:
-    test_class, _, _shard = job.name.partition("-")
-    return fnmatchcase(test_class, pattern)
 
 
 def run(jobs: Sequence[pool.Job]) -> list[pool.Result]:
@@ -61,10 +67,12 @@ def run(jobs: Sequence[pool.Job]) -> list[pool.Result]:
 
     print(f"\nThat took {time.monotonic() - started:.0f} s, and the logs are in {logs}. The slowest:")
     for result in sorted(results, key=lambda result: -result.seconds)[:10]:
-        print(f"{result.seconds:6.0f} s  {result.job.name}")
+        print(f"{result.seconds:6.0f} s, {result.cpu_seconds:5.0f} s of CPU  {result.job.name}")
     for result in results:
         if result.exit_code:
             print(f"FAILED with exit code {result.exit_code}: {result.job.name}")
+            for test in junit.failures(result.log.read_text(encoding="utf-8", errors="replace")):
+                print(f"  {test}")
     print(f"{tests['successful']} passed, {tests['failed']} failed, {tests['skipped'] + tests['aborted']} skipped")
     return results
 

@@ -8,6 +8,11 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+CORES = len(os.sched_getaffinity(0))
+
+# For a job that does not go by real time. It must rank below a peer's engine, which is at 10.
+YIELDING = ("nice", "-n", "19")
+
 
 @dataclass(frozen=True)
 class Job:
@@ -29,13 +34,12 @@ class Result:
 
 def run(jobs: Sequence[Job], logs: Path) -> Iterator[Result]:
     """Yields each result as its job ends. A job that wants more cores than there are runs alone."""
-    cores = len(os.sched_getaffinity(0))
     waiting = sorted(jobs, key=lambda job: job.expected_seconds)
     running: dict[int, tuple[Job, subprocess.Popen[bytes], float]] = {}
     try:
         while waiting or running:
             taken = sum(job.cores for job, _, _ in running.values())
-            if waiting and (not running or taken + waiting[-1].cores <= cores):
+            if waiting and (not running or taken + waiting[-1].cores <= CORES):
                 job = waiting.pop()
                 process = _start(job, logs / f"{job.name}.log")
                 running[process.pid] = (job, process, time.monotonic())

@@ -268,11 +268,11 @@ final class CatchUp {
   }
 
   private boolean hasQuorum() {
-    return ranges.stream().map(this::votersOf).allMatch(quorum::isReachedAmong)
-        && (!hasShareToFetch()
-            || ranges.stream()
-                .map(Placement.Holders::replicas)
-                .allMatch(quorum::coversEarlierAnswers));
+    return ranges.stream()
+        .allMatch(
+            holders ->
+                quorum.isReachedAmong(votersOf(holders))
+                    && (!hasShareToFetch() || quorum.coversEarlierAnswers(holders.replicas())));
   }
 
   private boolean mayLackCopies() {
