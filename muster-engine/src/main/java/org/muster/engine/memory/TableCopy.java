@@ -126,8 +126,8 @@ public final class TableCopy {
     // A young store has nothing before the horizon, so all of its rows serve a window of any
     // length.
     long wanted = fromMicros < horizon ? TimeWindow.ALWAYS : stepBefore(fromMicros);
-    if ((fromMicros == TimeWindow.ALWAYS && horizon != TimeWindow.ALWAYS)
-        || (!isTrimDue() && isTooEarly(wanted))) {
+    if ((!isTrimDue() && isTooEarly(wanted))
+        || (fromMicros == TimeWindow.ALWAYS && isLog && !seemsWhole(reader))) {
       return Optional.empty();
     }
     for (Duration waited = Duration.ZERO; ; waited = waited.plus(POLL_PERIOD)) {
@@ -159,6 +159,12 @@ public final class TableCopy {
 
   long bytes() {
     return bytes;
+  }
+
+  /** A query with no window is worth no load, but a young site's copy may have all its rows. */
+  private boolean seemsWhole(Reader reader) throws SQLException {
+    long from = contents.fromMicros();
+    return from == TimeWindow.ALWAYS || (from != NOTHING && !reader.reachesBefore(from));
   }
 
   private boolean isTooEarly(long wanted) {
