@@ -25,6 +25,7 @@ import org.muster.client.Question;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.SparePorts;
 import org.muster.lab.testpact.TestPact;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 
@@ -173,7 +174,7 @@ class FlagshipOverRealLogsIT {
 
   /** Returns the address of the site's collector. */
   private String addSources(PactSite site, String blocked) throws IOException {
-    String collector = "127.0.0.1:" + LoneSite.freePort();
+    String collector = "127.0.0.1:" + SparePorts.next();
     LoneSite.configure(
         site,
         """

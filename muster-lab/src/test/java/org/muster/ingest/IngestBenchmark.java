@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.SparePorts;
 
 /**
  * Sends NetFlow v9 at a fixed rate to a real peer whose whole process has one core, while an
@@ -45,7 +46,7 @@ class IngestBenchmark {
 
   @Test
   void run(@TempDir Path folder) throws Exception {
-    int port = LoneSite.freePort();
+    int port = SparePorts.next();
     String source = "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'";
     try (LoneSite peer = new LoneSite(folder, source, ALL_COMPILERS);
         DatagramChannel exporter = DatagramChannel.open()) {

@@ -7,9 +7,6 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
-import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -17,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPOutputStream;
 import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
@@ -48,18 +44,6 @@ final class LoneSite implements AutoCloseable {
 
   static Path configurationOf(PactSite site) {
     return Path.of(site.pidFile()).resolveSibling(site.site() + ".toml");
-  }
-
-  /** It is free for UDP and TCP, and lies below those of test pacts and of outgoing connections. */
-  static int freePort() throws IOException {
-    while (true) {
-      try (ServerSocket tcp = new ServerSocket(ThreadLocalRandom.current().nextInt(1_100, 10_000));
-          DatagramSocket udp = new DatagramSocket(tcp.getLocalPort())) {
-        return udp.getLocalPort();
-      } catch (BindException _) {
-        // Another is tried.
-      }
-    }
   }
 
   PactSite site() {

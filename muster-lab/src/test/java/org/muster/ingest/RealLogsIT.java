@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.Launcher.Result;
+import org.muster.lab.testpact.SparePorts;
 
 /** Follows logs all the way from files and exporters, through a real peer, into answers. */
 class RealLogsIT {
@@ -58,8 +59,8 @@ class RealLogsIT {
 
   @Test
   void takesInSflowAndFirewallsLiveAndImportsAMappedTable() throws Exception {
-    int sflow = LoneSite.freePort();
-    int syslog = LoneSite.freePort();
+    int sflow = SparePorts.next();
+    int syslog = SparePorts.next();
     String sources =
         """
         [[sources]]
@@ -218,7 +219,7 @@ class RealLogsIT {
 
   @Test
   void softflowdsFlowsGiveTheTotalsThatNfdumpReads() throws Exception {
-    int port = LoneSite.freePort();
+    int port = SparePorts.next();
     Path capture = PacketCapture.write(folder.resolve("traffic.pcap"));
     Path archive = Files.createDirectory(folder.resolve("nfcapd"));
     try (LoneSite peer =
@@ -249,7 +250,7 @@ class RealLogsIT {
 
   /** Sends the capture's flows in each version, to the peer and to nfcapd alike. */
   private void export(Path capture, int peerPort, Path archive) throws Exception {
-    int port = LoneSite.freePort();
+    int port = SparePorts.next();
     Path output = folder.resolve("nfcapd.log");
     Process collector =
         new ProcessBuilder(

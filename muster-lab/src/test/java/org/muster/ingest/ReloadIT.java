@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.SiteProcess;
+import org.muster.lab.testpact.SparePorts;
 
 class ReloadIT {
   private static final String SOURCE =
@@ -35,8 +36,8 @@ class ReloadIT {
 
   @Test
   void sourcesAndPolicyChangeWithNoDatagramLostAndWrongOnesChangeNothing() throws Exception {
-    int port = LoneSite.freePort();
-    int added = LoneSite.freePort();
+    int port = SparePorts.next();
+    int added = SparePorts.next();
     String dropping = SOURCE.formatted(port) + "default_action = 'drop'\n";
     try (LoneSite peer = new LoneSite(folder, dropping);
         DatagramSocket exporter = new DatagramSocket();

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.SparePorts;
 
 /** Running totals at a real peer, by datagram and by the command that imports. */
 class RunningTotalsIT {
@@ -24,7 +25,7 @@ class RunningTotalsIT {
 
   @Test
   void neitherAKillNorTheOrderOfImportsChangesTheSum() throws Exception {
-    int port = LoneSite.freePort();
+    int port = SparePorts.next();
     try (LoneSite peer =
             new LoneSite(
                 folder, "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'");

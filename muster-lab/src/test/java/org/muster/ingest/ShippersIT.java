@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.lab.testpact.SparePorts;
 
 /** Feeds one real peer as shippers do. Each test has a destination port of its own. */
 @SuppressWarnings("NullAway.Init")
@@ -48,8 +49,8 @@ class ShippersIT {
     feed.start();
     shell(
         "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -out tls.pem -keyout tls.key; mkdir logs");
-    tlsPort = LoneSite.freePort();
-    plainPort = LoneSite.freePort();
+    tlsPort = SparePorts.next();
+    plainPort = SparePorts.next();
     peer =
         new LoneSite(
             folder,

@@ -16,6 +16,7 @@ import java.util.logging.Level;
 import org.awaitility.core.ThrowingRunnable;
 import org.jspecify.annotations.Nullable;
 import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.SparePorts;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
@@ -55,6 +56,8 @@ final class Browser implements AutoCloseable {
         new ChromeDriver(
             new ChromeDriverService.Builder()
                 .usingDriverExecutable(new File("/usr/bin/chromedriver"))
+                // Left to itself, Selenium picks among the ports that pacts have leased.
+                .usingPort(SparePorts.next())
                 .withEnvironment(Map.of("TZ", "Asia/Kolkata"))
                 .build(),
             options);
