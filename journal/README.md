@@ -91,6 +91,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [untuned-shapes.md](untuned-shapes.md): shapes that the engine was not tuned on
 - [a-saturated-loop.md](a-saturated-loop.md): the loop of a saturated site
 - [giants.md](giants.md): flooded sites keep their rows, and are probed
+- [short-commands.md](short-commands.md): a startup cache for the commands, and two tests that a slow machine failed
 - [full-size-reducers.md](full-size-reducers.md): what reducers are sent at 3,000 sites
 - [scouts-of-one-cell.md](scouts-of-one-cell.md): scouts that ask one cell, which were dropped
 - [does-the-corner-predict.md](does-the-corner-predict.md): the hunt at 3,000 sites, once the corner had passed

@@ -107,7 +107,7 @@ Between listening and joining, a restart waited 9 s. By the code, each cell rest
 ## Short commands
 
 The operating guide's test starts about a hundred JVMs, and passed its five minutes on a crowded machine. Every short command now reads the archive of classes that the first `muster query` leaves.
-In two runs each, `status` took 1.7 s of CPU for 2.6, `pact show` 1.7 for 2.0, and `steward init` 1.1 for 1.2.
+In two runs each, `status` took 1.7 s of CPU for 2.6, `pact show` 1.7 for 2.0, and `steward init` 1.1 for 1.2. [A recorded cache](short-commands.md) has replaced that.
 
 ## Levers that were left
 

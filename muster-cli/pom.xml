@@ -126,6 +126,12 @@
                 </macrodef>
                 <unsign jar="${org.bouncycastle:bcprov-jdk18on:jar}"/>
                 <unsign jar="${software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:linux-x86_64}"/>
+                <basename property="picocli.jar" file="${info.picocli:picocli:jar}"/>
+                <exec executable="${java.home}/bin/java" failonerror="true">
+                  <arg value="--class-path=${info.picocli:picocli:jar}"/>
+                  <arg file="${project.basedir}/src/main/build/ModerniseJar.java"/>
+                  <arg file="${program.folder}/lib/${picocli.jar}"/>
+                </exec>
                 <!-- PeerJvm gives these to a peer that has less than a core. -->
                 <copy todir="${program.folder}/lib">
                   <fileset dir="${project.basedir}/src/main/jvm"/>

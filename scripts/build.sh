@@ -28,6 +28,7 @@ build() {
   (cd "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip -Dbuild.folder="$work" package) >"$builds/log" 2>&1 </dev/null \
     || { cat "$builds/log" >&2; echo "The build failed." >&2; exit 1; }
   mv "$work/program" "$MUSTER_BUILD"
+  "$root/scripts/record-commands" "$MUSTER_BUILD" "$JAVA_HOME/bin/java"
   prune_builds
 }
 

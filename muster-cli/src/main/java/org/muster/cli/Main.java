@@ -41,6 +41,7 @@ import org.muster.cli.operating.ReplayCommand;
 import org.muster.cli.operating.RestoreCommand;
 import org.muster.cli.operating.StatusCommand;
 import org.muster.cli.operating.TokenCommand;
+import org.muster.client.Connections;
 import org.muster.client.display.Durations;
 import org.muster.client.display.Errors;
 import org.muster.core.roster.InvalidRecordException;
@@ -121,7 +122,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    run(List.of(), arguments);
+    // Otherwise picocli opens every jar, in search of Groovy.
+    System.setProperty("picocli.disable.closures", "true");
+    int code = execute(List.of(), arguments, System.out, System.err);
+    Connections.closeForGood();
+    System.exit(code);
   }
 
   /** Runs the program with some commands added to the released ones, and exits. */

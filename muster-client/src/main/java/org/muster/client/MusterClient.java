@@ -46,9 +46,6 @@ public final class MusterClient {
    */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
   /** The reply to {@code GET /v1/status}. */
   public record Status(String site, boolean ready, boolean recovering, int members) {}
 
@@ -268,7 +265,8 @@ public final class MusterClient {
   private <T> HttpResponse<T> exchange(
       HttpRequest.Builder request, BodyHandler<T> handler, Duration patience) throws IOException {
     HttpRequest built = request.build();
-    FutureTask<HttpResponse<T>> response = new FutureTask<>(() -> HTTP.send(built, handler));
+    HttpClient http = Connections.to(url);
+    FutureTask<HttpResponse<T>> response = new FutureTask<>(() -> http.send(built, handler));
     Thread.startVirtualThread(response);
     try {
       return response.get(patience.toMillis(), TimeUnit.MILLISECONDS);
