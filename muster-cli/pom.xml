@@ -132,6 +132,11 @@
                   <arg file="${project.basedir}/src/main/build/ModerniseJar.java"/>
                   <arg file="${program.folder}/lib/${picocli.jar}"/>
                 </exec>
+                <java classname="org.muster.cli.packaging.StaticCalls" classpath="${project.build.outputDirectory}"
+                      fork="true" failonerror="true">
+                  <jvmarg value="-XX:TieredStopAtLevel=1"/>
+                  <arg value="${program.folder}/lib"/>
+                </java>
                 <!-- PeerJvm gives these to a peer that has less than a core. -->
                 <copy todir="${program.folder}/lib">
                   <fileset dir="${project.basedir}/src/main/jvm"/>

@@ -6,7 +6,6 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.muster.ingest.progress.Admission;
@@ -21,7 +20,7 @@ class ArchitectureTest {
   private static final String[] PROTOCOL = packages("protocol");
 
   private static final JavaClasses CODE =
-      new ClassFileImporter()
+      CompiledCode.importer()
           .withImportOption(
               location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
           .importPackages("org.muster");

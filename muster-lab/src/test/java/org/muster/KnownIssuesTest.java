@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,12 +44,11 @@ class KnownIssuesTest {
   @Test
   void justTheOpenBugsHaveTestsThatAreExpectedToFail() throws IOException {
     Set<String> shown =
-        new ClassFileImporter()
-            .importPackages("org.muster").stream()
-                .flatMap(type -> type.getMethods().stream())
-                .flatMap(method -> method.tryGetAnnotationOfType(ExpectedFailure.class).stream())
-                .map(ExpectedFailure::value)
-                .collect(toSet());
+        CompiledCode.importer().importPackages("org.muster").stream()
+            .flatMap(type -> type.getMethods().stream())
+            .flatMap(method -> method.tryGetAnnotationOfType(ExpectedFailure.class).stream())
+            .map(ExpectedFailure::value)
+            .collect(toSet());
 
     assertThat(shown).isEqualTo(bugs(OPEN));
   }

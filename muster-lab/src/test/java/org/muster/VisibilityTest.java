@@ -12,7 +12,6 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.domain.JavaMethod;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** No method is dead, and none is public without need. A test counts as a user. */
 class VisibilityTest {
-  private static final JavaClasses CODE = new ClassFileImporter().importPackages("org.muster");
+  private static final JavaClasses CODE = CompiledCode.importer().importPackages("org.muster");
   private static final Multimap<JavaMember, String> USING_PACKAGES = usingPackages();
 
   @Test
