@@ -86,7 +86,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
   }
 
   /**
-   * The recording profiles each method that it calls a few dozen times, and optimises the busiest.
+   * The recording profiles each method that it calls 16 times, and optimises the busiest.
    * That decides what a peer compiles, and with which compiler.
    */
   static List<String> forRecording() {
@@ -96,7 +96,11 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
             // Each thread waits for its method, since a long queue brings the compilers to a halt.
             "-Xbatch",
             "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3InvocationThreshold=15",
+            // A method that is inlined here would not be in the script, and a peer that does not
+            // inline it would interpret it. See journal/nothing-left-to-interpret.md.
+            "-XX:C1MaxInlineSize=0",
+            "-XX:C1MaxTrivialSize=0",
             "-XX:Tier3MinInvocationThreshold=2",
             "-XX:Tier3CompileThreshold=1000",
             "-XX:Tier3BackEdgeThreshold=20000",
