@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** Loops that keep a dictionary of addresses up to date. */
 public final class Dictionaries {
+  /** Calls are counted towards compiling a loop far more often than its turns are. */
+  private static final int CODES_AT_A_TIME = 4096;
+
   private Dictionaries() {}
 
   /** Sets a bit, from the first on, for each of some ones and zeros. */
@@ -20,6 +23,100 @@ public final class Dictionaries {
       places[permutation[place]] = place;
     }
     return places;
+  }
+
+  /**
+   * The codes, once a new one has gone before each of some ascending places, and then the new ones.
+   * Unlike making the {@link #inverse} again, this reads and writes in order.
+   */
+  public static int[] shifted(int[] codes, int[] places) {
+    int bits = 31 - Integer.numberOfLeadingZeros(1 | codes.length / places.length / 8);
+    int[] blocks = shiftsOfBlocks(places, bits, (codes.length >>> bits) + 1);
+    int[] moved = new int[codes.length + places.length];
+    for (int from = 0; from < codes.length; from += CODES_AT_A_TIME) {
+      int to = Math.min(codes.length, from + CODES_AT_A_TIME);
+      shift(codes, from, to, bits, blocks, places, moved);
+    }
+    for (int i = 0; i < places.length; i++) {
+      moved[codes.length + i] = places[i] + i;
+    }
+    return moved;
+  }
+
+  /**
+   * For each block of codes, the number of places up to its first code, above so many bits. Adding
+   * a code's own low bits carries into that just if the block's place is not after the code. The
+   * few blocks with several places have the inverse of the number.
+   */
+  private static int[] shiftsOfBlocks(int[] places, int bits, int count) {
+    int[] blocks = new int[count];
+    int before = 0;
+    for (int block = 0; block < count; block++) {
+      int end = (block + 1) << bits;
+      while (before < places.length && places[before] <= block << bits) {
+        before++;
+      }
+      if (before == places.length || places[before] >= end) {
+        blocks[block] = before << bits;
+      } else if (before + 1 == places.length || places[before + 1] >= end) {
+        blocks[block] = (before << bits) + end - places[before];
+      } else {
+        blocks[block] = ~before;
+      }
+    }
+    return blocks;
+  }
+
+  private static void shift(
+      int[] codes, int from, int to, int bits, int[] blocks, int[] places, int[] moved) {
+    int low = (1 << bits) - 1;
+    for (int i = from; i < to; i++) {
+      int code = codes[i];
+      int block = blocks[code >>> bits];
+      moved[i] = code + (block >= 0 ? (block + (code & low)) >>> bits : upTo(code, places, ~block));
+    }
+  }
+
+  private static int upTo(int code, int[] places, int least) {
+    int count = least;
+    while (count < places.length && places[count] <= code) {
+      count++;
+    }
+    return count;
+  }
+
+  /**
+   * Adds to some ascending codes one before each of some ascending places, with serial numbers from
+   * the next on. Gives all the codes as they then are, and their serial numbers.
+   */
+  public static int[][] insert(int[] codes, int[] serials, int[] places, int next) {
+    int[] allCodes = new int[codes.length + places.length];
+    int[] allSerials = new int[allCodes.length];
+    for (int known = 0, added = 0; known + added < allCodes.length; ) {
+      if (added == places.length || (known < codes.length && codes[known] < places[added])) {
+        allCodes[known + added] = codes[known] + added;
+        allSerials[known + added] = serials[known];
+        known++;
+      } else {
+        allCodes[known + added] = places[added] + added;
+        allSerials[known + added] = next + added;
+        added++;
+      }
+    }
+    return new int[][] {allCodes, allSerials};
+  }
+
+  /** Some values at their places, which ascend, and the others in their order around those. */
+  public static int[] interleave(int[] others, int[] places, int[] values) {
+    int[] all = new int[others.length + places.length];
+    int from = 0;
+    for (int i = 0; i < places.length; i++) {
+      System.arraycopy(others, from - i, all, from, places[i] - from);
+      all[places[i]] = values[i];
+      from = places[i] + 1;
+    }
+    System.arraycopy(others, from - places.length, all, from, all.length - from);
+    return all;
   }
 
   /**
@@ -143,6 +240,21 @@ public final class Dictionaries {
       for (long left = bits[word]; left != 0; left &= left - 1) {
         int place = permutation[word * Long.SIZE + Long.numberOfTrailingZeros(left)];
         moved[place >>> 6] |= 1L << place;
+      }
+    }
+    return moved;
+  }
+
+  /** The same, for the permutation that {@link #interleave} would make. */
+  public static long[] moveBits(long[] bits, int[] others, int[] places, int[] values) {
+    long[] moved = new long[bits.length];
+    int before = 0;
+    for (int word = 0; word < bits.length; word++) {
+      for (long left = bits[word]; left != 0; left &= left - 1) {
+        int from = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        before = upTo(from, places, before);
+        int to = before > 0 && places[before - 1] == from ? values[before - 1] : others[from - before];
+        moved[to >>> 6] |= 1L << to;
       }
     }
     return moved;

@@ -69,7 +69,7 @@ final class AddressDictionary {
   private final long[] highs;
   private final long[] lows;
 
-  private final int[] serialOfCode;
+  private final SerialsByCode serialOfCode;
   private final int[] codeOfSerial;
 
   private final Cache<NetworkSet, CodeSet> marks = byNetworks();
@@ -84,11 +84,11 @@ final class AddressDictionary {
   private volatile @Nullable Hinted lastHinted;
 
   private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
-    this(ipv4, highs, lows, serialOfCode, Dictionaries.inverse(serialOfCode));
+    this(ipv4, highs, lows, new SerialsByCode(serialOfCode), Dictionaries.inverse(serialOfCode));
   }
 
   private AddressDictionary(
-      int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, int[] codeOfSerial) {
+      int[] ipv4, long[] highs, long[] lows, SerialsByCode serialOfCode, int[] codeOfSerial) {
     this.ipv4 = ipv4;
     this.highs = highs;
     this.lows = lows;
@@ -105,7 +105,7 @@ final class AddressDictionary {
   }
 
   int size() {
-    return serialOfCode.length;
+    return codeOfSerial.length;
   }
 
   /** The code after the last one whose address is in the same subnet as this code's. */
@@ -158,7 +158,7 @@ final class AddressDictionary {
   }
 
   long bytes() {
-    return Integer.BYTES * (ipv4.length + 2L * size()) + 2L * Long.BYTES * highs.length;
+    return Integer.BYTES * ((long) ipv4.length + size()) + serialOfCode.bytes() + 2L * Long.BYTES * highs.length;
   }
 
   /** The caller must not change the array. */
@@ -259,7 +259,7 @@ final class AddressDictionary {
     int[] narrow = SortedSets.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
     int[] same = Rows.numbers(0, narrow.length + wide[0].length);
-    return new AddressDictionary(narrow, wide[0], wide[1], same, same);
+    return new AddressDictionary(narrow, wide[0], wide[1], new SerialsByCode(same), same);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
@@ -334,7 +334,7 @@ final class AddressDictionary {
       long low = distinct.vector(2).value(group);
       int code = group < narrow ? before[group] : countBefore(family, high, low, false);
       if (codeOf(code, family, high, low) >= 0) {
-        serialOfGroup[group] = serialOfCode[code];
+        serialOfGroup[group] = serialOfCode.get(code);
       } else {
         serialOfGroup[group] = size() + gaps.size();
         newGroups.add(group);
@@ -373,14 +373,11 @@ final class AddressDictionary {
     int[] moreIpv4 = new int[ipv4.length + narrow];
     long[] moreHighs = new long[highs.length + wideGaps.length];
     long[] moreLows = new long[moreHighs.length];
-    int[] moreSerials = new int[size() + codes.length];
     spread(ipv4, ipv4.length, Arrays.copyOf(codes, narrow), moreIpv4);
     spread(highs, highs.length, wideGaps, moreHighs);
     spread(lows, lows.length, wideGaps, moreLows);
-    spread(serialOfCode, size(), codes, moreSerials);
     for (int i = 0; i < codes.length; i++) {
       int code = codes[i] + i;
-      moreSerials[code] = size() + i;
       if (i < narrow) {
         moreIpv4[code] = (int) added.vector(2).value(i);
       } else {
@@ -388,7 +385,7 @@ final class AddressDictionary {
         moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, moreSerials);
+    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, serialOfCode.inserting(codes), Dictionaries.shifted(codeOfSerial, codes));
     larger.inherited.putAll(inherited.asMap());
     marks
         .asMap()
@@ -417,9 +414,10 @@ final class AddressDictionary {
     LongArrayList keptHighs = new LongArrayList();
     LongArrayList keptLows = new LongArrayList();
     int[] keptSerials = new int[used.length];
+    int[] serials = serialOfCode.toArray();
     for (int code = 0, count = 0; count < used.length; code++) {
-      int serial = newSerials[serialOfCode[code]];
-      if (serial == 0 && used[0] != serialOfCode[code]) {
+      int serial = newSerials[serials[code]];
+      if (serial == 0 && used[0] != serials[code]) {
         continue;
       }
       keptSerials[count++] = serial;

@@ -14,23 +14,23 @@ final class CodeSet {
   private static final int MOST_RANGES = Segment.MOST_ROWS / 32;
 
   private final BitSet codes;
-  private final int[] serialOfCode;
+  private final SerialsByCode serialOfCode;
   private final int size;
   private final Supplier<long[]> bits;
   private Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
   private final Supplier<Optional<int[]>> ranges = Suppliers.memoize(this::findRanges);
 
   /** The table is the dictionary's. */
-  CodeSet(BitSet codes, int[] serialOfCode) {
+  CodeSet(BitSet codes, SerialsByCode serialOfCode) {
     this.codes = codes;
     this.serialOfCode = serialOfCode;
-    size = serialOfCode.length;
+    size = serialOfCode.size();
     bits =
         Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
   }
 
   /** From a bit for each serial number. */
-  CodeSet(long[] serials, int[] codeOfSerial, int[] serialOfCode) {
+  CodeSet(long[] serials, int[] codeOfSerial, SerialsByCode serialOfCode) {
     this(BitSet.valueOf(Dictionaries.moveBits(serials, codeOfSerial)), serialOfCode);
     bitsOfSerials = () -> serials;
   }
@@ -81,14 +81,14 @@ final class CodeSet {
   }
 
   private long[] markSerials() {
-    return Dictionaries.moveBits(bits(), serialOfCode);
+    return serialOfCode.moveBits(bits());
   }
 
   /** Present if the set has exactly one address. */
   Optional<Integer> onlySerial() {
     return ranges()
         .filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1)
-        .map(ends -> serialOfCode[ends[0]]);
+        .map(ends -> serialOfCode.get(ends[0]));
   }
 
   /** For each range of codes, its first and the one after its last. Empty if they are many. */
