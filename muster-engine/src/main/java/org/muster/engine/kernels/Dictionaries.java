@@ -16,6 +16,31 @@ public final class Dictionaries {
     }
   }
 
+  /**
+   * Sets the bit of each serial number that is among the first so many, which were known, or comes
+   * twice.
+   */
+  public static void markRecurring(long[] serials, int rows, int known, int added, long[] bits) {
+    boolean[] hasCome = new boolean[added];
+    for (int row = 0; row < rows; row++) {
+      int serial = (int) serials[row];
+      if (serial < known || hasCome[serial - known]) {
+        bits[serial >>> 6] |= 1L << serial;
+      } else {
+        hasCome[serial - known] = true;
+      }
+    }
+  }
+
+  /** The bit at each of some places. */
+  public static long[] pickBits(long[] bits, int[] places) {
+    long[] picked = new long[Math.ceilDiv(places.length, Long.SIZE)];
+    for (int i = 0; i < places.length; i++) {
+      picked[i >>> 6] |= (bits[places[i] >>> 6] >>> places[i] & 1) << i;
+    }
+    return picked;
+  }
+
   /** The place of each number in a permutation. */
   public static int[] inverse(int[] permutation) {
     int[] places = new int[permutation.length];

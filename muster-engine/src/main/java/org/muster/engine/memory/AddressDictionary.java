@@ -26,7 +26,7 @@ import org.muster.engine.rows.ordering.RowOrder;
 
 /**
  * The distinct addresses of one column of a site's recent rows (dictionary encoding). It is
- * immutable.
+ * immutable, but that it learns which of them {@linkplain #recurring recur}.
  *
  * <p>An address's <em>code</em> is its place in the order in which rows are sent: IPv4 first, and
  * then by each half as a signed number. So codes can index an array, groups by code are in order
@@ -38,7 +38,7 @@ import org.muster.engine.rows.ordering.RowOrder;
  */
 final class AddressDictionary {
   static final AddressDictionary EMPTY =
-      new AddressDictionary(new int[0], new long[0], new long[0], new int[0]);
+      new AddressDictionary(new int[0], new long[0], new long[0], new int[0], new long[0]);
 
   /** The family, the high half and the low half. */
   static final List<Field> FIELDS = List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT);
@@ -72,6 +72,13 @@ final class AddressDictionary {
   private final SerialsByCode serialOfCode;
   private final int[] codeOfSerial;
 
+
+  /**
+   * A bit for each serial number that has been given to more than one row. Bits are only ever set,
+   * and before the rows can be read, so readers need no lock.
+   */
+  private final long[] recurs;
+
   private final Cache<NetworkSet, CodeSet> marks = byNetworks();
 
   /**
@@ -83,12 +90,13 @@ final class AddressDictionary {
   /** A plan tests its hint in each of its scans. */
   private volatile @Nullable Hinted lastHinted;
 
-  private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
-    this(ipv4, highs, lows, new SerialsByCode(serialOfCode), Dictionaries.inverse(serialOfCode));
+  private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, long[] recurs) {
+    this(ipv4, highs, lows, new SerialsByCode(serialOfCode), Dictionaries.inverse(serialOfCode), recurs);
   }
 
   private AddressDictionary(
-      int[] ipv4, long[] highs, long[] lows, SerialsByCode serialOfCode, int[] codeOfSerial) {
+      int[] ipv4, long[] highs, long[] lows, SerialsByCode serialOfCode, int[] codeOfSerial, long[] recurs) {
+    this.recurs = recurs;
     this.ipv4 = ipv4;
     this.highs = highs;
     this.lows = lows;
@@ -158,7 +166,7 @@ final class AddressDictionary {
   }
 
   long bytes() {
-    return Integer.BYTES * ((long) ipv4.length + size()) + serialOfCode.bytes() + 2L * Long.BYTES * highs.length;
+    return Integer.BYTES * ((long) ipv4.length + size()) + serialOfCode.bytes() + Long.BYTES * (2L * highs.length + recurs.length);
   }
 
   /** The caller must not change the array. */
@@ -227,6 +235,11 @@ final class AddressDictionary {
     return new CodeSet(codes, serialOfCode);
   }
 
+  /** At least the addresses that are in more than one row. */
+  CodeSet recurring() {
+    return new CodeSet(recurs.clone(), codeOfSerial, serialOfCode);
+  }
+
   CodeSet codesOfFamilies(List<Long> families) {
     BitSet codes = new BitSet();
     codes.set(0, ipv4.length, families.contains(4L));
@@ -259,7 +272,7 @@ final class AddressDictionary {
     int[] narrow = SortedSets.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
     int[] same = Rows.numbers(0, narrow.length + wide[0].length);
-    return new AddressDictionary(narrow, wide[0], wide[1], new SerialsByCode(same), same);
+    return new AddressDictionary(narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
@@ -348,11 +361,12 @@ final class AddressDictionary {
     for (int row = 0; row < groupOfRow.length; row++) {
       values[row] = serialOfGroup[groupOfRow[row]];
     }
-    return new Encoded(
+    AddressDictionary all =
         gaps.isEmpty()
             ? this
-            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray()),
-        serials);
+            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray());
+    Dictionaries.markRecurring(values, groupOfRow.length, size(), gaps.size(), all.recurs);
+    return new Encoded(all, serials);
   }
 
   /** The addresses must be in order. */
@@ -385,7 +399,7 @@ final class AddressDictionary {
         moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, serialOfCode.inserting(codes), Dictionaries.shifted(codeOfSerial, codes));
+    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, serialOfCode.inserting(codes), Dictionaries.shifted(codeOfSerial, codes), Arrays.copyOf(recurs, Math.ceilDiv(size() + codes.length, Long.SIZE)));
     larger.inherited.putAll(inherited.asMap());
     marks
         .asMap()
@@ -429,6 +443,6 @@ final class AddressDictionary {
       }
     }
     return new AddressDictionary(
-        keptIpv4.toIntArray(), keptHighs.toLongArray(), keptLows.toLongArray(), keptSerials);
+        keptIpv4.toIntArray(), keptHighs.toLongArray(), keptLows.toLongArray(), keptSerials, Dictionaries.pickBits(recurs, used));
   }
 }

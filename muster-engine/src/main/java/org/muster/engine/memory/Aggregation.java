@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Aggregate;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -88,6 +89,8 @@ final class Aggregation {
   }
 
   private final Resources resources;
+  private final Pipeline input;
+  private final Aggregate aggregate;
   private final Pipeline.Source source;
   private final Pages pages;
   private final GroupKeys keys;
@@ -129,7 +132,8 @@ final class Aggregation {
 
     this.resources = resources;
     source = pipeline.source();
-    Pipeline input = pipeline.project(grouping.columns());
+    input = pipeline.project(grouping.columns());
+    aggregate = grouping.aggregate();
     List<Type> sourceTypes = input.source().types();
     List<Expression> keyColumns = input.outputs().subList(0, grouping.keyCount());
     pages = Pages.of(input, wantedOrders(input, grouping), resources);
@@ -232,7 +236,14 @@ final class Aggregation {
 
   /** What it reads only the groups with that have some codes of such an address. */
   RangeReader rangesOf(CodeSet codes) {
-    return ((StoredPages) pages).only(codes);
+    return ((StoredPages) pages).only(codes, _ -> true);
+  }
+
+  /** Present if a column of the result is a measure by which a flood's groups can be left out. */
+  Optional<LoneRows> loneRowsFor(int column) {
+    return isLedByStoredAddress() && column >= partCount() && column < types.size()
+        ? LoneRows.of((StoredPages) pages, input, aggregate.getMeasures(column - partCount()))
+        : Optional.empty();
   }
 
   /** Whether making a group again costs about as much as keeping it does. */

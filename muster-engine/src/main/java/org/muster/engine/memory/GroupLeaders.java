@@ -76,7 +76,7 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
    * range of sources at a time, which needs less memory than many groups do here, it soon throws
    * {@link Fallback}.
    */
-  Pipeline run(Pipeline rows, Resources resources) {
+  Pipeline.Held run(Pipeline rows, Resources resources) {
     OpenInput input = new OpenInput(rows, false, List.of(), resources);
     // A window with no partition has one group, and a constant is the key of that.
     List<Expression> keys =
@@ -103,7 +103,7 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
                     > 0);
     Iterator<Rows> leaders =
         Iterators.transform(contenders, page -> new Rows(outputs.evaluate(page)));
-    return Pipeline.of(InMemoryEngine.gather(leaders, rows.types(), 0, resources));
+    return InMemoryEngine.gather(leaders, rows.types(), 0, resources);
   }
 
   /** The best values of each group so far, with the worst of them first. */

@@ -1,5 +1,11 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Literal;
+import static org.muster.core.plan.Call.Operator.LESS;
+import static org.muster.core.plan.Call.Operator.LESS_OR_EQUAL;
+import static org.muster.core.plan.Call.Operator.GREATER;
+import static org.muster.core.plan.Call.Operator.GREATER_OR_EQUAL;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -39,6 +45,9 @@ final class Grouped implements Pipeline.Computed {
   private long keptBytes;
   private boolean isFull;
 
+  /** Whether all are to be kept as soon as someone wants all. */
+  private boolean keepsOnDemand;
+
   Grouped(Aggregation aggregation, Resources heap) {
     this(aggregation, aggregation.ranges(), heap);
   }
@@ -50,9 +59,18 @@ final class Grouped implements Pipeline.Computed {
     types = aggregation.heldTypes();
   }
 
-  /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
+  /** For groups that several will read. But of very many sources, each may want only a few. */
   void keepMore() {
-    if (isCounted() || isFull || (aggregation.isQuick() && likelyCount() > MOST_QUICK_GROUPS)) {
+    if (keyCount() == 1 && aggregation.isLedByStoredAddress() && areMany()) {
+      keepsOnDemand = !aggregation.isQuick();
+    } else {
+      keepAll();
+    }
+  }
+
+  /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
+  private void keepAll() {
+    if (isCounted() || isFull) {
       return;
     }
     HeldRows first = kept;
@@ -71,22 +89,52 @@ final class Grouped implements Pipeline.Computed {
   }
 
   /** Judged by the ranges that are kept. */
-  private long likelyCount() {
-    return kept.count() * aggregation.end() / Math.max(1, keptUntil);
+  private boolean areMany() {
+    return !isCounted() && kept.count() * aggregation.end() / Math.max(1, keptUntil) > MOST_QUICK_GROUPS;
   }
 
   /**
    * At least the groups that meet some conditions. If those want few of the first part's addresses,
-   * the rows of the others are passed over in the logs, and their groups are never made.
+   * the rows of the others are passed over in the logs, and their groups are never made. So are
+   * {@link LoneRows} that cannot reach a floor on a measure.
    */
   Grouped meeting(List<Expression> conditions, CodedRows rows) {
-    return isCounted() || conditions.isEmpty() || !aggregation.isLedByStoredAddress()
-        ? this
-        : new StoredConditions(rows)
-            .codesOf(0, conditions)
-            .filter(CodeSet::isSparse)
-            .map(codes -> new Grouped(aggregation, Optional.of(aggregation.rangesOf(codes)), heap))
-            .orElse(this);
+    Optional<RangeReader> fewer =
+        isCounted() || conditions.isEmpty() || !aggregation.isLedByStoredAddress()
+            ? Optional.empty()
+            : new StoredConditions(rows)
+                .codesOf(0, conditions)
+                .filter(CodeSet::isSparse)
+                .map(aggregation::rangesOf)
+                .or(() -> conditions.stream().flatMap(each -> above(each).stream()).findFirst());
+    if (fewer.isPresent()) {
+      return new Grouped(aggregation, fewer, heap);
+    }
+    if (keepsOnDemand) {
+      keepAll();
+    }
+    return this;
+  }
+
+  private Optional<RangeReader> above(Expression condition) {
+    Call test = condition.getCall();
+    boolean isMirrored = test.getOperator() == LESS || test.getOperator() == LESS_OR_EQUAL;
+    if (!isMirrored && test.getOperator() != GREATER && test.getOperator() != GREATER_OR_EQUAL) {
+      return Optional.empty();
+    }
+    Literal floor = test.getArguments(isMirrored ? 0 : 1).getLiteral();
+    long excess = test.getOperator() == GREATER || test.getOperator() == LESS ? 0 : 1;
+    return floor.hasInteger() && floor.getInteger() > 0
+        ? loneRowsFor(test.getArguments(isMirrored ? 1 : 0))
+            .flatMap(lone -> lone.readerAbove(floor.getInteger() - excess))
+        : Optional.empty();
+  }
+
+  /** Present if the expression is a measure by which a flood's groups can be left out. */
+  Optional<LoneRows> loneRowsFor(Expression measure) {
+    return areMany()
+        ? LoneRows.wholeColumn(measure, types).flatMap(aggregation::loneRowsFor)
+        : Optional.empty();
   }
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Literal;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -255,11 +256,40 @@ public final class InMemoryEngine {
 
   /** See {@link TopRows#run}. */
   public Pipeline.Held leading(Pipeline rows, Sort sort) {
-    return new TopRows(rows, sort, resources).run();
+    return heaviestFirst(
+        rows,
+        sort.getKeys(0),
+        sort.getOffset() + sort.getLimit(),
+        some -> new TopRows(some, sort, resources).run());
   }
 
   public Pipeline leading(Pipeline input, GroupLeaders leaders) {
-    return leaders.run(input, resources);
+    return Pipeline.of(
+        leaders.partition().isEmpty()
+            ? heaviestFirst(
+                input, leaders.key(), leaders.count(), some -> leaders.run(some, resources))
+            : leaders.run(input, resources));
+  }
+
+  /** Looks for the leading groups among those that outweigh all {@link LoneRows}, and then in all. */
+  private static Pipeline.Held heaviestFirst(
+      Pipeline rows, SortKey key, long wanted, Function<Pipeline, Pipeline.Held> leaders) {
+    if (!key.getDescending()
+        || !(rows.source() instanceof Pipeline.Encoded encoded
+            && encoded.codes() instanceof Grouped groups)) {
+      return leaders.apply(rows);
+    }
+    Expression measure = Expressions.column(key.getColumn());
+    Type.Kind kind = rows.types().get(key.getColumn()).getKind();
+    return groups
+        .loneRowsFor(rows.outputs().get(key.getColumn()))
+        .filter(lone -> lone.readerAbove(lone.bound()).isPresent())
+        .map(lone -> Expressions.literal(kind, Literal.newBuilder().setInteger(lone.bound())))
+        .map(bound -> Expressions.condition(Call.Operator.GREATER, measure, bound))
+        .flatMap(isHeavy -> rows.filterIfSupported(List.of(isHeavy)))
+        .map(leaders)
+        .filter(heavy -> heavy.count() >= Math.max(1, wanted))
+        .orElseGet(() -> leaders.apply(rows));
   }
 
   /** Unpacking received rows again would cost more than holding them does. */

@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Predicate;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -91,7 +94,7 @@ final class StoredPages implements Pages {
 
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
-    AddressDictionary sources = stored.dictionaryOf(sortedBy().orElseThrow());
+    AddressDictionary sources = sources();
     int end = fromCode + Math.min(mostCodes, sources.size() - fromCode);
     if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
       return end;
@@ -106,7 +109,7 @@ final class StoredPages implements Pages {
       histogram =
           new SourceHistogram(
               Lists.transform(scans, SegmentScan::segment),
-              stored.dictionaryOf(sortedBy().orElseThrow()).codesOfSerials());
+              sources().codesOfSerials());
     }
     return histogram;
   }
@@ -156,14 +159,35 @@ final class StoredPages implements Pages {
     return ofRanges.pages(fromCode, toCode);
   }
 
-  /** The same ranges, but of only some codes. */
-  RangeReader only(CodeSet codes) {
+  /** The dictionary of the addresses by which the rows are sorted. */
+  AddressDictionary sources() {
+    return stored.dictionaryOf(sortedBy().orElseThrow());
+  }
+
+  /** Those of its segments that are the records of a flood, by source. */
+  List<Segment> floods() {
+    Set<Object> identities = new HashSet<>();
+    for (Segment sealed : recent.minutes().sealed()) {
+      if (Floods.isFlood(sealed, recent.format())) {
+        identities.add(sealed.identity());
+      }
+    }
+    return identities.isEmpty()
+        ? List.of()
+        : scans.stream()
+            .map(SegmentScan::segment)
+            .filter(segment -> identities.contains(segment.identity()))
+            .toList();
+  }
+
+  /** The same ranges, but of only some codes in some of the segments. */
+  RangeReader only(CodeSet codes, Predicate<Segment> isNarrowed) {
     StoredCondition test = new StoredCondition.HasAddress(sortedBy().orElseThrow(), codes);
     IdentityHashMap<List<StoredCondition>, List<StoredCondition>> narrower =
         new IdentityHashMap<>();
     UnaryOperator<List<StoredCondition>> narrowing =
         own -> narrower.computeIfAbsent(own, _ -> StoredConditions.and(own, test));
-    Reading reading = new Reading(Lists.transform(scans, scan -> scan.with(narrowing)));
+    Reading reading = new Reading(Lists.transform(scans, scan -> isNarrowed.test(scan.segment()) ? scan.with(narrowing) : scan));
     return new RangeReader() {
       @Override
       public Iterator<Page> read(int fromCode, int toCode) {
