@@ -246,6 +246,13 @@ final class Aggregation {
         : Optional.empty();
   }
 
+  /** The same groups without their measures. Empty if the logs now have other codes. */
+  Optional<Aggregation> ofKeysAlone() {
+    return Grouping.of(aggregate.toBuilder().clearMeasures().build(), input.types())
+        .map(keysAlone -> new Aggregation(input, keysAlone, resources))
+        .filter(other -> other.isLedByStoredAddress() && other.dictionaries.equals(dictionaries));
+  }
+
   /** Whether making a group again costs about as much as keeping it does. */
   boolean isQuick() {
     return isLedByStoredAddress() && !growsWithRows;

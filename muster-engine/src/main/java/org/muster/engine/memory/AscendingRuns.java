@@ -70,7 +70,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
           .filter(each -> !each.hasLiteral())
           .ifPresent(first::add);
     }
-    Pages pages = Pages.of(pipeline, Subnets.columnsAmong(first, source), resources);
+    Pages pages = Pages.of(pipeline.forOutputsAlone(), Subnets.columnsAmong(first, source), resources);
     Optional<Subnets> leader =
         first.isEmpty() ? Optional.empty() : Subnets.of(first.getFirst(), source);
     return Optional.of(

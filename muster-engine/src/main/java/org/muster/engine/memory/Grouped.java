@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Collection;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Literal;
 import static org.muster.core.plan.Call.Operator.LESS;
@@ -114,6 +115,14 @@ final class Grouped implements Pipeline.Computed {
       keepAll();
     }
     return this;
+  }
+
+  /** For a reader of only these columns. Groups that are made for it need no measures, if so. */
+  Grouped readFor(Collection<Integer> columns) {
+    boolean readsMeasure = columns.stream().anyMatch(each -> each >= 1 && each < types.size());
+    return keyCount() == 1 && types.size() > 1 && !readsMeasure && aggregation.isLedByStoredAddress() && areMany()
+        ? aggregation.ofKeysAlone().map(keys -> new Grouped(keys, heap)).orElse(this)
+        : this;
   }
 
   private Optional<RangeReader> above(Expression condition) {

@@ -237,6 +237,22 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     return this;
   }
 
+  /** The same rows, for a reader of nothing but the outputs. */
+  Pipeline forOutputsAlone() {
+    if (!(source instanceof Encoded encoded && encoded.codes instanceof Grouped groups)
+        || groups.isCounted()) {
+      return this;
+    }
+    List<Integer> read = new ArrayList<>();
+    for (Expression each : HashJoin.concat(conditions, outputs)) {
+      read.addAll(Expressions.columnsOf(each));
+    }
+    return new Pipeline(
+        new Encoded(encoded.layout, groups.readFor(read), encoded.dictionaries, encoded.searches),
+        conditions,
+        outputs);
+  }
+
   /** Whether the in-memory engine can compute these expressions of the outputs. */
   public boolean supports(List<Expression> expressions) {
     return projectIfSupported(expressions).isPresent();
