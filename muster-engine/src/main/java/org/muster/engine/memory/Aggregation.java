@@ -224,6 +224,11 @@ final class Aggregation {
     return ranges.isPresent();
   }
 
+  /** Whether the groups of some range have come in several runs. */
+  boolean hasSplitRanges() {
+    return partitionBits > 0;
+  }
+
   /** What {@link #read} reads all the groups with. */
   Optional<RangeReader> ranges() {
     return ranges;

@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.memory.expressions.Expressions;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,11 +38,13 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   private final Subnets leader;
   private final AddressDictionary dictionary;
   private final Scalar outputs;
+  private final Scalar codes;
   private final Rows run;
   private final Heap heap;
   private final boolean pagesAscend;
-  private Iterator<Page> range = Collections.emptyIterator();
+  private PeekingIterator<Page> range = Iterators.peekingIterator(Collections.emptyIterator());
   private int nextCode;
+  private int lastCode;
   private long reservedBytes;
 
   private AscendingRuns(Pipeline pipeline, Pages pages, Subnets leader, Heap heap) {
@@ -50,6 +56,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());
+    codes = coded.interpreter().compile(coded.source().coded(Expressions.column(leader.column())));
     run = Rows.empty(Field.of(pipeline.types()));
   }
 
@@ -86,15 +93,15 @@ final class AscendingRuns extends AbstractIterator<Rows> {
       if (!range.hasNext()) {
         int from = nextCode;
         boolean isLong = pagesAscend || run.vectors().size() <= MOST_FIELDS_IN_LONG_RANGE;
-        int codes = isLong ? Aggregation.CODES_IN_RANGE : CODES_IN_SHORT_RANGE;
-        int mostCodes = pages.mostRows() <= FEW_ROWS ? dictionary.size() : codes;
+        int inRange = isLong ? Aggregation.CODES_IN_RANGE : CODES_IN_SHORT_RANGE;
+        int mostCodes = pages.mostRows() <= FEW_ROWS ? dictionary.size() : inRange;
         nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
-        range = pages.read(from, nextCode);
+        range = Iterators.peekingIterator(pages.read(from, nextCode));
       }
       if (pagesAscend && range.hasNext()) {
         return new Rows(outputs.evaluate(range.next()));
       }
-      while (hasRoom() && range.hasNext()) {
+      while (hasRoom() && range.hasNext() && !mayEndBefore(range.peek())) {
         run.append(new Rows(outputs.evaluate(range.next())));
       }
     }
@@ -103,6 +110,20 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     }
     heap.releaseHeap(reservedBytes);
     return endOfData();
+  }
+
+  /** A short run stays in the processor's cache. Every page must pass here before it is taken. */
+  private boolean mayEndBefore(Page page) {
+    if (!(pages instanceof RunPages runs && runs.haveAscended())) {
+      return false;
+    }
+    Vector ofPage = codes.evaluate(page).getFirst();
+    if (run.size() >= Page.MOST_ROWS / 2
+        && ofPage.value(0) >= leader.roundUp(dictionary, lastCode + 1)) {
+      return true;
+    }
+    lastCode = (int) ofPage.value(page.size() - 1);
+    return false;
   }
 
   /** A range without room goes in several runs, which must then be merged. */

@@ -247,6 +247,11 @@ final class Grouped implements Pipeline.Computed {
     }
 
     @Override
+    public boolean haveAscended() {
+      return sorts && !aggregation.hasSplitRanges();
+    }
+
+    @Override
     public int column() {
       return 0;
     }

@@ -33,6 +33,11 @@ final class RunPages implements Pages {
       return false;
     }
 
+    /** Whether the codes of all the runs so far have ascended, even within a range. */
+    default boolean haveAscended() {
+      return false;
+    }
+
     int endOfRange(int fromCode, int mostCodes, long mostRows);
 
     Iterator<Run> runs(int fromCode, int toCode);
@@ -135,6 +140,10 @@ final class RunPages implements Pages {
   @Override
   public Optional<Integer> sortedBy() {
     return ranges.map(Ranges::column);
+  }
+
+  boolean haveAscended() {
+    return ranges.filter(Ranges::haveAscended).isPresent();
   }
 
   boolean hasDistinctCodes() {
