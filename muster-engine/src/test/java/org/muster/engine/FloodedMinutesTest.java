@@ -1,14 +1,9 @@
 package org.muster.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,11 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.query.Contribution;
-import org.muster.core.query.Query;
 import org.muster.core.schema.IpAddress;
-import org.muster.engine.rows.Fallback;
-import org.muster.sql.Planner;
 import org.muster.sql.fuzz.Template;
 
 /**
@@ -45,19 +36,17 @@ class FloodedMinutesTest {
   private final Random random = new Random(1);
   private long now = 4_000_000_000_000L;
 
-  @AutoClose LocalPact inMemory;
-  @AutoClose LocalPact inDuckDb;
+  @AutoClose FloodedTwins twins;
 
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
-    inMemory = new LocalPact(directory.resolve("memory"), 1);
-    inDuckDb = new LocalPact(directory.resolve("duckdb"), 1, 0);
+    twins = new FloodedTwins(directory);
     appendFlows(300_000, 450_000);
     StringBuilder list = new StringBuilder("network\n");
     for (int row = 0; row < 3000; row++) {
       list.append(source()).append('\n');
     }
-    append(Table.BLOCKLIST, list + "128.0.0.0/7\n");
+    twins.append(Table.BLOCKLIST, list + "128.0.0.0/7\n");
   }
 
   @ParameterizedTest
@@ -82,31 +71,21 @@ class FloodedMinutesTest {
       })
   void groupsAreThoseOfDuckDbWhileTheFloodGoesOn(String shape) throws IOException {
     String sql = shape.formatted(FLOWS, LISTED);
-    assertAgreed(sql);
+    twins.assertAgreed(sql, now);
     now += 9_000;
     appendFlows(9_000, 6_000);
-    assertAgreed(sql);
+    twins.assertAgreed(sql, now);
   }
 
   @Test
   void lateRowsOfTheFloodAreMergedWithTheirMinutes() throws IOException {
     String sql =
         "SELECT dst_ip, dst_port, count(*), sum(bytes) FROM %s GROUP BY 1, 2".formatted(FLOWS);
-    assertAgreed(sql);
+    twins.assertAgreed(sql, now);
     appendFlows(120_000, 30_000);
-    assertAgreed(sql);
-    inMemory.advance(Duration.ofMinutes(6));
-    assertAgreed(sql);
-  }
-
-  private void assertAgreed(String sql) {
-    Query query =
-        Query.newBuilder().setPlan(new Planner().plan(sql, Instant.ofEpochMilli(now))).build();
-    Contribution expected = inDuckDb.contribute(0, query);
-    assertThat(expected.hasRows()).as(sql).isTrue();
-    assertThat(inMemory.contribute(0, query).equals(expected)).as(sql).isTrue();
-    assertThat(Fallback.Reason.values())
-        .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
+    twins.assertAgreed(sql, now);
+    twins.inMemory.advance(Duration.ofMinutes(6));
+    twins.assertAgreed(sql, now);
   }
 
   private void appendFlows(long spanMillis, int count) throws IOException {
@@ -122,17 +101,11 @@ class FloodedMinutesTest {
           .append(isUsual ? USUAL : Template.fill(OTHER, random))
           .append('\n');
     }
-    append(Table.FLOWS, csv.toString());
+    twins.append(Table.FLOWS, csv.toString());
   }
 
   private IpAddress source() {
     int number = random.nextInt(SOURCES);
     return number % 50 == 0 ? IpAddress.ipv6(number, 1) : IpAddress.ipv4(number * 8_009);
-  }
-
-  private void append(Table table, String csv) throws IOException {
-    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
-      pact.store(0).appendCsv(table, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
-    }
   }
 }

@@ -7,6 +7,9 @@ public final class Dictionaries {
   /** Calls are counted towards compiling a loop far more often than its turns are. */
   private static final int CODES_AT_A_TIME = 4096;
 
+  /** With fewer, many blocks have several places. With more, their table misses the cache. */
+  private static final int BLOCKS_PER_PLACE = 4;
+
   private Dictionaries() {}
 
   /** Sets a bit, from the first on, for each of some ones and zeros. */
@@ -55,7 +58,8 @@ public final class Dictionaries {
    * Unlike making the {@link #inverse} again, this reads and writes in order.
    */
   public static int[] shifted(int[] codes, int[] places) {
-    int bits = 31 - Integer.numberOfLeadingZeros(1 | codes.length / places.length / 8);
+    int bits =
+        31 - Integer.numberOfLeadingZeros(1 | codes.length / places.length / BLOCKS_PER_PLACE);
     int[] blocks = shiftsOfBlocks(places, bits, (codes.length >>> bits) + 1);
     int[] moved = new int[codes.length + places.length];
     for (int from = 0; from < codes.length; from += CODES_AT_A_TIME) {
@@ -278,7 +282,8 @@ public final class Dictionaries {
       for (long left = bits[word]; left != 0; left &= left - 1) {
         int from = word * Long.SIZE + Long.numberOfTrailingZeros(left);
         before = upTo(from, places, before);
-        int to = before > 0 && places[before - 1] == from ? values[before - 1] : others[from - before];
+        int to =
+            before > 0 && places[before - 1] == from ? values[before - 1] : others[from - before];
         moved[to >>> 6] |= 1L << to;
       }
     }

@@ -72,7 +72,6 @@ final class AddressDictionary {
   private final SerialsByCode serialOfCode;
   private final int[] codeOfSerial;
 
-
   /**
    * A bit for each serial number that has been given to more than one row. Bits are only ever set,
    * and before the rows can be read, so readers need no lock.
@@ -90,12 +89,24 @@ final class AddressDictionary {
   /** A plan tests its hint in each of its scans. */
   private volatile @Nullable Hinted lastHinted;
 
-  private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, long[] recurs) {
-    this(ipv4, highs, lows, new SerialsByCode(serialOfCode), Dictionaries.inverse(serialOfCode), recurs);
+  private AddressDictionary(
+      int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, long[] recurs) {
+    this(
+        ipv4,
+        highs,
+        lows,
+        new SerialsByCode(serialOfCode),
+        Dictionaries.inverse(serialOfCode),
+        recurs);
   }
 
   private AddressDictionary(
-      int[] ipv4, long[] highs, long[] lows, SerialsByCode serialOfCode, int[] codeOfSerial, long[] recurs) {
+      int[] ipv4,
+      long[] highs,
+      long[] lows,
+      SerialsByCode serialOfCode,
+      int[] codeOfSerial,
+      long[] recurs) {
     this.recurs = recurs;
     this.ipv4 = ipv4;
     this.highs = highs;
@@ -166,7 +177,9 @@ final class AddressDictionary {
   }
 
   long bytes() {
-    return Integer.BYTES * ((long) ipv4.length + size()) + serialOfCode.bytes() + Long.BYTES * (2L * highs.length + recurs.length);
+    return Integer.BYTES * ((long) ipv4.length + size())
+        + serialOfCode.bytes()
+        + Long.BYTES * (2L * highs.length + recurs.length);
   }
 
   /** The caller must not change the array. */
@@ -272,7 +285,8 @@ final class AddressDictionary {
     int[] narrow = SortedSets.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
     int[] same = Rows.numbers(0, narrow.length + wide[0].length);
-    return new AddressDictionary(narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
+    return new AddressDictionary(
+        narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
@@ -399,7 +413,14 @@ final class AddressDictionary {
         moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    AddressDictionary larger = new AddressDictionary(moreIpv4, moreHighs, moreLows, serialOfCode.inserting(codes), Dictionaries.shifted(codeOfSerial, codes), Arrays.copyOf(recurs, Math.ceilDiv(size() + codes.length, Long.SIZE)));
+    AddressDictionary larger =
+        new AddressDictionary(
+            moreIpv4,
+            moreHighs,
+            moreLows,
+            serialOfCode.inserting(codes),
+            Dictionaries.shifted(codeOfSerial, codes),
+            Arrays.copyOf(recurs, Math.ceilDiv(size() + codes.length, Long.SIZE)));
     larger.inherited.putAll(inherited.asMap());
     marks
         .asMap()
@@ -443,6 +464,10 @@ final class AddressDictionary {
       }
     }
     return new AddressDictionary(
-        keptIpv4.toIntArray(), keptHighs.toLongArray(), keptLows.toLongArray(), keptSerials, Dictionaries.pickBits(recurs, used));
+        keptIpv4.toIntArray(),
+        keptHighs.toLongArray(),
+        keptLows.toLongArray(),
+        keptSerials,
+        Dictionaries.pickBits(recurs, used));
   }
 }

@@ -1,10 +1,8 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import org.muster.engine.rows.Vector;
-import org.muster.engine.memory.expressions.Expressions;
-import com.google.common.collect.AbstractIterator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -12,12 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 
 /**
  * A pipeline's rows, one range of an address at a time, so that each run comes wholly after the one
@@ -77,7 +77,8 @@ final class AscendingRuns extends AbstractIterator<Rows> {
           .filter(each -> !each.hasLiteral())
           .ifPresent(first::add);
     }
-    Pages pages = Pages.of(pipeline.forOutputsAlone(), Subnets.columnsAmong(first, source), resources);
+    Pages pages =
+        Pages.of(pipeline.forOutputsAlone(), Subnets.columnsAmong(first, source), resources);
     Optional<Subnets> leader =
         first.isEmpty() ? Optional.empty() : Subnets.of(first.getFirst(), source);
     return Optional.of(

@@ -1,21 +1,22 @@
 package org.muster.engine.memory;
 
-import java.util.Collection;
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Literal;
-import static org.muster.core.plan.Call.Operator.LESS;
-import static org.muster.core.plan.Call.Operator.LESS_OR_EQUAL;
 import static org.muster.core.plan.Call.Operator.GREATER;
 import static org.muster.core.plan.Call.Operator.GREATER_OR_EQUAL;
+import static org.muster.core.plan.Call.Operator.LESS;
+import static org.muster.core.plan.Call.Operator.LESS_OR_EQUAL;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeapPeak;
@@ -91,7 +92,8 @@ final class Grouped implements Pipeline.Computed {
 
   /** Judged by the ranges that are kept. */
   private boolean areMany() {
-    return !isCounted() && kept.count() * aggregation.end() / Math.max(1, keptUntil) > MOST_QUICK_GROUPS;
+    return !isCounted()
+        && kept.count() * aggregation.end() / Math.max(1, keptUntil) > MOST_QUICK_GROUPS;
   }
 
   /**
@@ -120,7 +122,11 @@ final class Grouped implements Pipeline.Computed {
   /** For a reader of only these columns. Groups that are made for it need no measures, if so. */
   Grouped readFor(Collection<Integer> columns) {
     boolean readsMeasure = columns.stream().anyMatch(each -> each >= 1 && each < types.size());
-    return keyCount() == 1 && types.size() > 1 && !readsMeasure && aggregation.isLedByStoredAddress() && areMany()
+    return keyCount() == 1
+            && types.size() > 1
+            && !readsMeasure
+            && aggregation.isLedByStoredAddress()
+            && areMany()
         ? aggregation.ofKeysAlone().map(keys -> new Grouped(keys, heap)).orElse(this)
         : this;
   }

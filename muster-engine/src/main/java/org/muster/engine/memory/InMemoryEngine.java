@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Literal;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.Literal;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
@@ -271,7 +271,9 @@ public final class InMemoryEngine {
             : leaders.run(input, resources));
   }
 
-  /** Looks for the leading groups among those that outweigh all {@link LoneRows}, and then in all. */
+  /**
+   * Looks for the leading groups among those that outweigh all {@link LoneRows}, and then in all.
+   */
   private static Pipeline.Held heaviestFirst(
       Pipeline rows, SortKey key, long wanted, Function<Pipeline, Pipeline.Held> leaders) {
     if (!key.getDescending()

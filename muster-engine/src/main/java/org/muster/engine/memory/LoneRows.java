@@ -47,7 +47,9 @@ record LoneRows(StoredPages pages, List<Segment> floods, ToLongFunction<Segment>
 
   /** The column of whole numbers whose value the expression has. */
   static Optional<Integer> wholeColumn(Expression expression, List<Type> columns) {
-    if (expression.getCall().getOperator() == Call.Operator.CAST && isWhole(expression.getType())) {
+    if (expression.getCall().getOperator() == Call.Operator.CAST
+        && isWhole(expression.getType())
+        && expression.getType().getKind() != Type.Kind.INTEGER) {
       return wholeColumn(expression.getCall().getArguments(0), columns);
     }
     return Optional.of(expression.getColumn())

@@ -1,17 +1,17 @@
 package org.muster.engine.memory;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Predicate;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
@@ -108,8 +108,7 @@ final class StoredPages implements Pages {
     if (histogram == null) {
       histogram =
           new SourceHistogram(
-              Lists.transform(scans, SegmentScan::segment),
-              sources().codesOfSerials());
+              Lists.transform(scans, SegmentScan::segment), sources().codesOfSerials());
     }
     return histogram;
   }
@@ -187,7 +186,10 @@ final class StoredPages implements Pages {
         new IdentityHashMap<>();
     UnaryOperator<List<StoredCondition>> narrowing =
         own -> narrower.computeIfAbsent(own, _ -> StoredConditions.and(own, test));
-    Reading reading = new Reading(Lists.transform(scans, scan -> isNarrowed.test(scan.segment()) ? scan.with(narrowing) : scan));
+    Reading reading =
+        new Reading(
+            Lists.transform(
+                scans, scan -> isNarrowed.test(scan.segment()) ? scan.with(narrowing) : scan));
     return new RangeReader() {
       @Override
       public Iterator<Page> read(int fromCode, int toCode) {

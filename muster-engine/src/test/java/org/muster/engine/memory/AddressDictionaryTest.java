@@ -2,7 +2,15 @@ package org.muster.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Call;
@@ -25,6 +33,57 @@ class AddressDictionaryTest {
     for (Function<AddressDictionary, CodeSet> hint : hints) {
       assertThat(hint.apply(used).bits()).isEqualTo(hint.apply(dictionary()).bits());
     }
+  }
+
+  @Test
+  void batchesOfAnySizeKeepCodesSerialNumbersAndRecurrences() {
+    Random random = new Random(1);
+    AddressDictionary dictionary = AddressDictionary.EMPTY;
+    TreeMap<Integer, Integer> serials = new TreeMap<>();
+    Multiset<Integer> rows = HashMultiset.create();
+    for (int batch = 0; batch < 150; batch++) {
+      int spread = 1 << random.nextInt(2, 22);
+      int least = random.nextInt(3) * (1 << 20);
+      int count = batch % 50 == 0 ? 3000 : random.nextInt(1, 40);
+      int[] lows = random.ints(count, least, least + spread).toArray();
+      Rows addresses = Rows.empty(AddressDictionary.FIELDS);
+      addresses.vector(0).repeat(4, count);
+      addresses.vector(1).repeat(0, count);
+      addresses.vector(2).append(lows, count);
+      AddressDictionary.Encoded encoded = dictionary.encode(addresses);
+      dictionary = encoded.dictionary();
+      for (int row = 0; row < count; row++) {
+        int serial = (int) encoded.serials().value(row);
+        assertThat(serials.computeIfAbsent(lows[row], _ -> serial)).isEqualTo(serial);
+        rows.add(lows[row]);
+      }
+      assertHolds(dictionary, serials, rows);
+    }
+    serials.keySet().removeIf(_ -> random.nextBoolean());
+    int[] used = Ints.toArray(serials.values());
+    int[] renumbered = new int[dictionary.size()];
+    for (int place = 0; place < used.length; place++) {
+      renumbered[used[place]] = place;
+    }
+    serials.replaceAll((_, serial) -> renumbered[serial]);
+    assertHolds(dictionary.keepingOnly(used, renumbered), serials, rows);
+  }
+
+  private static void assertHolds(
+      AddressDictionary dictionary, SortedMap<Integer, Integer> serials, Multiset<Integer> rows) {
+    int[] codes = new int[serials.size()];
+    BitSet loneCodes = new BitSet();
+    BitSet loneSerials = new BitSet();
+    int code = 0;
+    for (Map.Entry<Integer, Integer> address : serials.entrySet()) {
+      loneCodes.set(code, rows.count(address.getKey()) == 1);
+      loneSerials.set(address.getValue(), loneCodes.get(code));
+      codes[address.getValue()] = code++;
+    }
+    CodeSet lone = dictionary.recurring().complement();
+    assertThat(dictionary.codesOfSerials()).isEqualTo(codes);
+    assertThat(BitSet.valueOf(lone.bits())).isEqualTo(loneCodes);
+    assertThat(BitSet.valueOf(lone.bitsOfSerials())).isEqualTo(loneSerials);
   }
 
   private static AddressDictionary dictionary() {
