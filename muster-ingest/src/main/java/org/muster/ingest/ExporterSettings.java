@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * What the operator states about a NetFlow or IPFIX exporter. Null means that it is not stated. See
  * journal/exporter-settings.md.
  *
+ * <p>Each setting stores records at once that would otherwise be held or doubted. All are off by
+ * default, because a wrong one miscounts flows in silence. Turn one on when {@code muster status}
+ * or an import names it, and the device is known to behave so.
+ *
  * @param sampling the rate of flows for which the exporter gives none; 1 if they are not sampled
  * @param oneDevice whether all the ports of its address are one device's
  * @param timesByExport without a boot time, a flow ended when it was sent

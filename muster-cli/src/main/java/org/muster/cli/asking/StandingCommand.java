@@ -39,6 +39,9 @@ public final class StandingCommand {
         description = "Where to post events. They are signed with MUSTER_WEBHOOK_SECRET, if set.")
     private @Nullable String webhook;
 
+    // Ends the calls to a receiver. It is off because a restart that left out the URL discarded
+    // waiting alerts. Turn it on when the receiver is gone for good. See
+    // journal/bugs/changing-an-interval-discarded-alerts.md.
     @Option(
         names = "--no-webhook",
         description =

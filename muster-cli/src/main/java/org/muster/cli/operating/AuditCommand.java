@@ -33,7 +33,7 @@ public final class AuditCommand implements Callable<Integer> {
   private @Nullable String site;
 
   // Gives a program every field to parse. It is off because a summary is easier to read. Turn it on
-  // in scripts. The gain was not measured. No journal entry covers it.
+  // in scripts. See journal/off-by-default.md.
   @Option(names = "--json", description = "One line of JSON for each entry, with every field.")
   private boolean json;
 

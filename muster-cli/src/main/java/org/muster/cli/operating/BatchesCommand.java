@@ -81,14 +81,10 @@ public final class BatchesCommand {
   void withdraw(
       @Mixin PeerOptions peer,
       @Parameters(paramLabel = "BATCH") long batch,
-      @Option(
-              names = "--with-shared",
-              description =
-                  "Also withdraw the records that other sources have delivered too. Default: refuse if there are any.")
-          boolean withShared)
+      @Mixin SharedRecordsOption shared)
       throws IOException {
     MusterClient.Receipt receipt =
-        peer.client().change("DELETE", "/v1/batches/" + batch + "?with_shared=" + withShared, null);
+        peer.client().change("DELETE", "/v1/batches/" + batch + shared.asQueryString(), null);
     spec.commandLine()
         .getOut()
         .printf(Locale.ROOT, "Batch %d withdrew %,d rows.%n", receipt.sequence(), receipt.rows());

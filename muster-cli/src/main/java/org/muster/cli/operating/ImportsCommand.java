@@ -10,7 +10,6 @@ import org.muster.client.MusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,18 +38,10 @@ public final class ImportsCommand {
   void undo(
       @Mixin PeerOptions peer,
       @Parameters(paramLabel = "ID") String id,
-      // Takes an import away whoever else delivered its records. It is off because those would be
-      // lost. Turn it on if their files can be imported again. See
-      // journal/undoing-and-replacing.md.
-      @Option(
-              names = "--with-shared",
-              description =
-                  "Also withdraw the records that other sources have delivered too. Default: refuse if there are any.")
-          boolean withShared)
+      @Mixin SharedRecordsOption shared)
       throws IOException {
     MusterClient.Receipt receipt =
-        peer.client()
-            .change("DELETE", MusterClient.path(PATH, id) + "?with_shared=" + withShared, null);
+        peer.client().change("DELETE", MusterClient.path(PATH, id) + shared.asQueryString(), null);
     spec.commandLine().getOut().printf(Locale.ROOT, "%,d rows withdrawn%n", receipt.rows());
   }
 

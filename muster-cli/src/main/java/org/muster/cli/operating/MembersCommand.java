@@ -53,7 +53,7 @@ public final class MembersCommand implements Callable<Integer> {
   private boolean onlyNames;
 
   // Gives a program every field to parse. It is off because a table is easier to read. Turn it on
-  // in scripts. The gain was not measured. No journal entry covers it.
+  // in scripts. See journal/off-by-default.md.
   @Option(names = "--json", description = "Print the peer's reply as it is, with key fingerprints.")
   private boolean json;
 

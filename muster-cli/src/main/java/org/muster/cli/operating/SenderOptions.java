@@ -34,6 +34,8 @@ final class SenderOptions {
       description = "For netflow: the rate of flows for which the files give none, or none.")
   private @Nullable String sampling;
 
+  // This and --exact-starts are off by default. ExporterSettings says why, and when to give them.
+  // See journal/exporter-settings.md.
   @Option(
       names = "--one-device",
       arity = "1",

@@ -29,7 +29,7 @@ public final class StatusCommand implements Callable<Integer> {
   private Duration patience = Duration.ZERO;
 
   // Gives a program every field to parse. It is off because a summary is easier to read. Turn it on
-  // in scripts. The gain was not measured. No journal entry covers it.
+  // in scripts. See journal/off-by-default.md.
   @Option(names = "--json", description = "Print the peer's reply as it is.")
   private boolean json;
 

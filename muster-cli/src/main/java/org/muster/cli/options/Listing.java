@@ -13,7 +13,7 @@ public final class Listing {
   private static final int BRIEF_CHARACTERS = 60;
 
   // Gives a program every field to parse. It is off because a table is easier to read. Turn it on
-  // in scripts. The gain was not measured. No journal entry covers it.
+  // in scripts. See journal/off-by-default.md.
   @Option(names = "--json", description = "Print all that the peer says, as JSON.")
   private boolean asJson;
 

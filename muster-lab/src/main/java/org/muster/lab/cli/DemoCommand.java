@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
   private int sites = affordableSites();
 
   // Leaves a pact to explore. It is off so that the demo leaves no process behind. Turn it on to
-  // ask questions of your own. The gain was not measured. No journal entry covers it.
+  // ask questions of your own. See journal/off-by-default.md.
   @Option(names = "--keep", description = "Leave the pact running, and say how to reach it.")
   private boolean keep;
 

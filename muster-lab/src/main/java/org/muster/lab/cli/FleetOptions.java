@@ -76,8 +76,7 @@ final class FleetOptions {
   private @Nullable Integer floodedSites;
 
   // Shows whether a victim whose link is full stays in the answers. It is off because the hunt's
-  // first
-  // goals are set without it. Turn it on once those are met. See journal/the-corner.md.
+  // first goals are set without it. Turn it on once those are met. See journal/the-corner.md.
   @Option(
       names = "--thin-victim",
       description = "Put site-0001, which is the first flooded site, on a link of 20 Mbit/s.")

@@ -51,7 +51,7 @@ public final class ShareCommand implements Callable<Integer> {
   private boolean empty;
 
   // Tries a new build without making the logs again. It is off because it interrupts running sites.
-  // Turn it on after a change of code. The gain was not measured. No journal entry covers it.
+  // Turn it on after a change of code. See journal/off-by-default.md.
   @Option(
       names = "--restart",
       description = "Stop the sites first, to start them with this build on the same data.")
@@ -67,7 +67,7 @@ public final class ShareCommand implements Callable<Integer> {
   private boolean serve;
 
   // Frees the machine. It is off because the command's job is to start sites. Turn it on after the
-  // last run. The gain was not measured. No journal entry covers it.
+  // last run. See journal/off-by-default.md.
   @Option(names = "--stop", description = "Only stop the sites.")
   private boolean stop;
 

@@ -66,6 +66,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--flooded-sites", description = "For hunt. Default: ${DEFAULT-VALUE}.")
   int floodedSites = Conditions.USUAL.floodedSites();
 
+  // Predicts whether a victim whose link is full stays in the answers. It is off as it is in the
+  // benchmark. Turn it on to predict a run with that option. See journal/the-corner.md.
   @Option(names = "--thin-victim", description = "For hunt: one flooded site has a thin link.")
   boolean thinVictim;
 

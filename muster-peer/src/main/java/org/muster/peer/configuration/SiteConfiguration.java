@@ -87,8 +87,8 @@ public record SiteConfiguration(
           @Nullable Path tlsCertificate,
       @Comment("Its private key, as PKCS #8 in PEM.") @Nullable Path tlsKey,
       // Saves setting up a certificate. It is off because anyone on the path could read the tokens.
-      // Turn it on only if something else, such as a tunnel, encrypts that path. The gain was not
-      // measured. No journal entry covers it.
+      // Turn it on only if something else, such as a tunnel, encrypts that path. See
+      // journal/off-by-default.md.
       @Comment("Set to true to let tokens cross a network that you trust without TLS.")
           @Nullable Boolean allowPlainText,
       @Comment("The URLs at or below which analysts' standing questions may call webhooks.")

@@ -6,18 +6,14 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
-import org.muster.core.query.Progress;
 import org.muster.peer.api.AnswerSummary;
+import org.muster.peer.api.ForwardingQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.slf4j.Logger;
@@ -30,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>The line holds neither the SQL nor the answer's ID. The ID is the key that decrypts the
  * answer, and a process log usually has more readers than the answers should.
  */
-final class QueryLog implements Questions {
+final class QueryLog extends ForwardingQuestions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
 
   private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.@-]+");
@@ -42,45 +38,21 @@ final class QueryLog implements Questions {
    */
   private record Ending(String outcome, String details) {}
 
-  private final Questions questions;
   private final String site;
   private final Histogram waits;
 
   QueryLog(Questions questions, String site, Histogram waits) {
-    this.questions = questions;
+    super(questions);
     this.site = site;
     this.waits = waits;
   }
 
-  @Override
-  public CompletableFuture<Verdict> ask(Question question) {
-    return observe(question, System.nanoTime(), questions.ask(question));
-  }
-
-  @Override
-  public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
-    return observe(question, System.nanoTime(), questions.ask(question, watcher));
-  }
-
-  @Override
-  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
-    return observe(question, System.nanoTime(), questions.askAndStoreIf(question, test));
-  }
-
-  @Override
-  public boolean isAnswerId(String text) {
-    return questions.isAnswerId(text);
-  }
-
-  @Override
-  public <T> CompletableFuture<Optional<T>> fetch(
-      String id, Executor threads, Function<ByteString, T> reader) {
-    return questions.fetch(id, threads, reader);
-  }
-
   /** Returns the very future that it was given, so that cancelling it still cancels the query. */
-  private CompletableFuture<Verdict> observe(
-      Question question, long startNanos, CompletableFuture<Verdict> pending) {
+  @Override
+  protected CompletableFuture<Verdict> around(
+      Question question, Function<Question, CompletableFuture<Verdict>> ask) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<Verdict> pending = ask.apply(question);
     var _ =
         pending.whenComplete(
             (verdict, problem) -> {

@@ -89,7 +89,8 @@ public final class DuckDbSettings {
     Properties settings = withThreads(threads);
     settings.setProperty("memory_limit", memoryLimit);
     // Extensions stay off. They would add functions that Muster does not use, so there is no gain
-    // to measure, and they load code from outside. Do not turn them on. No journal entry covers it.
+    // to measure, and they load code from outside. Do not turn them on. See
+    // journal/off-by-default.md.
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     return settings;
