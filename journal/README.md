@@ -231,6 +231,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
 - [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
 - [off-by-default.md](off-by-default.md): the switches that are off without a measurement, and why
+- [a-shorter-manual.md](a-shorter-manual.md): a guide in place of an index, and why the manual shrank by only a tenth
 - [first-reading.md](first-reading.md): a newcomer follows a query and two failovers through the new dataflow
 - [two-seeds-that-failed.md](two-seeds-that-failed.md): two seeds of the simulator that failed
 - [one-pool-of-tests.md](one-pool-of-tests.md): where the test suite's time goes

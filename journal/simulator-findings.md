@@ -167,3 +167,16 @@ within the minute. An independent reader found that as strict as before, within 
 
 Seed 740004 was replayed afterwards. At cb597307 it fails, with `site-0056 is not ready after a minute`. With only the operator's change added to that commit, every promise holds, over 76 sites and 224 queries.
 It also passes at 90dbc1da.
+
+## The first dataflow's results
+
+These are at 790fa76, and of seed 1 unless said.
+
+| `./muster simulate` | result |
+| --- | --- |
+| `--seeds 10000` | All pass: 1 to 588 sites, 1,069,545 queries, 558,353 answers. So too at c83d26b. About two core-hours |
+| `fan-in-collapse` | 3,000 sites: all 370 questions answered. At 6b36256, so too six seeds at 100 sites |
+| `join-key-skew` | Passes at 3,000 sites. The model deals rows evenly, so this shows only that hot keys are found and spread; without that, 16 reducers gave 2.24 times the mean |
+| `dissemination-holes` | 3,000 sites at 5%: 360 of 360 answered, and the worst covers 99.967% of the healthy. At 20% (6b36256): 360 of 360, all exact |
+| `durability --sites 300` | All 443 answers are fetched |
+| `overload --sites 100` | At 6b36256: 12.3 answers a second of 13.9 at best, and every miss a 429. Answers then cover 99.8% of the healthy sites, and 88% at worst |
