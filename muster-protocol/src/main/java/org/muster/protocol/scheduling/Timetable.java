@@ -1,5 +1,7 @@
 package org.muster.protocol.scheduling;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import org.muster.core.query.Query;
 
 /**
@@ -21,6 +23,8 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
   public static final long LONGEST_MILLIS = 3_600_000;
 
   private static final long LAST_SEAL_MILLIS = 750;
+
+  private static final long MILLIS_PER_DOUBLING_OF_REDUCERS = 500;
 
   /**
    * A pact of up to eight cells is small. A larger one leaves more time for the last steps, since
@@ -46,6 +50,17 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
         deadline - Math.min(total * 32 / 100, 2_750 + 250L * doublings),
         deadline - Math.min(total * 10 / 100, 1_000),
         deadline);
+  }
+
+  /**
+   * The timetable of a pass with so many reducers. Its last steps wait for the slowest of them, and
+   * for their checkers, so it cannot wait as long for its last sites. See
+   * journal/room-for-the-last-steps.md.
+   */
+  public Timetable withReducers(int reducers) {
+    long sooner = MILLIS_PER_DOUBLING_OF_REDUCERS * IntMath.log2(reducers, RoundingMode.CEILING);
+    return new Timetable(
+        sealBy, chooseBy, Math.max(sealBy, queuedUntil - sooner), coverBy, replyBy);
   }
 
   /** Takes the place of {@code chooseBy} in a long queue, if it is later. */

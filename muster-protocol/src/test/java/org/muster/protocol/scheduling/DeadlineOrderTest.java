@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Query;
@@ -36,7 +37,20 @@ class DeadlineOrderTest {
           .as("In a long queue: %s", root)
           .isSorted()
           .doesNotHaveDuplicates();
+      for (int reducers = 1; reducers <= 2_048; reducers *= 2) {
+        Timetable wide = root.withReducers(reducers);
+        assertThat(List.of(root.sealBy(), wide.queuedUntil(), root.queuedUntil())).isSorted();
+        assertThat(wide.lastSealBy()).isStrictlyBetween(wide.queuedUntil(), wide.coverBy());
+      }
     }
+  }
+
+  /** At 3,000 sites, 19 in 20 passes with a reducer in each cell needed under 5.8 s for those. */
+  @Test
+  void aWidePassLeavesMoreTimeForItsLastSteps() {
+    Timetable root = Timetable.of(NOW, AskerTimetable.of(0, 20_000).rootsReplyBy(), 6);
+    assertThat(root.withReducers(1)).isEqualTo(root);
+    assertThat(NOW + 20_000 - root.withReducers(64).lastSealBy()).isGreaterThan(5_800);
   }
 
   @ParameterizedTest

@@ -75,7 +75,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final Exhibits exhibits;
   private final long startedAt;
   private final long allowedMillis;
-  private final long queuedUntil;
+  private final long appointedAt;
   private final Map<String, Long> muteByAsker;
   private final List<SealedRows> seals = new ArrayList<>();
   private final List<Effort> efforts = new ArrayList<>();
@@ -85,6 +85,7 @@ public final class Aggregator implements BlockStore.Listener {
   private boolean merging;
   private boolean rootWantsMoreSites;
   private long graceEndsAt = Long.MAX_VALUE;
+  private long queuedUntil;
   private long lastMergeAt;
 
   /** How many contributions have been merged or rejected. */
@@ -110,10 +111,7 @@ public final class Aggregator implements BlockStore.Listener {
             request.getSealWithinMillis() - root.ageMillis(),
             SHORTEST_COLLECTION_MILLIS,
             Timetable.LONGEST_MILLIS);
-    this.queuedUntil =
-        startedAt
-            + Math.clamp(
-                request.getWantedWithinMillis() - root.ageMillis(), 0, Timetable.LONGEST_MILLIS);
+    this.appointedAt = startedAt - root.ageMillis();
     this.muteByAsker = request.getMuteForMillisMap();
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
@@ -174,6 +172,8 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private void instructed(AggregateRequest request) {
+    queuedUntil =
+        appointedAt + Math.clamp(request.getWantedWithinMillis(), 0, Timetable.LONGEST_MILLIS);
     rootWantsMoreSites = request.getWantsMoreSites();
     exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();

@@ -89,7 +89,6 @@ final class Root implements Cancellable {
   private final Archive archive;
   private final Query query;
   private final Job job;
-  private final Timetable timetable;
   private final RootContext rootContext;
   private final Consumer<RootReport> report;
   private final long startedAt;
@@ -129,7 +128,8 @@ final class Root implements Cancellable {
     this.startedAt = context.loop().now();
     this.job = new Job(context, query, this::review, this::fail);
     job.own(context.lists().hold(query, query.getAskingSite()));
-    this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
+    Timetable timetable =
+        Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
     this.rootContext = new RootContext(job, request, timetable, this::fail);
 
     this.mayResign = request.getMayResign();
@@ -168,7 +168,7 @@ final class Root implements Cancellable {
 
   private void review() {
     job.reviewAt(job.now() + REVIEW_GAP_MILLIS);
-    if (job.hasReached(timetable.replyBy())) {
+    if (job.hasReached(rootContext.timetable().replyBy())) {
       runOutOfTime();
     } else if (state != State.PACKING) {
       reviewChecks();
@@ -199,12 +199,13 @@ final class Root implements Cancellable {
    */
   private void reportNews() {
     boolean isStuck = !wantsBackup && job.hasReached(packingOverdueAt);
-    boolean isTimeShort = !hasToldWhoIsReached && job.hasReached(timetable.chooseBy());
+    boolean isTimeShort =
+        !hasToldWhoIsReached && job.hasReached(rootContext.timetable().chooseBy());
     // Most queries end sooner, so where they stand is not worth a message.
     Standing standing =
         afterCollecting == null
                 && job.now() - startedAt
-                    < Patience.beforeNewsMillis(timetable.replyBy() - startedAt)
+                    < Patience.beforeNewsMillis(rootContext.timetable().replyBy() - startedAt)
             ? told
             : Standing.newBuilder()
                 .setAwaited(awaited())
@@ -271,9 +272,9 @@ final class Root implements Cancellable {
 
   /** Whether to go on without the cells that have not sealed. */
   private boolean isTimeToChoose() {
-    return job.hasReached(timetable.chooseBy())
+    return job.hasReached(rootContext.timetable().chooseBy())
         && (!context.admission().wasQueueLongSince(startedAt)
-            || job.hasReached(timetable.lastSealBy()));
+            || job.hasReached(rootContext.timetable().lastSealBy()));
   }
 
   private boolean awaitsOnlyAFewSilentSites() {
@@ -293,7 +294,7 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    if (job.now() >= timetable.queuedUntil()
+    if (job.now() >= rootContext.timetable().queuedUntil()
         && GroupTracker.countLate(context, choice.manifest().getMissingList())
             > LATE_BY_CHANCE_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
@@ -302,7 +303,8 @@ final class Root implements Cancellable {
     }
     if (objection.isPresent()) {
       groups.forEach(GroupTracker::wantMoreSites);
-      if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
+      if (job.hasReached(rootContext.timetable().coverBy())
+          || choice.isHopeless(query.getTerms())) {
         refuse(choice, objection.get());
       } else {
         vanished
@@ -354,6 +356,7 @@ final class Root implements Cancellable {
       // The pass is smaller than the asking peer expected.
       rootContext.sample().forgo();
     }
+    rootContext.leaveTimeFor(layout.getPartitions());
     shuffle = new Shuffle(rootContext, forReducers, layout, assignment);
     state = State.COLLECTING;
   }

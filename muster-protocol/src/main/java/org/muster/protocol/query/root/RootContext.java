@@ -43,7 +43,7 @@ final class RootContext {
   private final Appointment own;
   private final Map<String, Long> muteByAsker;
   private final long startedAt;
-  private final Timetable timetable;
+  private final Timetable forOneReducer;
 
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
@@ -54,6 +54,7 @@ final class RootContext {
   private final Set<String> stuck = new HashSet<>();
   private final Set<String> outdated = new HashSet<>();
   private final Set<String> holdersLackingMemory = new HashSet<>();
+  private Timetable timetable;
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
@@ -64,6 +65,7 @@ final class RootContext {
     this.own = request.getAppointment();
     this.muteByAsker = request.getMuteForMillisMap();
     this.startedAt = job.now();
+    this.forOneReducer = timetable;
     this.timetable = timetable;
 
     this.rosterSummary = job.context().overlay().roster().summary();
@@ -75,6 +77,15 @@ final class RootContext {
 
   Job job() {
     return job;
+  }
+
+  Timetable timetable() {
+    return timetable;
+  }
+
+  /** The aggregators hear of it with their next assignment. */
+  void leaveTimeFor(int reducers) {
+    timetable = forOneReducer.withReducers(reducers);
   }
 
   boolean isTimeToSeal() {
