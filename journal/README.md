@@ -111,6 +111,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [one-queue.md](one-queue.md): one queue at a site
 - [ticks.md](ticks.md): ticks and trains, while processors are short
 - [one-line.md](one-line.md): one line, which is trusted until it is late
+- [room-for-the-last-steps.md](room-for-the-last-steps.md): a pass with many reducers stops waiting for its last sites sooner
 - [a-window-for-each-line.md](a-window-for-each-line.md): a window for each line
 - [gateway.md](gateway.md): a gateway for thin links
 - [optimising-everything.md](optimising-everything.md): the optimising compiler for all the code

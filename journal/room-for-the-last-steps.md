@@ -1,0 +1,37 @@
+# Room for the last steps
+
+## The problem
+
+In [the surge at 3,000 sites](where-the-time-goes.md#what-stands-in-the-way), 238 of 616 questions were refused at their deadlines, though most sites had delivered within 8 s. All their work was thrown away.
+Aggregators waited for their last sites until 16.1 s, and roots for their last cells until 16.85, whatever the question. Those times came from small pacts, and from before steps were checked.
+
+That run's traces were read again, by the number of reducers. *Wide* passes had 16 or more.
+
+| from the manifest to the client, s, in the steady phase | passes | median | 90% | 95% |
+| --- | --- | --- | --- | --- |
+| narrow | 441 | 1.0 | 2.0 | 2.6 |
+| wide | 386 | 3.2 | 5.1 | 5.8 |
+
+| the surge: answered, by when the manifest was chosen | 12 to 14 s | 14 to 16 s | 16 to 17 s | later |
+| --- | --- | --- | --- | --- |
+| narrow | 40 of 41 | 27 of 27 | 106 of 123 | 19 of 45 |
+| wide | 37 of 37 | 36 of 44 | **27 of 133** | **0 of 77** |
+
+A wide pass waits for the slowest of 64 reducers, and then for their checkers. One crowded run of the corner showed the same at a small size: after the manifest, nine passes in ten took the root under 0.5 s with one reducer, and under 1.8 s with two.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| An earlier ceiling for every pass of a large pact | Narrow passes would lose their last sites for nothing |
+| Go on once under a hundredth of the sites are late | A second rule beside the ceiling, and it gives up coverage while there is time |
+| Reduce early, and again if more sites come | Reasoned: it doubles the reducers' work just when processors are short |
+| Stop waiting for a site that comes back from a stall | Such a site was the last to arrive in 231 of 616 passes, which misled me. Without it, and without all other sites that were not yet owed, the median last arrival moves only from 15.9 to 14.9 s |
+| Let scouts go on without the tail | Most refusals were of flagships and rankings, so I took them for questions in two passes. Only 13 of 238 were |
+| **A ceiling that depends on the number of reducers** | Built. Each doubling brings it forward by 0.5 s, but never before the ceiling of a pact with no queue. With 64 reducers it is at 13.1 s |
+
+The root tells the aggregators with their assignment, so there is no new frame. In the traces, at least 12 sites of 3,000 arrived after 13 s in the mean pass, against 3 after 16 s. So **a wide pass in such a surge covers about 0.3% less, and is answered.**
+
+## What the same traces say of restarted sites
+
+I had taken them to be evenly slow. They are not. Their median scan took 35 to 110 ms, but single ones took 2 to 12 s, and everything else waited behind those. One such site then served 100 questions in 3 s.
