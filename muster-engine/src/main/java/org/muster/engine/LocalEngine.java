@@ -67,6 +67,20 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   @Override
   public Cancellable contribute(
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
+    return contribute(query, leastSequence, attempts, LookUps.isLookUp(query.getPlan()), done);
+  }
+
+  /** Runs a query of the peer's own, for what that leaves in memory. */
+  public void warmUpWith(Query query, boolean isUrgent, Runnable done) {
+    var _ = contribute(query, Long.MAX_VALUE, () -> {}, isUrgent, _ -> done.run());
+  }
+
+  private Cancellable contribute(
+      Query query,
+      long leastSequence,
+      Attempts attempts,
+      boolean isUrgent,
+      Consumer<Contribution> done) {
     Task.Calculation<Contribution> scan =
         workspace -> {
           attempts.started();
@@ -80,7 +94,7 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
         new Computed.Value<>(Contributions.absent(MissingSite.Reason.OVERLOADED));
     return queue(
         query,
-        LookUps.isLookUp(query.getPlan()),
+        isUrgent,
         new Task<>(loop, site, scan, ifShed, computed -> done.accept(contributionOf(computed))));
   }
 

@@ -1,6 +1,7 @@
 package org.muster.peer.process;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import java.io.Closeable;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,8 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.muster.core.execution.Engine;
-import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.LocalEngine;
@@ -21,22 +20,25 @@ import org.muster.store.SiteStore;
 
 /**
  * Has a starting site run a few queries on its own logs, which loads its blocklist and the last
- * hour of its logs into memory, or a third of that after a restart. Otherwise the pact's first
- * questions would wait for that loading, and those that came meanwhile would each read the store.
- * Nothing leaves the site.
+ * hour of its logs into memory. Otherwise the pact's first questions would wait for that loading,
+ * and those that came meanwhile would each read the store. Nothing leaves the site.
  *
  * <p>An attack comes after days of quiet. So where memory is set aside anyway, this is repeated
  * while no question comes, which also keeps the roll-ups and the blocklist's marks up to date.
  */
 final class WarmUp implements Closeable {
-  private static final Duration LONGEST = Duration.ofSeconds(5);
+  /** A site that has just started may be missing from answers for 15 s. */
+  private static final Duration LATEST_AGE_OF_PROCESS = Duration.ofSeconds(13);
+
+  /** A process that is already older has this long for the recent logs. */
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
 
   /** While no question comes, nobody misses a new site. Its first ones would wait for the load. */
   private static final Duration LONGEST_AT_FIRST_START = Duration.ofSeconds(30);
 
   private static final long RENEWED_AFTER_SECONDS = 30;
 
-  /** What most questions read. With these the site may be counted. */
+  /** What most questions read. With these a site that is late may be counted. */
   private static final List<String> RECENT_LOGS =
       List.of(
           "SELECT count(*) FROM flows WHERE ts >= now() - INTERVAL '20' MINUTE",
@@ -59,12 +61,13 @@ final class WarmUp implements Closeable {
   private final Loop loop;
 
   /** Not the site's own, whose plans are counted. The two share what they keep in memory. */
-  private final Engine engine;
+  private final LocalEngine engine;
 
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private Future<?> renewals = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> loading = CompletableFuture.completedFuture(null);
+  private Duration untilLate = Duration.ZERO;
   private long plansSeen;
   private volatile boolean hasRecentLogs;
 
@@ -74,11 +77,13 @@ final class WarmUp implements Closeable {
     engine = new LocalEngine(loop, resources.workers, store, profile);
   }
 
-  void begin(boolean isFirstStart, LongSupplier plansRun) {
-    Duration longest = isFirstStart ? LONGEST_AT_FIRST_START : LONGEST;
+  void begin(boolean isFirstStart, Duration ageOfProcess, LongSupplier plansRun) {
+    untilLate = LATEST_AGE_OF_PROCESS.minus(ageOfProcess);
+    Duration longest =
+        isFirstStart ? LONGEST_AT_FIRST_START : Comparators.max(LEAST_PATIENCE, untilLate);
     var _ = over.completeOnTimeout(false, longest.toMillis(), TimeUnit.MILLISECONDS);
-    // A site that comes back is missed meanwhile. A question that needs more will load it.
-    loading = isFirstStart ? load() : loadRecentLogs();
+    // A site that comes back is missed meanwhile, so its load must not yield to other work.
+    loading = load(!isFirstStart);
     var _ = loading.thenRun(() -> over.complete(true));
     if (HeapPages.areSetAside()) {
       renewals =
@@ -97,18 +102,25 @@ final class WarmUp implements Closeable {
     over.join();
   }
 
-  /** Whether the site contributes to a question that has just come. */
+  /**
+   * Whether the site contributes to a question that has just come. If one of them had to load logs,
+   * all the others would queue behind it, and the whole pact would wait for this site.
+   */
   boolean letsQuestionIn() {
-    if (!over.isDone() && sinceStart.elapsed().compareTo(LONGEST) > 0) {
-      over.complete(false);
+    if (!over.isDone()) {
+      Duration waited = sinceStart.elapsed();
+      if (waited.compareTo(untilLate) > 0
+          && (hasRecentLogs || waited.compareTo(LEAST_PATIENCE) > 0)) {
+        over.complete(false);
+      }
     }
-    return hasRecentLogs || over.isDone();
+    return over.isDone();
   }
 
   /** Questions keep what they need up to date, and may need the room for something else. */
   CompletableFuture<?> renewIfUnasked(long plansRun) {
     if (plansRun == plansSeen && loading.isDone()) {
-      loading = load();
+      loading = load(false);
     }
     plansSeen = plansRun;
     return loading;
@@ -119,25 +131,23 @@ final class WarmUp implements Closeable {
     renewals.cancel(false);
   }
 
-  private CompletableFuture<?> load() {
-    return runAfter(loadRecentLogs(), EARLIER_LOGS);
+  private CompletableFuture<?> load(boolean isUrgent) {
+    CompletableFuture<Void> recent = runAfter(CompletableFuture.allOf(), RECENT_LOGS, isUrgent);
+    return runAfter(recent.thenRun(() -> hasRecentLogs = true), EARLIER_LOGS, isUrgent);
   }
 
-  private CompletableFuture<Void> loadRecentLogs() {
-    return runAfter(CompletableFuture.allOf(), RECENT_LOGS).thenRun(() -> hasRecentLogs = true);
-  }
-
-  private CompletableFuture<Void> runAfter(CompletableFuture<Void> before, List<String> texts) {
-    CompletableFuture<Void> all = before;
+  /** One at a time, since only one thread takes urgent jobs. */
+  private CompletableFuture<Void> runAfter(
+      CompletableFuture<Void> before, List<String> texts, boolean isUrgent) {
+    CompletableFuture<Void> last = before;
     for (String sql : texts) {
       Query query = resources.warmUpQuery(sql);
-      CompletableFuture<Contribution> done = new CompletableFuture<>();
-      var _ =
-          before.thenRun(
-              () -> loop.execute(() -> engine.contribute(query, () -> {}, done::complete)));
-      all = CompletableFuture.allOf(all, done);
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      Runnable run = () -> engine.warmUpWith(query, isUrgent, () -> done.complete(null));
+      var _ = last.thenRun(() -> loop.execute(run));
+      last = done;
     }
-    return all;
+    return last;
   }
 
   static Query query(Planner planner, String sql, Instant now) {

@@ -35,6 +35,25 @@ class WarmUpTest {
     }
   }
 
+  @Test
+  void aRestartedSiteLetsQuestionsInWhenItHasLoadedTheWholeHour(@TempDir Path folder)
+      throws IOException {
+    try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"));
+        SiteStore store = SiteStore.open(folder.resolve("logs"), SITE.site());
+        WarmUp warmUp = new WarmUp(resources, resources.loops.newLoop(), store, SITE)) {
+      byte[] flows = new RehearsalLogs(1, 20_000).flows(100_000, Duration.ofHours(1));
+      store.append(LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(flows)));
+
+      // It is never late, however slow this machine is.
+      warmUp.begin(false, Duration.ofHours(-1), () -> 0);
+      warmUp.await();
+      assertThat(warmUp.letsQuestionIn()).isTrue();
+      long whenCounted = heldBytes();
+      warmUp.renewIfUnasked(0).join();
+      assertThat(heldBytes()).isLessThan(whenCounted + 200_000);
+    }
+  }
+
   private static long heldBytes() {
     return PeerMemory.OF_THIS_PROCESS.describe().parts().getFirst().parts().stream()
         .filter(share -> share.name().equals("kept_rows"))
