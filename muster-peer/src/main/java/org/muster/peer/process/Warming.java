@@ -46,10 +46,9 @@ final class Warming {
   void begin(SharedResources resources, Path scratchFolder, boolean isFirstStart) {
     this.isFirstStart = isFirstStart;
     Optional<Precompiler> precompiler = Precompiler.ofThisProcess();
-    if (isFirstStart && precompiler.isPresent()) {
-      // Beside threads that initialise the same classes in another order, this could deadlock.
-      precompiler.get().initialiseClasses();
-    } else {
+    // Beside threads that initialise the same classes in another order, this could deadlock.
+    precompiler.ifPresent(Precompiler::initialiseClasses);
+    if (!isFirstStart || precompiler.isEmpty()) {
       warm.complete(true);
     }
     if (precompiler.isPresent() || HeapPages.areSetAside()) {
@@ -68,6 +67,7 @@ final class Warming {
   }
 
   private void warmInSpareTime(Optional<Precompiler> precompiler) {
+    precompiler.ifPresent(Precompiler::compileBusiest);
     SpareTime pause = new SpareTime(new AtWork(plans.join()));
     if (HeapPages.areSetAside()) {
       HeapPages.take(pause);
