@@ -46,9 +46,10 @@ final class Warming {
   void begin(SharedResources resources, Path scratchFolder, boolean isFirstStart) {
     this.isFirstStart = isFirstStart;
     Optional<Precompiler> precompiler = Precompiler.ofThisProcess();
-    // Beside threads that initialise the same classes in another order, this could deadlock.
-    precompiler.ifPresent(Precompiler::initialiseClasses);
-    if (!isFirstStart || precompiler.isEmpty()) {
+    if (isFirstStart && precompiler.isPresent()) {
+      // Beside threads that initialise the same classes in another order, this could deadlock.
+      precompiler.get().initialiseClasses();
+    } else {
       warm.complete(true);
     }
     if (precompiler.isPresent() || HeapPages.areSetAside()) {
@@ -67,7 +68,6 @@ final class Warming {
   }
 
   private void warmInSpareTime(Optional<Precompiler> precompiler) {
-    precompiler.ifPresent(Precompiler::compileBusiest);
     SpareTime pause = new SpareTime(new AtWork(plans.join()));
     if (HeapPages.areSetAside()) {
       HeapPages.take(pause);

@@ -74,13 +74,6 @@ public final class Precompiler {
     }
   }
 
-  /** Gives the busiest methods, which the script names first, the quick compiler's code. */
-  public void compileBusiest() {
-    while (script.element().contains(" 2 ")) {
-      followNextLine(() -> {});
-    }
-  }
-
   /** Follows the rest of the script. Before each method it runs {@code pause}, which may wait. */
   public void compile(Runnable pause) {
     while (!script.isEmpty()) {
