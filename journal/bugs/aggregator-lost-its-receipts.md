@@ -10,7 +10,7 @@ the log had no room. Otherwise it wrote them a second after the seal was shown.
 
 **Fix.** A seal is neither shown nor signed until its receipts are synced. If they cannot be logged, the aggregator
 resigns, and the next one collects its sites. An asker's last seal may overdraw its budget. So a peer that could
-contribute can nearly always aggregate too. [security.md](../../docs/policy.md#the-audit-log) says how long receipts are kept.
+contribute can nearly always aggregate too. [policy.md](../../docs/policy.md#the-audit-log) says how long receipts are kept.
 
 **Test.** `AuditedPolicyTest.anAggregatorIsToldWhetherItsReceiptsAreOnTheDisk`, and the role script
 `seal-waits-for-its-receipts.txt`.
