@@ -49,6 +49,9 @@ final class OutgoingCalls {
   /** When something last happened that can lose frames, such as a change of the connection. */
   private long disturbedAt = Contact.NEVER;
 
+  /** A reply has shown that the site has read what was sent on the direct link before this. */
+  private long readUntil = Contact.NEVER;
+
   private boolean owesProbe;
 
   OutgoingCalls(String site, Loop loop, Links links, Watch watch, Runnable onIdle) {
@@ -86,6 +89,9 @@ final class OutgoingCalls {
   void replied(Frame.Reply reply) {
     Call<?, ?> call = calls.get(reply.getCall());
     if (call != null) {
+      if (call.sendings == 1 && call.stage == Stage.SENT && call.route.relay() == null) {
+        readUntil = Math.max(readUntil, call.sentAt);
+      }
       call.receive(reply);
     }
   }
@@ -571,7 +577,7 @@ final class OutgoingCalls {
     @Override
     long wantedAt(long heardAt, long usualMillis) {
       // No reply is due, so other frames from the site say nothing about this one.
-      return super.wantedAt(needsProbe ? heardAt : Contact.NEVER, usualMillis);
+      return super.wantedAt(request.getPosted() ? Contact.NEVER : heardAt, usualMillis);
     }
 
     @Override
@@ -597,10 +603,11 @@ final class OutgoingCalls {
       }
       // Waiting for a thin line is no reason to ask.
       boolean isOverdue = stage == Stage.SENT && loop.now() - sentAt > ACKNOWLEDGED_WITHIN_MILLIS;
+      // A busy link is never wholly acknowledged, but then later calls get replies.
       if (stage == Stage.SENT
           && sentAt > disturbedAt
           && detector.isLinkedDirectly(site)
-          && detector.isAcknowledged(site)) {
+          && (sentAt < readUntil || detector.isAcknowledged(site))) {
         // A single segment that has just been sent passes for acknowledged, even on a cut link.
         loop.schedule(ACKNOWLEDGED_WITHIN_MILLIS, this::probeIfBackingOff);
         noteDelivered();

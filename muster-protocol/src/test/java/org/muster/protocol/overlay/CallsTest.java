@@ -160,6 +160,29 @@ class CallsTest {
     assertThat(frames).hasSize(1);
   }
 
+  /**
+   * Its sender would otherwise seem to lag, and could be left out for a backup that has nothing.
+   */
+  @Test
+  void aPostOnALinkThatIsNeverIdleIsDeliveredOnceALaterCallHasAReply() {
+    postAmid(() -> call(2_000), 400);
+
+    assertThat(events).containsOnlyOnce("delivered");
+  }
+
+  @Test
+  void withoutSuchAReplyItIsAskedAboutThoughTheCalleeIsHeard() {
+    workMillis = 5_000;
+    postAmid(
+        () -> {
+          call(2_000);
+          overlay(callee).calls().notice(caller, ECHO, BytesValue.getDefaultInstance());
+        },
+        1_100);
+
+    assertThat(events).containsOnlyOnce("delivered");
+  }
+
   @Test
   void aPostIntoACutLinkIsNotDeliveredUntilItHasGoneThroughANeighbour() {
     world.network().cutPair(caller, callee);
@@ -567,6 +590,14 @@ class CallsTest {
     return overlay(caller)
         .calls()
         .post(callee, POST, BytesValue.getDefaultInstance(), 0, () -> events.add("delivered"));
+  }
+
+  private void postAmid(Runnable traffic, long millis) {
+    post();
+    for (long time = 0; time < millis; time += 10) {
+      traffic.run();
+      world.runFor(10);
+    }
   }
 
   private Cancellable call(int bytes) {
