@@ -236,6 +236,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [first-reading.md](first-reading.md): a newcomer follows a query and two failovers through the new dataflow
 - [two-seeds-that-failed.md](two-seeds-that-failed.md): two seeds of the simulator that failed
 - [one-pool-of-tests.md](one-pool-of-tests.md): where the test suite's time goes
+- [one-jvm-for-simulations.md](one-jvm-for-simulations.md): the simulations share one JVM
+- [three-tests-that-failed-once.md](three-tests-that-failed-once.md): three simulation tests that failed once
 - [a-simulator-that-predicts.md](a-simulator-that-predicts.md): a simulator that predicts
 - [breaches-of-seed-8322.md](breaches-of-seed-8322.md): the breaches of seed 8322 were the checker's
 - [checking-gaps-by-their-causes.md](checking-gaps-by-their-causes.md): the check of promises demands a cause for every gap

@@ -661,3 +661,4 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A look-up over a week built a hash table for each hour](look-up-built-a-table-for-each-hour.md)
 - [Starved peers still got roles, and held up rounds until the deadline](starved-peers-held-up-rounds.md)
 - [A site whose link was full did not call itself a giant](a-paced-giant-went-unnoticed.md)
+- [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
