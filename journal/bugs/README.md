@@ -662,3 +662,4 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Starved peers still got roles, and held up rounds until the deadline](starved-peers-held-up-rounds.md)
 - [A site whose link was full did not call itself a giant](a-paced-giant-went-unnoticed.md)
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
+- [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)

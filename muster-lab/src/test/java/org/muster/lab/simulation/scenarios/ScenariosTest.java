@@ -41,6 +41,12 @@ class ScenariosTest {
     assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
+  /** In this seed, the aggregator's only other cell-mate is the asking peer. */
+  @Test
+  void anAggregatorWhoseSealCoversASiteThatIsThenExpelledMayStartAgain() {
+    assertThat(Scenario.MIXED.run(Setup.of(90052), _ -> {}).answers()).isPositive();
+  }
+
   @Test
   void aHostileMemberCostsNoAnswerAndGainsNothing() throws InterruptedException {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());

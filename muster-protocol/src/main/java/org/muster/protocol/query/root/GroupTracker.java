@@ -537,8 +537,17 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
     @Override
     public void overruled(boolean isProvedWrong) {
+      Roster roster = job.context().overlay().roster();
+      AggregatorAttempt attempt = attempts.get(holder);
       forget(holder);
-      rootContext.overrule(put, holder, isProvedWrong);
+      if (!isProvedWrong
+          && attempt != null
+          && attempt.coveredSites().stream().anyMatch(roster::hasDeparted)) {
+        // Checkers have no key of a site that has just left. The next attempt will not ask it.
+        put.decline(holder);
+      } else {
+        rootContext.overrule(put, holder, isProvedWrong);
+      }
     }
   }
 }
