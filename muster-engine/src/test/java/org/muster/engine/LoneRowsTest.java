@@ -42,7 +42,9 @@ class LoneRowsTest {
       strings = {
         "SELECT site, src_ip, sum(bytes) FROM %2$s HAVING sum(bytes) > 43",
         "SELECT site, src_ip, sum(bytes) FROM %2$s HAVING sum(bytes) >= 43",
-        "SELECT site, src_ip, min(ts) FROM %2$s HAVING 42 < max(bytes)",
+        "SELECT site, src_ip, min(ts) FROM %2$s HAVING 43 < max(bytes)",
+        "SELECT site, src_ip, count(*) FROM %2$s HAVING sum(bytes * coalesce(sampling, 2)) > 86",
+        "SELECT site, src_ip, count(*) FROM %2$s HAVING sum(bytes * coalesce(sampling, 2)) > 85",
         "SELECT site, src_ip, count(*) FROM %2$s HAVING 2 <= sum(packets)",
         "SELECT site, src_ip, sum(bytes) FROM %2$s HAVING sum(bytes) < 44",
         "SELECT site, src_ip, dst_port, sum(bytes) FROM %2$s, dst_port HAVING min(bytes) > 50",

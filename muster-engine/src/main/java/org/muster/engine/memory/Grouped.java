@@ -16,7 +16,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeapPeak;
@@ -137,12 +136,13 @@ final class Grouped implements Pipeline.Computed {
     if (!isMirrored && test.getOperator() != GREATER && test.getOperator() != GREATER_OR_EQUAL) {
       return Optional.empty();
     }
-    Literal floor = test.getArguments(isMirrored ? 0 : 1).getLiteral();
     long excess = test.getOperator() == GREATER || test.getOperator() == LESS ? 0 : 1;
-    return floor.hasInteger() && floor.getInteger() > 0
-        ? loneRowsFor(test.getArguments(isMirrored ? 1 : 0))
-            .flatMap(lone -> lone.readerAbove(floor.getInteger() - excess))
-        : Optional.empty();
+    return LoneRows.wholeConstant(test.getArguments(isMirrored ? 0 : 1))
+        .filter(floor -> floor > 0)
+        .flatMap(
+            floor ->
+                loneRowsFor(test.getArguments(isMirrored ? 1 : 0))
+                    .flatMap(lone -> lone.readerAbove(floor - excess)));
   }
 
   /** Present if the expression is a measure by which a flood's groups can be left out. */
