@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -100,10 +102,10 @@ final class AscendingRuns extends AbstractIterator<Rows> {
         range = Iterators.peekingIterator(pages.read(from, nextCode));
       }
       if (pagesAscend && range.hasNext()) {
-        return new Rows(outputs.evaluate(range.next()));
+        return new Rows(outputs.evaluate(requireNonNull(range.next())));
       }
-      while (hasRoom() && range.hasNext() && !mayEndBefore(range.peek())) {
-        run.append(new Rows(outputs.evaluate(range.next())));
+      while (hasRoom() && range.hasNext() && !mayEndBefore(requireNonNull(range.peek()))) {
+        run.append(new Rows(outputs.evaluate(requireNonNull(range.next()))));
       }
     }
     if (run.size() > 0) {
