@@ -151,6 +151,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [a-second-order.md](a-second-order.md): the logs in a second order
 - [shapes-and-loops.md](shapes-and-loops.md): cheaper stages for shapes that nobody tuned for
 - [floods-apart.md](floods-apart.md): a flood's rows in segments of their own, and keys that have a usual value
+- [lone-rows.md](lone-rows.md): where a site's stage goes, and a flood's rows that need not be read
 - [column-roles.md](column-roles.md): a table is a definition, and its columns have roles
 - [store-packages.md](store-packages.md): the store is split into layers
 
