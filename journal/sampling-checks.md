@@ -92,6 +92,6 @@ This is from the code alone, by a reader who had not written it. No attack was r
 
 - **One member can still make a small question large.** A scout is unchecked, and a failed scout or hinted pass is followed by the plain plan (`PassRules`). So a ranking whose hinted pass would have been checked whole can be forced into a sampled one. The answer then has the warning.
 - Only the root knows whether one reducer was enough, and it can name false steps of its own to meet the sixteenth. So the asking peer enforces each holder's chance, and neither of those two rules.
-- A standing question's webhook is never told that its rows were sampled.
+- A standing question's webhook was never told that its rows were sampled. It is since fb0e336f9.
 - `mixed` now always samples, and never asks for all checks, so its storms no longer meet a large pass that is checked whole. The check of promises accepts `sampled` on any question, a look-up too.
 - `ReplacedReducerTest` is as strict as before: it now holds every survivor to two reductions, and all that check no reducer to the count of rows.

@@ -226,13 +226,10 @@ public final class SiteStore implements Closeable {
             withdrawals.settle(open.database().writer());
             return first;
           }
-          if (key != null && open.log().hasKey(key.keyHash())) {
-            open.log().moveToDatabase();
+          Optional<Receipt> earlier = key == null ? Optional.empty() : open.log().receiptFor(key);
+          if (key != null && earlier.isEmpty()) {
+            earlier = open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
           }
-          Optional<Receipt> earlier =
-              key == null
-                  ? Optional.empty()
-                  : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
           if (earlier.isPresent()) {
             return earlier.get();
           }

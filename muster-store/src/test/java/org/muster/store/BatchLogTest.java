@@ -10,6 +10,7 @@ import static org.muster.store.files.RecordFile.PAGE_BYTES;
 
 import com.google.common.hash.HashCode;
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ import org.muster.store.database.Database;
 import org.muster.store.errors.KeyReusedException;
 import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.HotCopy;
+import org.muster.store.files.RecordFile;
 import org.muster.store.files.StoreFolder;
 import org.muster.store.ledger.Receipt;
 
@@ -345,6 +347,39 @@ class BatchLogTest {
         RequestKey other = RequestKey.of("key", Table.FLOWS, ByteSource.empty());
         assertThatThrownBy(() -> afterCrash.append(flows(0, 10).withRequestKey(other)))
             .isInstanceOf(KeyReusedException.class);
+      }
+    }
+  }
+
+  @Test
+  void aRepeatWritesNothingSoAFullDiskCannotRefuseIt() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      Receipt first = store.append(numbered(0, 0, 10));
+      Path before = crash(folder);
+      assertThat(store.append(numbered(0, 0, 10))).isEqualTo(first);
+      for (String file : List.of(StoreFolder.WRITE_AHEAD_LOG, StoreFolder.DATABASE)) {
+        assertThat(folder.resolve(file).toFile().length())
+            .isEqualTo(before.resolve(file).toFile().length());
+      }
+    }
+  }
+
+  /** The content has a whole page of another file, at each offset near a page's start. */
+  @Test
+  void theRemainsOfARecordPassForNoOtherWhateverItsContent() throws Exception {
+    Path other = root.resolve("other");
+    try (RecordFile file = new RecordFile(other)) {
+      file.append(ByteString.copyFromUtf8("forged"));
+    }
+    ByteString forged = ByteString.copyFrom(Files.readAllBytes(other));
+    ByteString later = ByteString.copyFromUtf8("later");
+    try (RecordFile file = new RecordFile(root.resolve("records"))) {
+      for (int offset = PAGE_BYTES - 16; offset <= PAGE_BYTES; offset++) {
+        file.continueAt(0);
+        file.append(ByteString.copyFrom(new byte[offset]).concat(forged));
+        file.continueAt(0);
+        file.append(later);
+        assertThat(file.read()).extracting(RecordFile.Found::content).containsExactly(later);
       }
     }
   }

@@ -217,8 +217,7 @@ record FileChooser(
   }
 
   private boolean liesAsARotation(Rotated stray) throws IOException {
-    return isArchived(stray)
-        || rotations.isOrphanedArchive(stray)
+    return (!history.isOfATwin(stray) && (isArchived(stray) || rotations.isOrphanedArchive(stray)))
         || history.stray().filter(last -> Rotations.isSameFile(last, stray.path())).isPresent();
   }
 

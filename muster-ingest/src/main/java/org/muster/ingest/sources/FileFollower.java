@@ -732,6 +732,10 @@ final class FileFollower implements Closeable {
     if (isLate) {
       history.enterLate(name, file.log());
     } else {
+      if (!history.hasEntered(name, file.log()) && file.log().isStillAt(live)) {
+        // A pattern's own folder may have thousands of logs, each of which would look at all.
+        history.noteTwins(rotations.twinsOf(file.log().start(), !isOfPattern));
+      }
       history.enter(name, file.log());
       history.passMalformed(file.log().start(), file.progress().getLast().getOffset());
     }

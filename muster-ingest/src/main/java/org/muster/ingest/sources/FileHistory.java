@@ -87,10 +87,14 @@ final class FileHistory {
             position.getLiveInode(), position.getLastSeenLive(), position.getEmptyStray()));
   }
 
+  boolean hasEntered(String log, OpenLog file) {
+    return position.getLog().equals(log) && file.start().matches(position.getFile());
+  }
+
   /** Notes that a file is being read as the log of that name. */
   void enter(String log, OpenLog file) {
     recognize(file);
-    if (position.getLog().equals(log) && file.start().matches(position.getFile())) {
+    if (hasEntered(log, file)) {
       return;
     }
     Fingerprint start = file.start().fingerprint();
@@ -205,6 +209,16 @@ final class FileHistory {
 
   void noteEmptyStray(Path file, long inode) {
     position = position.toBuilder().setStray(file.toString()).setEmptyStray(inode).build();
+  }
+
+  void noteTwins(List<Path> logs) {
+    List<String> names = logs.stream().map(Path::toString).toList();
+    position = position.toBuilder().clearTwins().addAllTwins(names).build();
+  }
+
+  boolean isOfATwin(Rotated file) {
+    return position.getTwinsList().stream()
+        .anyMatch(twin -> Rotations.isRotationOf(Path.of(twin), file.path()));
   }
 
   Optional<Path> stray() {

@@ -176,8 +176,7 @@ final class Rotations {
   /** Returns the files with the log's names in the folders below and beside its own. */
   List<Rotated> nearby() {
     return unfollowed(
-        Stream.of(folder, folder.resolveSibling("."))
-            .flatMap(each -> folders.listIfAllowed(each.normalize()).folders.get().stream())
+        foldersNearby()
             .flatMap(this::namedIn)
             .filter(file -> isRotation(file) || nameOf(file).equals(nameOf(live))));
   }
@@ -190,6 +189,32 @@ final class Rotations {
     return Stream.concat(unfollowed(entries(folder, "")).stream(), nearby().stream())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the other logs that begin as the live file does, or may yet: those of its name in the
+   * folders below and beside its own, and if asked those in its own.
+   */
+  List<Path> twinsOf(FileStart start, boolean looksInOwnFolder) {
+    Stream<Path> namesakes =
+        foldersNearby()
+            .map(each -> each.resolve(nameOf(live)))
+            .filter(file -> !followed.contains(file) && Files.exists(file));
+    Stream<Path> neighbours = looksInOwnFolder ? entries(folder, "") : Stream.empty();
+    return unfollowed(Stream.concat(namesakes, neighbours).filter(file -> !isRotation(file)))
+        .stream()
+        .filter(
+            file ->
+                file.start().matches(start.fingerprint())
+                    || start.matches(file.start().fingerprint())
+                    || (file.start().bytes().isEmpty() && !isInOwnFolder(file)))
+        .map(Rotated::path)
+        .toList();
+  }
+
+  private Stream<Path> foldersNearby() {
+    return Stream.of(folder, folder.resolveSibling("."))
+        .flatMap(each -> folders.listIfAllowed(each.normalize()).folders.get().stream());
   }
 
   /** None may be read as the log's: see {@link FileChooser#ownStrays}. */

@@ -599,6 +599,24 @@ class ChangedFilesTest {
     assertThat(status.trouble()).isPresent();
   }
 
+  @ParameterizedTest
+  @CsvSource({"../other/fw.log,10", "../other/fw.log,0", "other/fw.log,5", "kern.log,10"})
+  void norIsItOnceThatLogHasGoneToo(String name, int linesAtFirst) throws Exception {
+    Path other = live.resolveSibling(name).normalize();
+    Files.createDirectories(other.getParent());
+    Files.writeString(other, lines(0, linesAtFirst));
+    write(10);
+    drain();
+    restart();
+    Files.writeString(other, lines(0, 10) + lines(100, 200));
+    compress(Files.move(other, Path.of(other + ".1")));
+    Files.delete(live);
+    write(10);
+    drain();
+    assertStored(IntStream.range(0, 20));
+    assertThat(status.trouble()).isPresent();
+  }
+
   @ParameterizedTest(name = "after {0} lines")
   @ValueSource(ints = {0, 10})
   void norIsAnArchiveThatSharesOnlyItsBanner(int stored) throws Exception {

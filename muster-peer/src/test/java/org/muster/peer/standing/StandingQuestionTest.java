@@ -605,17 +605,18 @@ class StandingQuestionTest {
     assertThat(values("until")).startsWith(Timestamps.format(now));
   }
 
-  @Test
-  void theWarningsOfAnAnswerAreShownEvenIfItHasNoNews() throws Exception {
-    pact.warnings = "{\"code\": \"never_matches\", \"message\": \"No.\"}";
+  @ParameterizedTest
+  @ValueSource(strings = {"never_matches", "sampled"})
+  void theWarningsOfAnAnswerAreShownEvenIfItHasNoNews(String code) throws Exception {
+    pact.warnings = "{\"code\": \"%s\", \"message\": \"No.\"}".formatted(code);
     pass(1);
     restart();
-    assertThat(status().at("/last_tick/warnings/0/code").asText()).isEqualTo("never_matches");
+    assertThat(status().at("/last_tick/warnings/0/code").asText()).isEqualTo(code);
 
     pact.rows = SCAN;
     pass(1);
     assertThat(values("type")).containsExactly("warnings", "rows");
-    assertThat(posted.getLast().at("/warnings/0/code").asText()).isEqualTo("never_matches");
+    assertThat(posted.getLast().at("/warnings/0/code").asText()).isEqualTo(code);
   }
 
   @Test

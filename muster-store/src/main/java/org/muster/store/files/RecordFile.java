@@ -26,10 +26,15 @@ import org.muster.core.files.DurableFiles;
  * checksum, and begins on a page of its own, so a torn write cannot harm an earlier one. The file
  * is used again from its start, since a sync is cheaper if no block has to be allotted. So it also
  * has old records, which the reader must tell from the new.
+ *
+ * <p>Each page's first byte says whether a record begins there. So the remains of an old record
+ * never pass for one, whatever a sender has put into its content.
  */
 public final class RecordFile implements Closeable {
   public static final int PAGE_BYTES = 4096;
 
+  private static final byte BEGINS_A_RECORD = 1;
+  private static final int BODY_BYTES = PAGE_BYTES - 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** A sound record, and where the next would begin. */
@@ -65,19 +70,18 @@ public final class RecordFile implements Closeable {
 
   /** All the sound records, in the order in which they lie. */
   public List<Found> read() throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    byte[] pages = Files.readAllBytes(path);
+    ByteBuffer bodies = bodiesOf(pages);
     List<Found> found = new ArrayList<>();
-    int start = 0;
-    while (start + HEADER_BYTES < bytes.limit()) {
-      int length = bytes.getInt(start + Integer.BYTES);
-      if (length > 0
-          && length <= bytes.limit() - start - HEADER_BYTES
-          && bytes.getInt(start) == checksum(bytes.array(), start, length)) {
-        ByteString content = ByteString.copyFrom(bytes.array(), start + HEADER_BYTES, length);
-        start += bytesFor(length);
-        found.add(new Found(content, start));
-      } else {
-        start += PAGE_BYTES;
+    for (int page = 0; page < pages.length / PAGE_BYTES; page++) {
+      int start = page * BODY_BYTES;
+      int length = bodies.getInt(start + Integer.BYTES);
+      if (pages[page * PAGE_BYTES] == BEGINS_A_RECORD
+          && length > 0
+          && length <= bodies.limit() - start - HEADER_BYTES
+          && bodies.getInt(start) == checksum(bodies.array(), start, length)) {
+        ByteString content = ByteString.copyFrom(bodies.array(), start + HEADER_BYTES, length);
+        found.add(new Found(content, (long) (page + pagesFor(length)) * PAGE_BYTES));
       }
     }
     return found;
@@ -115,13 +119,13 @@ public final class RecordFile implements Closeable {
 
   /** On return the record is on disk. After a failure it may be found by a later run, or not. */
   public void append(ByteString content) throws IOException {
-    int size = bytesFor(content.size());
-    ByteBuffer record = ByteBuffer.allocate(size);
+    ByteBuffer record = ByteBuffer.allocate(pagesFor(content.size()) * BODY_BYTES);
     content.copyTo(record.putInt(0).putInt(content.size()));
     record.putInt(0, checksum(record.array(), 0, content.size()));
+    byte[] pages = pagesOf(record.array());
     try {
       file.seek(end);
-      file.write(record.array());
+      file.write(pages);
       syncer.force(false);
     } catch (IOException e) {
       try {
@@ -133,7 +137,7 @@ public final class RecordFile implements Closeable {
       throw e;
     }
     noteOwnChange();
-    end += size;
+    end += pages.length;
   }
 
   /** Removes all that follows the last record. */
@@ -167,8 +171,26 @@ public final class RecordFile implements Closeable {
     }
   }
 
-  private static int bytesFor(int length) {
-    return Math.ceilDiv(HEADER_BYTES + length, PAGE_BYTES) * PAGE_BYTES;
+  private static int pagesFor(int length) {
+    return Math.ceilDiv(HEADER_BYTES + length, BODY_BYTES);
+  }
+
+  private static byte[] pagesOf(byte[] record) {
+    byte[] pages = new byte[record.length / BODY_BYTES * PAGE_BYTES];
+    pages[0] = BEGINS_A_RECORD;
+    for (int page = 0; page < pages.length / PAGE_BYTES; page++) {
+      System.arraycopy(record, page * BODY_BYTES, pages, page * PAGE_BYTES + 1, BODY_BYTES);
+    }
+    return pages;
+  }
+
+  /** The whole pages, without their first bytes. */
+  private static ByteBuffer bodiesOf(byte[] pages) {
+    ByteBuffer bodies = ByteBuffer.allocate(pages.length / PAGE_BYTES * BODY_BYTES);
+    for (int page = 0; bodies.hasRemaining(); page++) {
+      bodies.put(pages, page * PAGE_BYTES + 1, BODY_BYTES);
+    }
+    return bodies;
   }
 
   /** Of the length and the content. */

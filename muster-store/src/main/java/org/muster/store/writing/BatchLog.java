@@ -6,18 +6,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.store.batches.LoggedCommit;
+import org.muster.store.batches.RequestKey;
 import org.muster.store.database.Database;
+import org.muster.store.errors.KeyReusedException;
 import org.muster.store.errors.StoreException;
 import org.muster.store.files.RecordFile;
 import org.muster.store.files.StoreFolder;
 import org.muster.store.ledger.Ledger;
+import org.muster.store.ledger.Receipt;
 import org.muster.store.reading.Head;
 import org.muster.store.reading.HeldBatch;
 import org.muster.store.reading.HeldRows;
@@ -46,7 +51,7 @@ public final class BatchLog implements Closeable {
   private RecordFile file;
 
   private final List<SmallCommit> commits = new ArrayList<>();
-  private final Set<UUID> keys = new HashSet<>();
+  private final Map<UUID, Ledger.Entry> byKey = new HashMap<>();
   private volatile ImmutableList<HeldBatch> batches = ImmutableList.of();
   private long weight;
   private boolean hasBegun;
@@ -88,8 +93,16 @@ public final class BatchLog implements Closeable {
     return commits.stream().anyMatch(commit -> commit.head().chain().equals(head.chain()));
   }
 
-  public boolean hasKey(UUID keyHash) {
-    return keys.contains(keyHash);
+  /** As {@link Ledger#receiptFor}, for these batches. It needs no room on the disk. */
+  public Optional<Receipt> receiptFor(RequestKey key) throws KeyReusedException {
+    Ledger.Entry entry = byKey.get(key.keyHash());
+    if (entry == null) {
+      return Optional.empty();
+    }
+    if (!Objects.equals(entry.requestHash(), key.requestHash())) {
+      throw KeyReusedException.of(entry.lines().getLast().head().sequence());
+    }
+    return entry.lines().stream().map(Ledger.Line::receipt).reduce(Receipt::and);
   }
 
   /**
@@ -131,7 +144,7 @@ public final class BatchLog implements Closeable {
   private void keep(SmallCommit commit) {
     commits.add(commit);
     if (commit.entry().keyHash() != null) {
-      keys.add(commit.entry().keyHash());
+      byKey.put(commit.entry().keyHash(), commit.entry());
     }
     batches = ImmutableList.<HeldBatch>builder().addAll(batches).addAll(commit.batches()).build();
     for (HeldBatch batch : commit.batches()) {
@@ -153,7 +166,7 @@ public final class BatchLog implements Closeable {
     hasBegun = false;
     database.commit(database.writer());
     commits.clear();
-    keys.clear();
+    byKey.clear();
     batches = ImmutableList.of();
     weight = 0;
     file.continueAt(0);
