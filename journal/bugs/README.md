@@ -531,6 +531,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [The catalogue's types lack their receiving functions](types-lack-their-receiving-functions.md)
+- [Drivers' look-ups of types and keys failed in the catalogue](drivers-look-ups-failed-in-the-catalogue.md)
+- [`EXPLAIN` at a site without logs predicted a wait of minutes](site-without-logs-predicted-a-long-wait.md)
 - [On links that keep breaking, the last check can miss the deadline](last-check-misses-the-deadline.md)
 - [A site that is starting is asked for queries that no longer need it](starting-site-is-asked-in-vain.md)
 - [The latest 10,000 rows could not be had once the logs were compacted](sort-of-segments-ran-out-of-memory.md)

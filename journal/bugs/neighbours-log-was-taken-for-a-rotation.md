@@ -16,4 +16,7 @@ If none is stored yet, the known beginning must include a record. Anything else 
 
 **Cost.** A file that is *copied* to a name that is no rotation's during a stop, and then deleted, leaves a gap, where its last lines used to be found. So does a move to such a name where the file system keeps no birth times.
 
-**What no reader can know.** Suppose that another log has all the stored lines at the same places, has itself gone, and has left an archive just where `olddir` would have put this one's. Those are the files of an ordinary rotation, and are read as one.
+**A twin that has gone too.** Its archive lies just where `olddir` would have put this log's, and was read. So at each live file's first batch the bookmark now names the other logs that begin alike, and their archives are never taken.
+`norIsItOnceThatLogHasGoneToo` shows it. That costs one look at the neighbouring folders for each file. A pattern's logs do not look through their own folder, which would take time by the square of their number.
+
+**What is left.** A twin that was not seen then, has all the stored lines at the same places, and vanishes together with the log during a stop. If it also came during the stop, its files are those of an ordinary rotation. [The fault model](../../docs/fault-model.md#what-it-cannot-notice) says so.

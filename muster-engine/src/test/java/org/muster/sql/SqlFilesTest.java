@@ -240,6 +240,12 @@ final class SqlFilesTest {
   }
 
   @Test
+  void aPlannerThatHasSeenNoLogsPredictsNoWait() throws Exception {
+    assertThat(pact.ask("EXPLAIN SELECT count(*) FROM flows", 1).lines())
+        .anyMatch(line -> line.contains("Estimated wait: unknown"));
+  }
+
+  @Test
   void testsFortyRulesOnACappedRatio() throws SQLException {
     String sql =
         IntStream.range(0, 40)

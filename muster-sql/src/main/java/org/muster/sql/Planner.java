@@ -219,7 +219,8 @@ public final class Planner {
     Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =
-        each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
+        each ->
+            Explanation.of(each, estimator.estimate(each, asOf), estimator.statistics(), engines);
     return switch (kind) {
       case RUN -> passes.first(question, Planner::checked, each -> each);
       case EXPLAIN -> new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));

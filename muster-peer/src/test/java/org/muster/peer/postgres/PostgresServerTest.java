@@ -62,7 +62,9 @@ import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.sql.Planner;
 import org.muster.sql.lists.AttachedList;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Oid;
+import org.postgresql.core.TypeInfo;
 
 /** Real clients against the real server, with a scripted pact behind it. */
 @SuppressWarnings("NullAway.Init")
@@ -1107,6 +1109,40 @@ class PostgresServerTest {
     assertThat(psql("").run("SELECT " + nested + " FROM pg_class")).startsWith("ERROR:  0A000");
     assertThat(psql("").run(doubled)).startsWith("ERROR:  0A000");
     assertThat(psql("").run("SHOW TABLES")).contains("flows");
+  }
+
+  @Test
+  void jdbcLooksUpATypeByItsName() throws SQLException {
+    try (var connection = connect("secret", "")) {
+      TypeInfo types = connection.unwrap(BaseConnection.class).getTypeInfo();
+      assertThat(types.getPGType("inet")).isEqualTo(869);
+      assertThat(types.getPGType("pg_catalog.cidr")).isEqualTo(650);
+    }
+  }
+
+  @Test
+  void aSeriesInASelectListGivesRows() throws SQLException {
+    String steps = "SELECT oid, generate_series(1, 2) AS n FROM pg_type WHERE typname = 'inet'";
+    String keys =
+        "SELECT k.conkey[k.n] AS n FROM (SELECT conkey, generate_series(1, array_upper(conkey, 1)) AS n FROM pg_constraint) k";
+    try (var connection = connect("secret", "");
+        Statement statement = connection.createStatement()) {
+      assertThat(column(statement.executeQuery(steps), "n")).containsExactly("1", "2");
+      assertThat(column(statement.executeQuery(keys), "n")).isEmpty();
+    }
+  }
+
+  @Test
+  void theCatalogueNamesItsCharacterSet() throws IOException {
+    assertThat(psql("").run("SELECT character_set_name FROM information_schema.character_sets"))
+        .contains("UTF8");
+  }
+
+  @Test
+  @ExpectedFailure("types-lack-their-receiving-functions")
+  void typesAreListedThroughTheirReceivingFunctions() throws IOException {
+    assertThat(psql("").run("SELECT typname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive"))
+        .contains("inet");
   }
 
   @Test

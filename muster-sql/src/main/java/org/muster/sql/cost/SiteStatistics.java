@@ -51,6 +51,10 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
         masksHosts);
   }
 
+  public boolean hasLogs() {
+    return samples.keySet().stream().anyMatch(table -> Schema.definition(table).isLog());
+  }
+
   TableSample sample(Table table) {
     return samples.getOrDefault(table, requireNonNull(TYPICAL.get(table)));
   }

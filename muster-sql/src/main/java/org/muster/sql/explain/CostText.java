@@ -17,6 +17,11 @@ final class CostText {
         .formatted(duration(cost.waitSeconds()), exactly(cost.sites()));
   }
 
+  static String summaryWithoutLogs(Cost cost) {
+    return "Estimated wait: unknown, since this site has no logs by which to judge the pact's %s sites. The figures above are for busy ones"
+        .formatted(exactly(cost.sites()));
+  }
+
   static List<String> ofStage(Cost cost, int stage) {
     if (stage == 0) {
       return List.of(

@@ -17,6 +17,7 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
 import org.muster.sql.cost.Cost;
+import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.tree.SqlType;
 
 /** What EXPLAIN says. */
@@ -37,14 +38,17 @@ public final class Explanation {
   }
 
   /** The same, and each text ends with its stage's engine and estimates. */
-  public static List<String> of(Plan plan, Cost cost, EngineChoice engines) {
+  public static List<String> of(Plan plan, Cost cost, SiteStatistics basis, EngineChoice engines) {
     List<String> texts = new ArrayList<>();
     for (String text : of(plan)) {
       List<String> notes = new ArrayList<>(engines.describe(plan, texts.size()));
       notes.addAll(CostText.ofStage(cost, texts.size()));
       texts.add(text + "\n  " + String.join("\n  ", notes));
     }
-    texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
+    texts.add(
+        texts.removeLast()
+            + "\n"
+            + (basis.hasLogs() ? CostText.summary(cost) : CostText.summaryWithoutLogs(cost)));
     return texts;
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
@@ -22,6 +23,9 @@ final class CatalogueDialect {
 
   private final SqlText statement;
   private final Settings settings;
+
+  /** The depths of brackets at which the text so far has ended inside a select list. */
+  private final BitSet selectLists = new BitSet();
 
   private CatalogueDialect(SqlText statement, Settings settings) {
     this.statement = statement;
@@ -56,8 +60,19 @@ final class CatalogueDialect {
   }
 
   private @Nullable Replacement constructAt(int index) throws SqlError {
-    if (statement.has(index, "operator", "(", "~", ")")) {
-      return new Replacement(4, "~");
+    int depth = Math.max(0, statement.token(index).depth());
+    if (statement.has(index, "select") || statement.has(index, "from")) {
+      selectLists.set(depth, statement.has(index, "select"));
+    } else if (statement.has(index, ")")) {
+      selectLists.clear(depth + 1);
+    }
+    if (statement.has(index, "operator", "(")
+        && statement.kind(index + 2) == Lexeme.Kind.SYMBOL
+        && statement.has(index + 3, ")")) {
+      return new Replacement(4, " " + statement.value(index + 2) + " ");
+    } else if (statement.has(index, "generate_series", "(") && selectLists.get(depth)) {
+      // There DuckDB's gives one list.
+      return new Replacement(1, "rows_of_series");
     } else if (statement.has(index, "collate") && statement.isName(index + 1)) {
       return new Replacement(2, "");
     } else if (statement.has(index, "information_schema", ".")) {

@@ -36,9 +36,12 @@ CREATE MACRO quote_ident(identifier) AS identifier;
 CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''), '.');
 CREATE MACRO array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
 CREATE MACRO array_upper(elements, dimension) AS nullif(len(elements), 0);
+CREATE MACRO rows_of_series(low, high) AS unnest(generate_series(low, high)),
+  (low, high, step) AS unnest(generate_series(low, high, step));
 -- The session has made the change, and left only the value.
 CREATE MACRO set_config(setting) AS setting;
 CREATE MACRO pg_is_in_recovery() AS false;
+CREATE MACRO pg_is_other_temp_schema(object) AS false;
 CREATE MACRO pg_backend_pid() AS 0;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
@@ -108,6 +111,8 @@ FROM types t LEFT JOIN types e ON '_' || e.short_name = t.short_name LEFT JOIN t
 ORDER BY t.oid;
 
 INSERT INTO pg_tables BY NAME SELECT 'public' AS schemaname, relname AS tablename, 'muster' AS tableowner FROM pg_class;
+
+INSERT INTO standard.character_sets (character_set_name, character_repertoire, form_of_use) VALUES ('UTF8', 'UCS', 'UTF8');
 
 INSERT INTO standard.schemata BY NAME
 SELECT database_name AS catalog_name, nspname AS schema_name, 'muster' AS schema_owner FROM pg_namespace, session;
