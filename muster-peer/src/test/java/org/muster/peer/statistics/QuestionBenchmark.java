@@ -83,6 +83,7 @@ public final class QuestionBenchmark {
               Explanation.of(
                       plan,
                       new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW),
+                      benchmark.statistics.getFirst(),
                       EngineChoice.UNKNOWN)
                   .forEach(System.out::println);
             } else {
