@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.store.database.Database;
@@ -63,25 +64,35 @@ class StoreUnderFaultsTest {
     }
   }
 
-  @Test
-  void killsLoseNoAcknowledgedBatchAndTearNone() throws Exception {
+  /** The smaller batches go to the batch log, and the larger straight to the database. */
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 17_000})
+  void killsLoseNoAcknowledgedBatchAndTearNone(int rows) throws Exception {
     for (int round = 1; round <= 3; round++) {
-      start(5_000);
+      start(rows);
       awaitBatches(round * 17);
       assertThatThrownBy(() -> SiteStore.open(folder, "site")).hasMessageContaining("Another peer");
-      killAndCheck(5_000);
+      killAndCheck(rows);
     }
   }
 
   /**
-   * Small batches fail in the write-ahead log, larger ones in a checkpoint or in their own blocks.
+   * Small batches fail in the batch log or on their way to the write-ahead log, larger ones in that
+   * log, in a checkpoint or in their own blocks.
    */
   @ParameterizedTest
-  @ValueSource(ints = {1_000, 40_000, 300_000})
-  void aFailingDiskAcknowledgesNothingAndTheStoreGoesOnAfterwards(int rows) throws Exception {
+  @CsvSource({
+    "100, 300001",
+    "1000, 3000001",
+    "17000, 3000001",
+    "40000, 20000000",
+    "300000, 3000001"
+  })
+  void aFailingDiskAcknowledgesNothingAndTheStoreGoesOnAfterwards(int rows, String mostBytes)
+      throws Exception {
     start(rows);
     awaitBatches(2);
-    limitFileSize(rows == 40_000 ? "20000000" : "3000001");
+    limitFileSize(mostBytes);
     for (int refusals = 0; refusals < 3; ) {
       refusals += nextReply() ? 0 : 1;
     }

@@ -11,14 +11,23 @@ final class ProcessorWait {
   /** Nanoseconds of running, nanoseconds of waiting, and the number of runs. */
   private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
 
+  private final Path statistics;
   private long waitedNanos;
   private long runs;
   private long meanNanos;
 
+  ProcessorWait() {
+    this(OF_THIS_THREAD);
+  }
+
+  ProcessorWait(Path statistics) {
+    this.statistics = statistics;
+  }
+
   /** A moving average, to which each call adds the time since the last. Zero if it is unknown. */
   long recentNanos() {
     try {
-      List<String> counts = Splitter.on(' ').splitToList(Files.readString(OF_THIS_THREAD).strip());
+      List<String> counts = Splitter.on(' ').splitToList(Files.readString(statistics).strip());
       long waited = Long.parseLong(counts.get(1));
       long ran = Long.parseLong(counts.get(2));
       meanNanos = (meanNanos + (waited - waitedNanos) / Math.max(1, ran - runs)) / 2;

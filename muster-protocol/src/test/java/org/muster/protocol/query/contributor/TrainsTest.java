@@ -70,9 +70,10 @@ class TrainsTest {
     assertThat(done).isEmpty();
 
     scan.cancel();
+    scan.cancel();
     trains.release(usual, step("last"));
 
-    assertThat(done).containsExactlyInAnyOrder("early", "last");
+    assertThat(done).containsExactly("last", "early");
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineTest {
   private static final int ANALYSTS = 200;
@@ -163,6 +164,22 @@ class LineTest {
     pact.runFor(65_000);
 
     assertThat(pact.takeWaits().getCount()).isEqualTo(7 * 60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10", "1000"})
+  void norDoesItMakeAFloodOfASurge(int tickets) {
+    pact.feignLateness(tickets);
+
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(15, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, Long.MIN_VALUE, 1})
+  void norDoesOneThatClaimsAnyTimeAndPlace(long lie) {
+    pact.feignLateness(10, lie);
+
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(15, 1, 0);
   }
 
   @Test

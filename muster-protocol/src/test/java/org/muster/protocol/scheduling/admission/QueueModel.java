@@ -83,9 +83,18 @@ final class QueueModel {
 
   /** One member keeps so many tickets for questions that it never asks, and says each was late. */
   void feignLateness(int tickets) {
-    var request = SeatRequest.newBuilder().setRemainingMillis(DEADLINE_MILLIS).setUnderWay(true);
+    feignLateness(tickets, SeatRequest.newBuilder().setRemainingMillis(DEADLINE_MILLIS));
+  }
+
+  /** It also gives this number for their time and for their place. */
+  void feignLateness(int tickets, long lie) {
+    var standing = Standing.newBuilder().setPrecedence(lie);
+    feignLateness(tickets, SeatRequest.newBuilder().setRemainingMillis(lie).setStanding(standing));
+  }
+
+  private void feignLateness(int tickets, SeatRequest.Builder request) {
     for (int ticket = 0; ticket < tickets; ticket++) {
-      Seat seat = new Seat("liar", loop, 0, request.build(), 0);
+      Seat seat = new Seat("liar", loop, 0, request.setUnderWay(true).build(), 0);
       line.join(seat);
       world.schedule(
           10_000,
@@ -94,7 +103,7 @@ final class QueueModel {
             line.leave(seat);
           });
     }
-    world.schedule(10_000, () -> feignLateness(tickets));
+    world.schedule(10_000, () -> feignLateness(tickets, request));
   }
 
   /** Goes on for good. */
