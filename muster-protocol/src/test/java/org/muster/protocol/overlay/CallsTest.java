@@ -1,6 +1,7 @@
 package org.muster.protocol.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -515,6 +516,42 @@ class CallsTest {
     assertThat(handled).isZero();
     assertThat(overlay(callee).links().secrecy().awaitsIntroduction(new Route(caller, bystander)))
         .isTrue();
+  }
+
+  @Test
+  void aRelayedFrameIsBelievedOnlyUnderItsOriginsSignature() {
+    host(caller).crash();
+    world.runFor(10_000);
+
+    assertThat(isRelayedProbeAnswered(bystander)).isFalse();
+    assertThat(isRelayedProbeAnswered(caller)).isTrue();
+  }
+
+  private boolean isRelayedProbeAnswered(String signer) {
+    long mark = Long.MIN_VALUE;
+    var notary = ModelNotary.of(roster, signer);
+    Frame.Builder probe = Frame.newBuilder().setExchangeKey(notary.newEnvelopes().publicKey());
+    probe.getProbeBuilder().setSentAt(mark);
+    ByteString bytes = probe.build().toByteString();
+    Frame.Builder outer = Frame.newBuilder();
+    outer
+        .getFromRelayBuilder()
+        .setSite(caller)
+        .setFrame(bytes)
+        .setProof(new OriginProofs(caller, notary, () -> roster, 1).sign(callee, bystander, bytes));
+    List<Frame> sent = new ArrayList<>();
+    world.network().observe((_, _, frame) -> sent.add(frame));
+
+    host(bystander).transport().send(callee, outer.build(), 0, () -> {});
+    world.runFor(2_000);
+
+    return sent.stream()
+        .map(frame -> frame.hasToRelay() ? parse(frame.getToRelay().getFrame()) : frame)
+        .anyMatch(frame -> frame.getProbeReply().getProbeSentAt() == mark);
+  }
+
+  private static Frame parse(ByteString bytes) {
+    return assertDoesNotThrow(() -> Frame.parseFrom(bytes));
   }
 
   @Test

@@ -33,6 +33,7 @@ class HuntTest {
 
     String cost = "answer: ([\\d.]+) \\(engine";
     assertThat(first(dear, cost) / first(usual, cost)).isBetween(1.6, 2.6);
+    assertThat(waitBeyondDistance(dear)).isGreaterThan(waitBeyondDistance(usual));
     // Which peers get the roles moves the wait by as much as twice the costs do.
     List<String> dearest = run(SMALL.withConditions(costing(4, 10_000)));
     assertThat(first(dearest, "calm: p50 ([\\d.]+)"))
@@ -56,6 +57,10 @@ class HuntTest {
     assertThat(report.answers()).isGreaterThan(60);
     lines.add(report.toString());
     return lines;
+  }
+
+  private static double waitBeyondDistance(List<String> lines) {
+    return first(lines, "half of the answers waited (\\d+)") - first(lines, "(\\d+) ms  distance");
   }
 
   private static double first(List<String> lines, String pattern) {
