@@ -33,7 +33,7 @@ class HuntTest {
 
     String cost = "answer: ([\\d.]+) \\(engine";
     assertThat(first(dear, cost) / first(usual, cost)).isBetween(1.6, 2.6);
-    assertThat(waitBeyondDistance(dear)).isGreaterThan(waitBeyondDistance(usual));
+    assertThat(waitForComputing(dear)).isGreaterThan(waitForComputing(usual));
     // Which peers get the roles moves the wait by as much as twice the costs do.
     List<String> dearest = run(SMALL.withConditions(costing(4, 10_000)));
     assertThat(first(dearest, "calm: p50 ([\\d.]+)"))
@@ -59,8 +59,8 @@ class HuntTest {
     return lines;
   }
 
-  private static double waitBeyondDistance(List<String> lines) {
-    return first(lines, "half of the answers waited (\\d+)") - first(lines, "(\\d+) ms  distance");
+  private static double waitForComputing(List<String> lines) {
+    return first(lines, "(\\d+) ms  the engine") + first(lines, "(\\d+) ms  computing for ModelPlanner");
   }
 
   private static double first(List<String> lines, String pattern) {
