@@ -60,7 +60,8 @@ class HuntTest {
   }
 
   private static double waitForComputing(List<String> lines) {
-    return first(lines, "(\\d+) ms  the engine") + first(lines, "(\\d+) ms  computing for ModelPlanner");
+    return first(lines, "(\\d+) ms  the engine")
+        + first(lines, "(\\d+) ms  computing for ModelPlanner");
   }
 
   private static double first(List<String> lines, String pattern) {
