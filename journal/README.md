@@ -243,6 +243,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [breaches-of-seed-8322.md](breaches-of-seed-8322.md): the breaches of seed 8322 were the checker's
 - [checking-gaps-by-their-causes.md](checking-gaps-by-their-causes.md): the check of promises demands a cause for every gap
 - [promises-with-queues.md](promises-with-queues.md): the check of the promises, after the queues, the lease and the group commit
+- [promises-with-the-line.md](promises-with-the-line.md): the check of the promises after the line and the batch log, with faults at the peak of a surge
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
 sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many

@@ -1,0 +1,70 @@
+# The check of the promises, after the line and the batch log
+
+**The problem.** [The batch log](batch-log.md), [shared writes of notes](notes-share-a-write.md), [the line](one-line.md) and [sampled checks](sampling-checks.md) had met no check of the promises.
+An independent model tester listed what they promise, as numbers 151 to 154 of [the list](../checks/promises/PROMISES.md), taught the check, and ran it.
+
+| new in the check | it demands |
+| --- | --- |
+| A surge of 200 analysts. At its peak the keepers and three more sites lose their power amid batches, one stands still, one gets an older disk, and three are cut off | An answer in every 20 s, and at most a tenth refused. That is the burst's bound, and was set before the first run |
+| Every 429 of a ready peer | A wait of a third of the deadline, unless 256 questions were open |
+| Large questions at the largest sites | A sample only with several reducers, never with `"checks": "all"`, with its warning, and with the root's steps in it |
+
+The list had said that the check asks nothing large enough to be sampled. One answer in 19 was.
+
+## The runs
+
+Both were of 4c1af743a, on eight cores of a busy host. **Those cores were idle for under 2% of the time**, and a start took about 45 s. A build shared them during the first run, and that run's judge during the second.
+So they say much about losses and rows, and little about time: 535 owed questions were excused as slow.
+
+| | seed 89611, wide | seed 80788, local |
+| --- | --- | --- |
+| Answers compared with PostgreSQL, **all exact** | 1,559 | 1,613 |
+| Batches, **none lost or doubled** | 10,315 | 10,465 |
+| Starts, losses of power, lost or older disks | 138, 35, 19 | 134, 32, 17 |
+| Sampled answers, all by the rules | 65 | 62 |
+| 429s, none too soon | 631 | 396 |
+| The burst: answers, 429s, refusals | 47, 151, 0 | 60, 139, 0 |
+| The surge: the same | 217, 444, **95** | 181, 230, **113** |
+| Forged breaches, all caught | 128 | 127 |
+| Promises that held, and broke | 93, 11 | 97, 4 |
+
+### Breaches of the product
+
+All are about time, and none is fixed.
+
+| promise | what happened |
+| --- | --- |
+| 26, 152 | 13% and 21% of the surge were refused at the deadline, many with 26 to 33 of 34 sites reached. Some came before any fault. A root waited for one late site until its ceiling of 17 s, and the last steps then took over 3 s. That is [what 3,000 sites showed](where-the-time-goes.md), and it takes only eight cores: `checks/promises/promises --only surge --seconds 1` |
+| 22 | Nine replies of starting peers came 1.1 to 2.9 s after their deadlines, while all 34 were starting at once |
+| 24, 87 | One question with 3 s was refused with all 12 sites `unreachable`, its asker too. One of the 12 had opened its port half a second after the question was sent, and is inferred to have been the root |
+| 24 | One question with 6 s found no root in the surge. That would have been excused as slow, but it called one sound site `unreachable`. The cause is not known |
+| 122 | A second peer had not exited after 40 s. Its log is empty, so it had not even started. Fencing was therefore not tried |
+
+### Mistakes of the check
+
+The first run's other five broken promises were replies that the manual describes. No second reader has checked these changes.
+
+| reply | the judge now |
+| --- | --- |
+| An import held an erased record whose date lay ahead, and exited with 1 | Demands that it is held, and takes that exit code only from an import that held records |
+| A machine that was set back gave a 409 for withdrawing a number beyond its image | Takes that only for such a number, and only until the loss is accepted |
+| A question with `"checks": "all"` was refused for building on a sampled answer | Demands that refusal. [lists.md](../docs/lists.md) had not said so |
+
+Judging the forgeries took over 20 minutes on one busy core. They now use all cores, and the whole judgement takes four.
+
+## The referee and the drills
+
+RESULTS
+
+## A second reading of changed tests
+
+| test | verdict |
+| --- | --- |
+| `SharedWorkTest` | As strict, and it gained a case |
+| `DamagedStoreTest`, `TornLogIT`, `HotCopyTest`, `SiteStoreTest`, `StoreModelTest` | As strict. They reach DuckDB's log by another way, with the same assertions |
+| `StoreUnderFaultsTest` | **Weaker**, though hardly changed: its 5,000 rows now went to the batch log, so no kill met a batch on its direct way, and no write of the batch log failed. Both cases are added |
+| `LineTest`'s lying member | **Weaker.** The old liar met a surge and sent extreme numbers, and the new one met only a steady load. Both are added, and pass |
+| `TrainsTest` | **Weaker** by a scan that is cancelled twice, and by the order of results. Both are back. The cases of a full train went with that rule. Nothing tests that a site without roles has longer ticks |
+| `ProcessorWaitTest` | Had no successor, and has one again. The long wait that must count for little is 0.5 s, for 60: the new average is of readings, and `Ticks` caps it |
+| A forged relayed frame | The new sign is more direct, but shows in only a third of the seeds, and only if the reply goes through the forger. `CallsTest` now forges one, with a true frame as its control |
+| `HuntTest` | **Weaker**, at four times the cost. At twice the cost, the wait for the engine and the planner must now grow too. A first try, with all of the wait but distance, failed at 262 ms against 264: half of that is the loop's chance pauses. So the whole wait is still not tested at twice the cost |
