@@ -2,7 +2,7 @@
 
 **Fixed.** A needless refusal.
 
-**How it showed.** Seed 90052 of `mixed` refused a question while nine of ten sites were healthy.
+**How it showed.** Of the new seeds 90000 to 90199 of `mixed`, which took 7.5 s of CPU each, one failed. Seed 90052 refused a question while nine of ten sites were healthy.
 
 **Cause.** The tenth was expelled just after it had contributed. The checkers no longer had its key, so they could not confirm the seal, and the root dismissed the aggregator.
 The cell's only other member was the asking peer, to which no site gives its rows.
