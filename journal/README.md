@@ -87,6 +87,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [cold-sites.md](cold-sites.md): when some site has always just started
 - [cheap-starts.md](cheap-starts.md): what a restart compiles and waits for, and optimised code for the loop
 - [nothing-left-to-interpret.md](nothing-left-to-interpret.md): where the corner's bytes and time go, and what compiling ahead had missed
+- [cold-sites-catch-up.md](cold-sites-catch-up.md): what a restarted site does before it is counted
 - [an-ordinary-site.md](an-ordinary-site.md): the stage of an ordinary site, and its distance from the memory's bandwidth
 - [the-flooded-site.md](the-flooded-site.md): what a flooded site's stage has left to gain
 - [untuned-shapes.md](untuned-shapes.md): shapes that the engine was not tuned on

@@ -34,7 +34,7 @@ In the last two lines the askers had used up their budgets, so most questions we
 | A method is compiled once running it has cost about what compiling would: C1 after 512 calls, C2 after half a million or 8 million turns | compilers 13.9 s to between 4.0 and 7.7, by the table. The thresholds that ship lie between its lines |
 | C1 inlines methods of up to 20 bytes, not 35 | with 15 bytes, the whole list took 6.6 s for 9.7, and its code 23 MB for 29 |
 | No rehearsal after a restart, unless nobody asks | 0.9 s, and the compiling that it caused. Not measured alone |
-| A restart loads 20 minutes, and begins before the audit log is read | not measured alone. A question that needs more loads it |
+| A restart loads 20 minutes, and begins before the audit log is read | not measured alone. A question that needs more loads it. [Since replaced](cold-sites-catch-up.md) |
 | The two signed jars ship unsigned | about 0.3 s, from the profile. Not measured alone |
 | A newcomer compiles ahead only after it has joined, so its first question stops it | up to 16 s, which it used to spend while it joined |
 | [Roll calls end at a clear majority](#the-roll-call) | see there |

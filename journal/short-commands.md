@@ -58,3 +58,8 @@ A service has a control group of its own, where that does no harm. In the suite,
 
 A peer once found its leased port in use, while a test of the console ran. Selenium picks its driver's port at random below the range for outgoing connections, where the leases lie. That is the likely cause, and was not reproduced.
 The driver and the tests' listeners for logs now take their ports from the same leases.
+
+## Warming is not what made the suite longer
+
+Only `ReleaseIT` and the tests that start a share of a benchmark record methods to compile ahead. Against their recorded times, the classes that start peers took 3,570 s for 3,270, and the simulations 8,500 for 6,290.
+`ReleaseIT` grew from 66 to 172 s.
