@@ -86,8 +86,8 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
   }
 
   /**
-   * The recording profiles each method that it calls 16 times, and optimises the busiest.
-   * That decides what a peer compiles, and with which compiler.
+   * The recording profiles each method that it calls 16 times, and optimises the busiest. That
+   * decides what a peer compiles, and with which compiler.
    */
   static List<String> forRecording() {
     List<String> options =
