@@ -24,7 +24,10 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
 
   private static final long LAST_SEAL_MILLIS = 750;
 
-  private static final long MILLIS_PER_DOUBLING_OF_REDUCERS = 500;
+  /** What the last steps take longer if the root is not the only reducer. */
+  private static final long SHUFFLE_MILLIS = 1_200;
+
+  private static final long MILLIS_PER_DOUBLING_OF_REDUCERS = 300;
 
   /**
    * A pact of up to eight cells is small. A larger one leaves more time for the last steps, since
@@ -58,7 +61,8 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
    * journal/room-for-the-last-steps.md.
    */
   public Timetable withReducers(int reducers) {
-    long sooner = MILLIS_PER_DOUBLING_OF_REDUCERS * IntMath.log2(reducers, RoundingMode.CEILING);
+    int doublings = IntMath.log2(reducers, RoundingMode.CEILING);
+    long sooner = doublings == 0 ? 0 : SHUFFLE_MILLIS + MILLIS_PER_DOUBLING_OF_REDUCERS * doublings;
     return new Timetable(
         sealBy, chooseBy, Math.max(sealBy, queuedUntil - sooner), coverBy, replyBy);
   }
