@@ -106,6 +106,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [checking-steps.md](checking-steps.md): checking every step
 - [seams-of-the-query-path.md](seams-of-the-query-path.md): seams of the query path
 - [batch-log.md](batch-log.md): a small batch is one record of a log
+- [upgrade-and-install-runs.md](upgrade-and-install-runs.md): the upgrade from 0.3.0, the package and the old reproductions, with the batch log
 - [commit-log.md](commit-log.md): a group commit for each process, and no redo log
 - [notes-at-a-fixed-cost.md](notes-at-a-fixed-cost.md): notes at a fixed cost
 - [notes-share-a-write.md](notes-share-a-write.md): a witness writes several sites' notes together

@@ -71,7 +71,7 @@ public final class RecordFile implements Closeable {
   /** All the sound records, in the order in which they lie. */
   public List<Found> read() throws IOException {
     byte[] pages = Files.readAllBytes(path);
-    ByteBuffer bodies = bodiesOf(pages);
+    ByteBuffer bodies = ByteBuffer.wrap(bodiesOf(pages));
     List<Found> found = new ArrayList<>();
     for (int page = 0; page < pages.length / PAGE_BYTES; page++) {
       int start = page * BODY_BYTES;
@@ -185,12 +185,12 @@ public final class RecordFile implements Closeable {
   }
 
   /** The whole pages, without their first bytes. */
-  private static ByteBuffer bodiesOf(byte[] pages) {
+  private static byte[] bodiesOf(byte[] pages) {
     ByteBuffer bodies = ByteBuffer.allocate(pages.length / PAGE_BYTES * BODY_BYTES);
     for (int page = 0; bodies.hasRemaining(); page++) {
       bodies.put(pages, page * PAGE_BYTES + 1, BODY_BYTES);
     }
-    return bodies;
+    return bodies.array();
   }
 
   /** Of the length and the content. */
