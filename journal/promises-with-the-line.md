@@ -50,11 +50,20 @@ The first run's other five broken promises were replies that the manual describe
 | A machine that was set back gave a 409 for withdrawing a number beyond its image | Takes that only for such a number, and only until the loss is accepted |
 | A question with `"checks": "all"` was refused for building on a sampled answer | Demands that refusal. [lists.md](../docs/lists.md) had not said so |
 
-Judging the forgeries took over 20 minutes on one busy core. They now use all cores, and the whole judgement takes four.
+Judged again, that record breaks only the promises above, but for 24. Judging the forgeries took over 20 minutes on one busy core. They now use all cores, and the whole judgement takes four.
 
 ## The referee and the drills
 
-RESULTS
+Each ran once, on the same eight cores. All but the first had a later build, which leaves wide passes more time, and shared the cores with a compilation or with each other. That was a mistake, and spoilt three of them.
+
+| run | result |
+| --- | --- |
+| An outside referee, 60 sites, seed 708382 | All seven checks held. All 344 owed questions were answered, in a median of 2.2 s, and 204 were compared |
+| The same, 150 sites in six processes, seed 55190 | **Two checks failed.** The faults struck five of the six. One restarted process took 92 s to open its ports, so its loss was never accepted. It opened them as `holes` ended, so starvation is the likely cause, but is not proved |
+| `chaos overload`, on about 3.5 cores | No verdict: a time limit of 330 s around it ended it in the flood. 64 analysts got 5 answers a second. **192 got none for over ten seconds, and 70 refusals.** In the flood a fifth of the replies were refusals |
+| `chaos holes` | **It could not be set up**: after four minutes some of its 60 peers took no batches |
+| `chaos skew` | **It did not pass** |
+| `chaos fanin` and `large` | Not run |
 
 ## A second reading of changed tests
 
