@@ -36,7 +36,7 @@ All are about time, and none is fixed.
 | --- | --- |
 | 26, 152 | 13% and 21% of the surge were refused at the deadline, many with 26 to 33 of 34 sites reached. Some came before any fault. A root waited for one late site until its ceiling of 17 s, and the last steps then took over 3 s. That is [what 3,000 sites showed](where-the-time-goes.md), and it takes only eight cores: `checks/promises/promises --only surge --seconds 1` |
 | 22 | Nine replies of starting peers came 1.1 to 2.9 s after their deadlines, while all 34 were starting at once |
-| 24, 87 | One question with 3 s was refused with all 12 sites `unreachable`, its asker too. One of the 12 had opened its port half a second after the question was sent, and is inferred to have been the root |
+| 87 | One question with 3 s was refused with all 12 sites `unreachable`, its asker too. One of the 12 had opened its port half a second after the question was sent, and is inferred to have been the root |
 | 24 | One question with 6 s found no root in the surge. That would have been excused as slow, but it called one sound site `unreachable`. The cause is not known |
 | 122 | A second peer had not exited after 40 s. Its log is empty, so it had not even started. Fencing was therefore not tried |
 
@@ -62,7 +62,7 @@ Each ran once, on the same eight cores. All but the first had a later build, whi
 | The same, 150 sites in six processes, seed 55190 | **Two checks failed.** The faults struck five of the six. One restarted process took 92 s to open its ports, so its loss was never accepted. It opened them as `holes` ended, so starvation is the likely cause, but is not proved |
 | `chaos overload`, on about 3.5 cores | No verdict: a time limit of 330 s around it ended it in the flood. 64 analysts got 5 answers a second. **192 got none for over ten seconds, and 70 refusals.** In the flood a fifth of the replies were refusals |
 | `chaos holes` | **It could not be set up**: after four minutes some of its 60 peers took no batches |
-| `chaos skew` | **It did not pass** |
+| `chaos skew` | **One check of ten failed**: the first of three joins, of 162,019 rows, got 8 reducers, and the drill demands 16. Why is not known. Every pass was within 1.07 times the mean, and every answer was exact |
 | `chaos fanin` and `large` | Not run |
 
 ## A second reading of changed tests
