@@ -26,7 +26,7 @@ That run also showed that the service cannot write `site.key.machine`, since `/e
 
 The second run held throughout, in eight minutes: joining, a token, a crash, reinstalling, a backup and a purge.
 
-`./muster demo` built in a clean clone of 4c1af743a. Its 48 sites had not started after six minutes beside that run and a build, and it was stopped. So it has **no verdict**.
+`./muster demo` built in a clean clone of 4c1af743a. Its 48 sites took six minutes to start, beside that run and a build, and it was stopped at its first question. So it has **no verdict**.
 
 ## The reproductions of earlier reviews
 
