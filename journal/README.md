@@ -86,6 +86,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [an-idle-pass.md](an-idle-pass.md): the wait of a pass that does no work
 - [cold-sites.md](cold-sites.md): when some site has always just started
 - [cheap-starts.md](cheap-starts.md): what a restart compiles and waits for, and optimised code for the loop
+- [optimising-later.md](optimising-later.md): higher thresholds for the optimising compiler, which lost
 - [nothing-left-to-interpret.md](nothing-left-to-interpret.md): where the corner's bytes and time go, and what compiling ahead had missed
 - [cold-sites-catch-up.md](cold-sites-catch-up.md): what a restarted site does before it is counted
 - [an-ordinary-site.md](an-ordinary-site.md): the stage of an ordinary site, and its distance from the memory's bandwidth

@@ -28,7 +28,8 @@ A wide pass waits for the slowest of 64 reducers, and then for their checkers. O
 | Reduce early, and again if more sites come | Reasoned: it doubles the reducers' work just when processors are short |
 | Stop waiting for a site that comes back from a stall | Such a site was the last to arrive in 231 of 616 passes, which misled me. Without it, and without all other sites that were not yet owed, the median last arrival moves only from 15.9 to 14.9 s |
 | Let scouts go on without the tail | Most refusals were of flagships and rankings, so I took them for questions in two passes. Only 13 of 238 were |
-| **A ceiling that depends on the number of reducers** | Built. Each doubling brings it forward by 0.5 s, but never before the ceiling of a pact with no queue. With 64 reducers it is at 13.1 s |
+| **A ceiling that depends on the number of reducers** | Built. A shuffle brings it forward by 1.2 s, and each doubling of the reducers by 0.3 more, but never before the ceiling of a pact with no queue. With 2 reducers it is at 15.35 s, and with 64 at 13.1 |
+| The same, with 0.5 s for each doubling and nothing for the shuffle itself | Tried first. The corner's surge had 68, 44 and 1 refusals, against 6, 13 and 30 without it, in [runs that also compiled later](optimising-later.md). Its refused passes had two reducers, and had needed 3.5 to 4 s after the manifest |
 
 The root tells the aggregators with their assignment, so there is no new frame. In the traces, at least 12 sites of 3,000 arrived after 13 s in the mean pass, against 3 after 16 s. So **a wide pass in such a surge covers about 0.3% less, and is answered.**
 
