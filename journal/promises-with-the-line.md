@@ -65,6 +65,16 @@ Each ran once, on the same eight cores. All but the first had a later build, whi
 | `chaos skew` | **One check of ten failed**: the first of three joins, of 162,019 rows, got 8 reducers, and the drill demands 16. Why is not known. Every pass was within 1.07 times the mean, and every answer was exact |
 | `chaos fanin` and `large` | Not run |
 
+## The referee at 3,000 sites
+
+It ran 3,000 sites in 60 processes on a quiet machine of 32 cores, with a tenth of its usual logs and four analysts for 120 s. Its faults were pauses, kills, cuts, departures, joins, and lost, older and destroyed disks.
+
+| commit and seed | its seven checks | owed questions answered | p50, s | p99, s | healthy sites covered: mean, and worst answer | ready after, s | healed after, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d69f61f9c, 73101 | all held | 129 of 129 | 2.14 | 15.8 | 99.97%, 95.9% | 151 | 56 |
+
+Faults struck sites 908 times. The aim for the p99 is 5 s, and is missed. 0.3.0 had refused about half of such questions.
+
 ## A second reading of changed tests
 
 | test | verdict |

@@ -162,3 +162,31 @@ The held-out shapes, of which only totals were read:
 - The first 15 s have recovered from the table before. A first start takes longer: the pact was ready after 98 to 106 s, against 71 to 83.
 - One run had 106 failovers of the kind `seat/stalled`, and the others at most ten. That is not explained.
 - **These runs show no gain in rate after be95d7347.** It gave 12.8 to 13.8 on another calm host, and no calm host ran both.
+
+## Ordinary lambdas, lone rows and the earlier ceiling
+
+Between the two lie [lambdas as ordinary classes](nothing-left-to-interpret.md), most of [lone rows](lone-rows.md), [the restart's load](cold-sites-catch-up.md) and [the earlier ceiling](room-for-the-last-steps.md). Each peer's threads were read every two seconds.
+
+| | 4c1af743a | with those |
+| --- | --- | --- |
+| s for which the 32 cores waited for their host | 14, 2, 21 | 11, 1, 49 |
+| first 15 s: p50, s | 1.84, 1.84, 1.71 | 1.63, 1.61, 1.45 |
+| steady: p50, s | 1.50, 1.43, 1.63 | 1.35, 1.30, 1.45 |
+| p99, s | 3.21, 3.20, 4.09 | 3.51, 3.20, 4.35 |
+| CPU ms, mean site | 22.2, 21.9, 26.4 | 20.1, 18.8, 20.3 |
+| **surge: answers a second** | 14.69, 13.92, 15.12 | 15.74, 16.09, 14.76 |
+| 429s | 193, 78, 79 | 91, 90, 93 |
+| refusals | 0, 40, 18 | 2, 9, 13 |
+| healthy rows, % | 99.75, 99.14, 99.56 | 99.01, 99.32, 99.27 |
+| CPU ms, mean site | 16.8, 18.1, 16.4 | 16.2, 15.8, 17.0 |
+| of which the engine | 9.0, 10.0, 9.1 | 9.9, 9.7, 10.2 |
+| the event loop | 5.3, 5.6, 4.9 | 4.6, 4.7, 4.9 |
+| compilers | 1.4, 1.6, 1.3 | 0.8, 0.8, 0.9 |
+| the collector; planning | 0.7; 0.5 | 0.9; 0.4 |
+| CPU ms, flooded site | 28.7, 26.2, 27.9 | 27.5, 25.1, 29.4 |
+| wrong, of those checked | 0 of 10, 0 of 13, 0 of 14 | 0 of 14, 0 of 10, 0 of 10 |
+
+- The median rate rose by 7%, but the ranges overlap. The steady phase is a tenth cheaper, beyond the old range, and the compilers take two fifths less.
+- **The engine got no cheaper here**, though the flooded site's scans had by themselves. More large questions reached their end, which may hide it.
+- Refusals fell from 5% at worst to 1.6%, and the rows that are covered by about 0.3%. That is the trade that the earlier ceiling makes.
+- About 80 or 90 questions got a 429 whatever the rate, in these runs and in most earlier ones.

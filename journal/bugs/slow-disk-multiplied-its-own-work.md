@@ -1,6 +1,6 @@
 # Sites that shared a slow disk multiplied its work, and answers queued behind it
 
-**Partly fixed.** Owed answer. An independent model reviewer found it with a referee of its own, at 6c7137c4. **3,000 sites on one machine still refuse about half of the owed questions under churn.** [Later fixes and runs](../starved-together.md) have their own page.
+**Partly fixed.** Owed answer. An independent model reviewer found it with a referee of its own, at 6c7137c4. 3,000 sites on one machine [now answer every owed question under churn](../promises-with-the-line.md#the-referee-at-3000-sites), but **slow disks still draw more frames than quick ones**. [Later fixes and runs](../starved-together.md) have their own page.
 
 **How it showed.** Under churn, 3,000 sites on one machine refused 8 of the 12 questions that they owed. About 1,000 threads waited for syncs, mostly of the witnesses' files. f9e5d496 had passed.
 
