@@ -254,3 +254,14 @@ The benchmark then ended too, so **the held-out shapes have their manifests chec
 The cut of a tenth of the machines and the loss of two were not run.
 
 My guesses for the p99 and for the surge's rate were both too good.
+
+## The fourth question
+
+**Do [room for the last steps](room-for-the-last-steps.md), quicker restarts and a cheaper loop remove the surge's refusals and shorten the tail? And does the pact keep its promises through a cut and lost machines?**
+One host has neither unequal machines nor machines to lose. The machine time that is left carries 1,410 sites in 30 cells of 47, on 59 machines of eight cores, for one life of the pact.
+
+The simulator's steady phase at 1,504 sites (`--seconds 24 --commit-millis 5000`) has a p50 of 3.06 s and a p99 of 11.25, and misses 1 of 168. It did not finish its surge in a quarter of an hour.
+I expect a steady p50 of 3.5 s with a p99 of 12, and in the surge 9 answers a second, under 10% refused and 99.4% of the rows covered.
+
+A second surge follows, of 105 s, with the same churn and other questions. About 35 s into it, six machines are cut off for 20 s and two others are destroyed. The client still reaches both sides.
+I expect no wrong answer and no lost ID. The rate counts as back if, from 30 s after the healing, it is at least nine tenths of that of the first surge.
