@@ -32,6 +32,7 @@ A wide pass waits for the slowest of 64 reducers, and then for their checkers. O
 | The same, with 0.5 s for each doubling and nothing for the shuffle itself | Tried first. The corner's surge had 68, 44 and 1 refusals, against 6, 13 and 30 without it, in [runs that also compiled later](optimising-later.md). Its refused passes had two reducers, and had needed 3.5 to 4 s after the manifest |
 
 The root tells the aggregators with their assignment, so there is no new frame. In the traces, at least 12 sites of 3,000 arrived after 13 s in the mean pass, against 3 after 16 s. So **a wide pass in such a surge covers about 0.3% less, and is answered.**
+That was too hopeful: [at 1,410 real sites](where-the-time-goes.md#what-still-stands-in-the-way), half of them were.
 
 ## What the same traces say of restarted sites
 

@@ -23,7 +23,7 @@ I expect 3,000 real sites to be worse: a steady p50 of 5 s with some misses, 7 a
 ## The answer: 90% of the sites take 0.9 s, and the last takes 5.9
 
 This is [one run](../bench/results/hunt-3000-bb053481.txt) of `--profile hunt --seed 2027` at bb0534819, with the usual phases of 40, 180 and 90 s. [Its whole timeline](../bench/results/hunt-3000-bb053481-timeline.md) has more rows.
-It is **much worse than predicted, and than [the last run](does-the-corner-predict.md)**, which had rare commits and no checked steps. None of 54 answers whose rows were checked was wrong, and 500 IDs gave the same bytes.
+It is **much worse than predicted, and than [the last run](does-the-corner-predict.md)**, which had rare commits and no checked steps ([its report](../bench/results/hunt-3000.txt)). None of 54 answers whose rows were checked was wrong, and 500 IDs gave the same bytes.
 The machines were virtual, and their speeds differed by a factor of 1.2 between the 10th and the 90th percentile of a fixed piece of work, in the surge 1.3.
 
 | | first 40 s | steady | surge | the limit | at 71595edc |
@@ -265,3 +265,94 @@ I expect a steady p50 of 3.5 s with a p99 of 12, and in the surge 9 answers a se
 
 A second surge follows, of 105 s, with the same churn and other questions. About 35 s into it, six machines are cut off for 20 s and two others are destroyed. The client still reaches both sides.
 I expect no wrong answer and no lost ID. The rate counts as back if, from 30 s after the healing, it is at least nine tenths of that of the first surge.
+
+## The answer: no, and one bad machine can hold every pass
+
+This is [one run](../bench/results/hunt-1410-d69f61f9.txt) of d69f61f9c, with `--sites 1410 --cell-size 47 --seconds 90 --surge-seconds 45`, and here is [its timeline](../bench/results/hunt-1410-d69f61f9-timeline.md).
+**It is under half the full size**, since no more machine time was left. Each site still had a third of a core. None of 24 answers whose rows were checked was wrong.
+
+**The surge still refuses a third, and the steady phase was far worse than the last.** The hosts took 14% of the mean machine in that phase, against 6. And one machine, `rack51`, was several times slower than the rest.
+It took 330 s to record the startup cache, which usually takes about 50, so its 24 sites started one by one during the steady phase and the surge, with its processors full. They count as healthy, and are 1.7% of the pact. It was too late for the churn's schedule.
+
+| | first 40 s | steady | surge | the limit | 3,000 sites at 9ff28a996: first, steady, surge |
+| --- | --- | --- | --- | --- | --- |
+| p50, s | 4.3 | **16.8** | 18.8 | 1.1 | 8.0, 5.4, 18.7 |
+| p99 but for the heavy, s | 11.5 | **a miss** | a miss | | 19.5, 18.1, a miss |
+| missed, % | 0 | **4.1** | **35** | 0 | 0.4, 0.6, 39 |
+| answers a second | 6.3 | 5.6 | **6.1** | 16; 170 by CPU alone | 6.0, 6.4, 6.2 |
+| CPU ms for a site and answer | 22.3 | 24.0 | 27.6 | 2 | 24.5, 20.8, 28.6 |
+| MB for an answer | 180 | 207 | 265 | 155 | 392, 380, 582 |
+| healthy rows covered, % | 98.33 | 98.16 | 97.92 | 100 | 100.00, 99.97, 99.66 |
+
+| s after sending: half, 90%, last | first 40 s, typical | steady, typical | steady, slowest 1% | surge, typical | surge, slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| an aggregator has it | 0.29, 0.34, 0.38 | 0.29, 0.34, 0.53 | 0.30, 0.35, 6.7 | 0.59, 1.40, 3.2 | 0.93, 1.29, 2.4 |
+| the request is at a site | 0.37, 0.44, 0.81 | 0.37, 0.44, 13.1 | 0.37, 0.44, 12.9 | 0.82, 1.80, 15.9 | 1.28, 2.7, 17.0 |
+| the site's stage is done | 0.42, 0.63, 1.48 | 0.40, 0.58, 10.0 | 0.49, 0.87, 12.9 | 1.53, 3.1, 14.0 | 1.79, 3.8, 16.4 |
+| **the contribution has arrived** | **0.53, 0.82, 2.0** | **0.51, 0.77, 11.3** | 0.64, 1.15, 13.4 | **2.2, 4.1, 15.0** | 2.4, 4.5, 14.5 |
+| the cell is sealed | 1.33, 1.77, 2.2 | 1.23, 2.8, 11.4 | 2.1, 3.8, 13.6 | 7.3, 11.9, 15.8 | 7.7, 11.4, 16.2 |
+| the manifest is chosen | 2.4 | 14.0 | 14.0 | 16.8 | 17.3 |
+| the rows are computed | 2.8 | 14.8 | 15.9 | 16.9 | 17.3 |
+| every step that was drawn is checked | 3.3 | 15.9 | 19.1 | 17.3 | 17.8 |
+| it is stored | 4.2 | 16.6 | 20.0 | 18.1 | 20.1 |
+
+| % of the mean machine | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| **computing** | **52** | **54** | **74** |
+| the engine; the event loop | 20; 14 | 18; 15 | 28; 18 |
+| peers in their first 30 s | 0.4 | 2.3 | 6.3 |
+| **taken by the host** | 16; at most 45 | 14; at most 43 | 10; at most 32 |
+| **idle, awaiting the disk** | 4.1 | 3.9 | 1.4 |
+| **idle** | 28; the fullest machine 9 | 28; 1 | 15; 2 |
+| **sending**: the use of the median thin link, and of the busiest | 11, 41 | 10, 36 | 13, 50 |
+| **on disk**: the time for which it was busy | 28 | 27 | 21 |
+
+| why the last site was last, % of the tail | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| waiting for others: its aggregator came late | 3 | 2 | 4 |
+| a fault: struck or started in the 40 s before | 0 | **58** | **57** |
+| its JVM, or its aggregator's, was paused | 4 | 19 | 16 |
+| more work, or a thin link | 10 | 0 | 0 |
+| a slower machine: the fullest tenth | **53** | 20 | 22 |
+| none of these | 28 | 2 | 1 |
+
+### What still stands in the way
+
+- **Two thirds of the steady passes chose their manifest after 12 s, mostly at the ceiling**, against 9 of 835 in the last run. Nine tenths of the sites had delivered in 0.8 s.
+  The last table misleads here. Half of the last arrivals were of sites that came back from a stall while the pass waited for another, which often never came.
+- **That other was probably on `rack51`.** In 421 of those 424 passes, one of its sites had the request and had not finished. The median wait grew from 7 s to 17 as its sites started.
+  But the same holds of all 205 quicker passes, and the traces do not say whom a root awaited. **So a fault in the changes since 9ff28a996 is not ruled out.** Either way, a few sites that are alive and very slow cost every question its whole deadline.
+- **Room for the last steps helps too little.** Wide passes now choose at 14 to 16 s, and half of those still fail. They have at most 32 reducers here, and had 64.
+
+  | the surge: answered, by when the manifest was chosen | before 14 s | 14 to 16 s | 16 to 17 s | later | in all | at 9ff28a996 |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | narrow | | 16 of 16 | 79 of 82 | 168 of 219 | 83% | 86% |
+  | wide | 6 of 7 | **117 of 237** | 4 of 23 | 0 of 9 | **46%** | 34% |
+
+  Of 206 refusals, 114 say that no root replied in time, 45 that the query was not finished, and 43 that the answer was not stored.
+- **The last steps are no shorter.** From the manifest to the client, a steady wide pass took 3.0 s at the median and 5.1 at 90%, against 3.1 and 5.1. A narrow one took 0.9 and 1.6, against 1.0 and 2.0.
+- **Restarted sites have fewer long scans.** Leaving out `rack51`, 29 of 153 had one of over 2 s in their first 40 s, and 6 one of over 5 s. It was 104 and 41 of 390. The longest took 10 s.
+
+### The cut and the lost machines
+
+**No ID was lost, and the rate came back. But no rows of this load were checked, so it counts as failed**: the machine time ran out before the reference had its logs. All 568 manifests were checked. Here is [its report](../bench/results/cut-1410-d69f61f9.txt).
+
+It did not go as planned.
+
+1. `rack51` held up the hunt's check for minutes, so its sites were killed for good.
+2. `share --serve` was started again, to free the reference's memory, and ended with "Address already in use". **It kills the earlier one and does not wait for it**, which a small rehearsal had not shown. That is not fixed.
+3. So the load did not start, and the faults, which were on a timer, met an idle pact: the cut, and two machines destroyed.
+4. The load then ran for 80 s, without those three machines, and with no mass loss. At 27 s six machines were cut off for 20 s, and two of those six were destroyed. Two others would have left barely the 80% that a question needs.
+
+| s into the load | answers a second | refused, turned away, no reply | sites in the median answer, of 1,431 |
+| --- | --- | --- | --- |
+| 0 to 27, the first wave | 3.9 | 56, 119, 0 | 1,348 |
+| 27 to 47, the cut | 3.9 | 123, 24, 8 | 1,324 |
+| 50 to 60 | 5.5 | 52, 0, 2 | 1,224 |
+| 60 to 80: 13 to 33 s after the healing | **7.9** | 56, 2, 13 | about 1,255 |
+
+- **The rate** was above the first surge's 6.1 within 30 s of the healing, at a tenth fewer sites. The load ended only 3 s after those 30, so the test that I had set beforehand has almost no data.
+- **IDs.** With five of 59 machines gone, all 1,842 answers of both loads were fetched twice at random sites, and gave the same bytes. So did the 319 that had also been fetched before any loss. No site that replied said that it had none.
+- Sites on the small side refused, some with "Only 92 of 1431 sites were reached". Of the 37 questions with no reply, 35 had been put to a destroyed machine.
+
+My guesses for the waits, the rate, the refusals and the coverage were all too good, and so was the simulator's, which has no machine as bad as this one.
