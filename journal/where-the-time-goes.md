@@ -320,8 +320,8 @@ It took 330 s to record the startup cache, which usually takes about 50, so its 
 
 - **Two thirds of the steady passes chose their manifest after 12 s, mostly at the ceiling**, against 9 of 835 in the last run. Nine tenths of the sites had delivered in 0.8 s.
   The last table misleads here. Half of the last arrivals were of sites that came back from a stall while the pass waited for another, which often never came.
-- **That other was probably on `rack51`.** In 421 of those 424 passes, one of its sites had the request and had not finished. The median wait grew from 7 s to 17 as its sites started.
-  But the same holds of all 205 quicker passes, and the traces do not say whom a root awaited. **So a fault in the changes since 9ff28a996 is not ruled out.** Either way, a few sites that are alive and very slow cost every question its whole deadline.
+- **That other was on `rack51`.** A root logs the aggregator and up to three sites that a slow pass awaited last. Of the 399 steady passes whose logs were kept and that collected for over 11 s, 341 name one of that machine's 24 sites, and 37 only others. In the surge it is 434 and 51 of 556.
+  The median wait grew from 7 s to 17 as its sites started. So a few sites that are alive and very slow cost every question its whole deadline. The traces alone could not show this, and at first we suspected the changes since 9ff28a996.
 - **Room for the last steps helps too little.** Wide passes now choose at 14 to 16 s, and half of those still fail. They have at most 32 reducers here, and had 64.
 
   | the surge: answered, by when the manifest was chosen | before 14 s | 14 to 16 s | 16 to 17 s | later | in all | at 9ff28a996 |
@@ -340,7 +340,7 @@ It took 330 s to record the startup cache, which usually takes about 50, so its 
 It did not go as planned.
 
 1. `rack51` held up the hunt's check for minutes, so its sites were killed for good.
-2. `share --serve` was started again, to free the reference's memory, and ended with "Address already in use". **It kills the earlier one and does not wait for it**, which a small rehearsal had not shown. That is not fixed.
+2. `share --serve` was started again, to free the reference's memory, and ended with "Address already in use". It killed the earlier one and did not wait for it, which a small rehearsal had not shown. It waits now.
 3. So the load did not start, and the faults, which were on a timer, met an idle pact: the cut, and two machines destroyed.
 4. The load then ran for 80 s, without those three machines, and with no mass loss. At 27 s six machines were cut off for 20 s, and two of those six were destroyed. Two others would have left barely the 80% that a question needs.
 

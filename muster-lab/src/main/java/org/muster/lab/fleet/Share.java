@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -99,7 +100,10 @@ public final class Share {
           .filter(earlier -> !earlier.equals(ProcessHandle.current()))
           .filter(
               earlier -> earlier.info().commandLine().orElse("").contains("muster-lab.jar share "))
-          .ifPresent(ProcessHandle::destroyForcibly);
+          // Until it has ended, it holds the port on which this one may serve.
+          .filter(ProcessHandle::destroyForcibly)
+          .ifPresent(
+              earlier -> earlier.onExit().completeOnTimeout(earlier, 10, TimeUnit.SECONDS).join());
     }
     Files.writeString(owner, Long.toString(ProcessHandle.current().pid()));
   }
