@@ -37,3 +37,15 @@ That was too hopeful: [at 1,410 real sites](where-the-time-goes.md#what-still-st
 ## What the same traces say of restarted sites
 
 I had taken them to be evenly slow. They are not. Their median scan took 35 to 110 ms, but single ones took 2 to 12 s, and everything else waited behind those. One such site then served 100 questions in 3 s.
+
+## A test that judged the line before it had settled
+
+`ScenariosTest` floods 12 simulated sites, and demands that the most state at a peer in the flood's second half is at most 1.5 times that in the first. With the earlier ceiling it failed. These are thousands of entries and bytes, in seed 1:
+
+| s into the flood | 20 | 30 | 40 | 50 | 60 | 70 | 79 | the halves' peaks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 78 | 51 | 39 | 44 | 63 | 95 | 113 | 79, 115: passed |
+| after | 57 | 43 | 55 | 69 | 103 | 87 | 91 | 67, 104: **failed** |
+
+The line first holds questions back, and then lengthens for a minute until 256 are open. So the test passed a run whose state was still rising, thanks to its first sample, and failed one with less that had levelled off.
+The case now floods for the scenario's own default of 120 s, not 60, with the same seed and bounds. Its peaks are 104 and 112. A leak at a constant rate from the flood's start would give a ratio of 1.75, where it gave 1.6.

@@ -79,7 +79,7 @@ class ScenariosTest {
     "JOIN_KEY_SKEW, 200, 1",
     "DISSEMINATION_HOLES, 150, 60",
     "DURABILITY, 40, 900",
-    "OVERLOAD, 12, 60",
+    "OVERLOAD, 12, 120",
     "ATTACK, 40, 10",
     "CORNER, 24, 8",
     "SLOWEST_SITE, 16, 20",
