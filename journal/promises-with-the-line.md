@@ -42,7 +42,7 @@ All are about time, and none is fixed.
 
 ### Mistakes of the check
 
-The first run's other five broken promises were replies that the manual describes. No second reader has checked these changes.
+The first run's other five broken promises were replies that the manual describes. A second model reader found the changes **slightly too lenient**, which is not mended: an import that held records may exit with any code, and any 409 in that window passes. The first reply had been documented only in part.
 
 | reply | the judge now |
 | --- | --- |

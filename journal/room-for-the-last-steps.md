@@ -49,3 +49,4 @@ I had taken them to be evenly slow. They are not. Their median scan took 35 to 1
 
 The line first holds questions back, and then lengthens for a minute until 256 are open. So the test passed a run whose state was still rising, thanks to its first sample, and failed one with less that had levelled off.
 The case now floods for the scenario's own default of 120 s, not 60, with the same seed and bounds. Its peaks are 104 and 112. A leak at a constant rate from the flood's start would give a ratio of 1.75, where it gave 1.6.
+An independent model reader agreed that the old case was wrong, but found the new one weaker in two ways, which are mended. The rate and the refusals are judged for each minute, and the peak is capped at 118, which is what the old case had allowed the old code.

@@ -21,7 +21,7 @@ On saturated cores the judge excuses slowness, so the run says little of which a
 
 ## The package, and the demo
 
-The first run of `checks/install` never saw its flows, and was stopped. The check was wrong: since 5025bb395 it allowed `10.0.0.0/24`, and sent its datagram from loopback. The peer logged `sender_not_allowed`. It now allows loopback, and demands the same. Nobody else has read that change.
+The first run of `checks/install` never saw its flows, and was stopped. The check was wrong: since 5025bb395 it allowed `10.0.0.0/24`, and sent its datagram from loopback. The peer logged `sender_not_allowed`. It now allows loopback, and demands the same. A second model reader found it as strict.
 That run also showed that the service cannot write `site.key.machine`, since `/etc/muster` is read-only to it.
 
 The second run held throughout, in eight minutes: joining, a token, a crash, reinstalling, a backup and a purge.

@@ -9,13 +9,14 @@ import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
  * Finds the pact's best rate of answers, then sends three times as many questions. Answers must go
- * on at 90% of that rate, the rest must get a 429, and state must stop growing.
+ * on at 90% of that rate in every minute, the rest must get a 429, and state must stop growing.
  */
 final class Overload {
   private static final String NAME = "overload";
   private static final int[] ANALYSTS = {25, 50, 100, 200, 400};
   private static final long CALIBRATION_MILLIS = 40_000;
   private static final long RAMP_MILLIS = 20_000;
+  private static final long JUDGED_MILLIS = 60_000;
   private static final double LEAST_SHARE_OF_BEST = 0.9;
 
   /** The largest share of the unanswered questions that may have been refused instead. */
@@ -40,7 +41,7 @@ final class Overload {
   private double bestRate() {
     double best = 0;
     for (int analysts : ANALYSTS) {
-      Window window = new Window(CALIBRATION_MILLIS);
+      Window window = new Window(0, CALIBRATION_MILLIS);
       load.closedLoop(analysts, RAMP_MILLIS + CALIBRATION_MILLIS);
       trial.awaitReplies();
       trial.note("%d analysts: %.1f answers a second", analysts, window.answersPerSecond());
@@ -50,7 +51,10 @@ final class Overload {
   }
 
   private void flood(double best, long millis) {
-    Window window = new Window(millis);
+    List<Window> windows = new ArrayList<>();
+    for (long at = 0; at < millis; at += JUDGED_MILLIS) {
+      windows.add(new Window(at, Math.min(JUDGED_MILLIS, millis - at)));
+    }
     Tally tally = new Tally(trial);
     List<Long> state = new ArrayList<>();
     for (long at = RAMP_MILLIS; at < RAMP_MILLIS + millis; at += 1_000) {
@@ -60,25 +64,16 @@ final class Overload {
     tally.close();
     long early = Tally.quantile(state.subList(0, state.size() / 2), 1);
     long late = Tally.quantile(state.subList(state.size() / 2, state.size()), 1);
-    String outcome =
-        "%.1f answers a second of %.1f at best; %d prompt 429s, %d slow ones and %d refusals; the most state at a peer was %d entries, then %d"
-            .formatted(
-                window.answersPerSecond(),
-                best,
-                window.prompt,
-                window.slow,
-                window.refused,
-                early,
-                late);
     tally.report("three times the best rate");
+    windows.forEach(window -> window.judge(best));
+    demand(
+        late <= MOST_GROWTH * early,
+        "the most state at a peer was %d entries and bytes, then %d".formatted(early, late));
+  }
+
+  private void demand(boolean holds, String outcome) {
     trial.note("  %s", outcome);
-    BrokenPromise.unless(
-        window.answersPerSecond() >= LEAST_SHARE_OF_BEST * best
-            && window.refused <= MOST_REFUSED * (window.prompt + window.slow + window.refused)
-            && late <= MOST_GROWTH * early,
-        NAME,
-        "%s",
-        outcome);
+    BrokenPromise.unless(holds, NAME, "%s", outcome);
   }
 
   private long mostStateAtOnePeer() {
@@ -90,14 +85,15 @@ final class Overload {
 
   /** Counts the replies of one stretch of time, which begins once the queues have filled. */
   private final class Window implements Auditor {
-    private final long from = trial.world.now() + RAMP_MILLIS;
+    private final long from;
     private final long millis;
     private int answers;
     private int prompt;
     private int slow;
     private int refused;
 
-    Window(long millis) {
+    Window(long afterMillis, long millis) {
+      this.from = trial.world.now() + RAMP_MILLIS + afterMillis;
       this.millis = millis;
       trial.clients.reportTo(this);
     }
@@ -117,6 +113,14 @@ final class Overload {
       } else {
         slow++;
       }
+    }
+
+    void judge(double best) {
+      demand(
+          answersPerSecond() >= LEAST_SHARE_OF_BEST * best
+              && refused <= MOST_REFUSED * (prompt + slow + refused),
+          "%.1f answers a second of %.1f at best; %d prompt 429s, %d slow ones and %d refusals"
+              .formatted(answersPerSecond(), best, prompt, slow, refused));
     }
 
     double answersPerSecond() {

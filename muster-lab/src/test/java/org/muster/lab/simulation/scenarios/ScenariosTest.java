@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +81,6 @@ class ScenariosTest {
     "JOIN_KEY_SKEW, 200, 1",
     "DISSEMINATION_HOLES, 150, 60",
     "DURABILITY, 40, 900",
-    "OVERLOAD, 12, 120",
     "ATTACK, 40, 10",
     "CORNER, 24, 8",
     "SLOWEST_SITE, 16, 20",
@@ -93,5 +94,18 @@ class ScenariosTest {
     ScenarioReport report =
         scenario.run(Setup.of(1).withSites(sites).withSeconds(seconds), _ -> {});
     assertThat(report.answers()).isGreaterThan(10);
+  }
+
+  /** The line takes a minute to fill, so the scenario's bound on growth needs a cap beside it. */
+  @Test
+  @Execution(CONCURRENT)
+  void anOverloadedPactKeepsItsRateAndItsStateLevelsOff() {
+    StringBuilder notes = new StringBuilder();
+    Scenario.OVERLOAD.run(Setup.of(1).withSites(12).withSeconds(120), notes::append);
+
+    Matcher peaks = Pattern.compile("(\\d+) entries and bytes, then (\\d+)").matcher(notes);
+    assertThat(peaks.find()).isTrue();
+    assertThat(Math.max(Long.parseLong(peaks.group(1)), Long.parseLong(peaks.group(2))))
+        .isLessThan(118_000);
   }
 }

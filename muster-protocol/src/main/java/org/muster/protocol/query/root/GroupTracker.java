@@ -58,6 +58,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Set<String> starting = new HashSet<>();
 
   private final Set<String> silenced = new LinkedHashSet<>();
+
+  /** A liar could name a departed site in every seal, so each holder has that excuse once. */
+  private final Set<String> excused = new HashSet<>();
+
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private long appointedAt;
@@ -542,7 +546,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       forget(holder);
       if (!isProvedWrong
           && attempt != null
-          && attempt.coveredSites().stream().anyMatch(roster::hasDeparted)) {
+          && attempt.coveredSites().stream().anyMatch(roster::hasDeparted)
+          && excused.add(holder.site())) {
         // Checkers have no key of a site that has just left. The next attempt will not ask it.
         put.decline(holder);
       } else {
