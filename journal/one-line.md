@@ -53,6 +53,22 @@ The change has a price in a small pact. A flood of 30 a second on one site of 10
 [Three runs at 9ff28a996](the-corner-again.md#against-the-release) gave 12.9 answers a second, missed 18%, and covered 98.2 to 99.5% of the healthy rows. The line's own share of that was not timed apart, and `chaos overload` has not been run with it.
 The old admission had missed 79 to 82% at that rate, mostly as retries, but covered 99.3 to 99.9%. The likely cause of the lost rows is that up to three sites now count as few there, and are left out.
 
+## More hope for a burst, which lost
+
+About 80 questions of the corner's surge got a 429 whatever its rate. A keeper's log showed a cliff. Seven seconds into the burst, all but three sites had finished only 16 to 33 of its 190 questions. Once five seem hopeless the pact counts as late, its hope falls from 3 to 1.1, and 80 go within a second.
+So `HOPE = 8` was timed against 3, three times each. The host was busy, and the pact could give only 11 answers a second.
+
+| the surge | a hope of 3 | of 8 |
+| --- | --- | --- |
+| answers a second | 10.3, 11.4, 11.7 | 9.2, 10.8, 11.3 |
+| 429s among the questions of the first 6 s | 36, 108, 90 | 15, 24, 64 |
+| 429s in all | 202, 289, 348 | 263, 156, 243 |
+| refusals | 37, 3, 1 | 74, 35, 13 |
+| healthy rows, % | 96.9, 98.0, 98.9 | 97.3, 97.4, 97.6 |
+
+Such a pact cannot serve the burst, and more hope only turns 429s into refusals. It also fails `LineTest`'s burst at two a second. **The hope stays at 3.**
+Whether the 90 questions that a pact of 16 answers a second loses could have been served is still open. The keeper cannot see how far the quick sites have worked ahead.
+
 ## What it costs
 
 The old window's cases were carried over to `LineTest`. These differ, in its model of one queue:
