@@ -65,6 +65,30 @@ Each ran once, on the same eight cores. All but the first had a later build, whi
 | `chaos skew` | **One check of ten failed**: the first of three joins, of 162,019 rows, got 8 reducers, and the drill demands 16. Why is not known. Every pass was within 1.07 times the mean, and every answer was exact |
 | `chaos fanin` and `large` | Not run |
 
+## Again, after the fixes
+
+These ran at d69f61f9c, side by side on a machine of 32 cores, with eight cores each and nothing else on those. So they had more processor time than the runs above, and **the surge's gain is not the code's alone**.
+
+| the check of promises | seed 73411 | seed 73412 |
+| --- | --- | --- |
+| Answers compared with PostgreSQL, **all exact** | 2,240 | 2,527 |
+| Losses of power, with **no batch lost** | 71 | 72 |
+| The burst: answers, 429s, refusals | 198, 0, 0 | 198, 0, 0 |
+| The surge: the same | 688, 2, **0** | 717, 0, **0** |
+| Forged breaches that were caught | 131 of 131 | **130** of 131 |
+| Checks that passed, and failed | 103, **2** | 103, **2** |
+
+- In the first, four of 658 owed questions were refused with every site `late`, and one local question ran out of time. All five fell within nine seconds. A stall of the machine's one disk is my guess, since a drill was loading 160 sites then. It was not traced.
+- In the second, one of 467 replies of starting peers came 1.3 s after its deadline. And the judge missed the forgery "a snapshot's loss that nobody accepted", so that check proves nothing in this run.
+
+| run | result |
+| --- | --- |
+| The referee, 60 sites, seed 73460 | All seven checks held. No owed question was missed; a median of 1.5 s and a p99 of 5.4; every healthy site covered |
+| `chaos fanin`, `chaos holes` | Every check held |
+| `chaos skew` | **Failed** on eight cores, where setting up took 4.5 minutes: its joins had too few rows for a second reducer. With the same seed on 16 cores that took one minute, and all held, with 590,000 rows or more. So its logs probably age out of its window while it sets up |
+| `chaos overload` | **Two of 11 checks failed.** It kept 19.9 answers a second of its best 28.6, and 440 of 3,727 misses were refusals at the deadline, not 429s. No answer was wrong, and no state was left |
+| `./muster demo`, in a clean clone, on four cores | It answered, also while peers were killed and frozen |
+
 ## The referee at 3,000 sites
 
 It ran 3,000 sites in 60 processes on a quiet machine of 32 cores, with a tenth of its usual logs and four analysts for 120 s. Its faults were pauses, kills, cuts, departures, joins, and lost, older and destroyed disks.
