@@ -89,6 +89,12 @@ These ran at d69f61f9c, side by side on a machine of 32 cores, with eight cores 
 | `chaos overload` | **Two of 11 checks failed.** It kept 19.9 answers a second of its best 28.6, and 440 of 3,727 misses were refusals at the deadline, not 429s. No answer was wrong, and no state was left |
 | `./muster demo`, in a clean clone, on four cores | It answered, also while peers were killed and frozen |
 
+## 2,000 new seeds
+
+Of seeds 100000 to 101999 of `simulate mixed`, at d69f61f9c, 1,994 passed and **six failed**: 100104, 100119, 100782, 101589, 101712 and 101763. Each is a question that was refused though enough sites were healthy, with "The query could not be finished by the deadline". None has a wrong answer or a loss.
+
+The first two also fail at 4c1af743a. In both a site was expelled within a second of the asking, so I took them for seals whose aggregator's key had gone. Having the root give up such seals cured none of the five that were tried, and was taken back. **The cause is not known.**
+
 ## The referee at 3,000 sites
 
 It ran 3,000 sites in 60 processes on a quiet machine of 32 cores, with a tenth of its usual logs and four analysts for 120 s. Its faults were pauses, kills, cuts, departures, joins, and lost, older and destroyed disks.
