@@ -39,3 +39,16 @@ The second run held throughout, in eight minutes: joining, a token, a crash, rei
 | S1, of f9e5d496 | Gone |
 
 Of the four, [two in the catalogue](bugs/drivers-look-ups-failed-in-the-catalogue.md) and [one in `EXPLAIN`](bugs/site-without-logs-predicted-a-long-wait.md) are fixed, and [one is open](bugs/types-lack-their-receiving-functions.md). The fixes have tests, but their scripts were not run again.
+
+## The rest of the reproductions
+
+The other scripts ran at d69f61f9c, with the three whose bugs had just been fixed. The oldest review's cases still did not.
+
+| scripts | gone | others |
+| --- | --- | --- |
+| 9, of 620402e02 | 8, with those three and five of the six that exhaust memory | The sixth, of 3,000 filtered aggregates, sets no `networks`, and so cannot start a peer |
+| 92, of 6c7137c4 | 82 | Ten gave no verdict. O2, O4, O6, O9 and O12 found a site `isolated`, and K35 had a peer of 0.1.0 turned away: they need that release in a running pact, and are retired. E2, E4 and G7 set no `networks`, and L2 opens a listener without `allow`. Those four were not mended, so **their bugs were not tried** |
+| 106, of f9e5d496 | 103 | X6's patch no longer applies. U1 needs a full disk to refuse a batch, and the batch log took them all, with no crash. **S2 shows**: its ten FortiGate lines all end in a counter at one length, so they are [held as `possibly_cut`](../docs/formats.md), and reported, where it wants them stored |
+
+A copy of the script of filtered aggregates was given `networks`. The question was answered rightly, and the peer's peak was 2,017 MB of its 3 GB, where 0.3.0 had passed 6 GiB. But **the script says that the bug shows**, since that is 1,278 MB more than before the question, and it allows 1,000.
+At 4c1af743a it passed with a higher peak, 2,089 MB, from a start of 1,314. So the difference is probably how much of the heap had been touched beforehand. The question took 19 s of CPU, against 12.5, on a busy machine.
