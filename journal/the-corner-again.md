@@ -190,3 +190,25 @@ Between the two lie [lambdas as ordinary classes](nothing-left-to-interpret.md),
 - **The engine got no cheaper here**, though the flooded site's scans had by themselves. More large questions reached their end, which may hide it.
 - Refusals fell from 5% at worst to 1.6%, and the rows that are covered by about 0.3%. That is the trade that the earlier ceiling makes.
 - About 80 or 90 questions got a 429 whatever the rate, in these runs and in most earlier ones.
+
+## Against the release, again
+
+The method and the unlike loads are [as before](#against-the-release). The cores waited 15 and 22 s for their host in the first pair, and under 4 in the others.
+
+| | the hunt: 0.3.0 | 21c36ed92 | held-out shapes: 0.3.0 | 21c36ed92 |
+| --- | --- | --- | --- | --- |
+| first 15 s: p99, s | 3.90, 3.50, 3.97 | 3.30, 3.57, 3.70 | | |
+| steady: p50, s; none missed | 1.17, 1.26, 1.24 | 1.26, 1.36, 1.25 | 1.28, 1.30, 1.24 | 1.17, 1.23, 1.12 |
+| p99, s | 2.70, 2.88, 2.91 | 2.94, 3.34, 3.21 | 8.86, 8.66, 8.95 | 7.94, 7.25, 7.71 |
+| CPU ms, mean site | 16.1, 18.2, 16.7 | 18.8, 20.1, 17.9 | 21.2, 21.0, 19.4 | 22.2, 22.3, 21.3 |
+| **surge: answers a second** | 16.37, 16.03, 15.91 | 15.55, 15.97, 16.64 | 12.37, 13.25, 15.58 | 15.14, 17.35, 17.86 |
+| missed, % | 61.9, 71.0, 0 | 11.3, 11.2, 9.7 | 1.5, 72.2, 0.5 | 5.0, 0.7, 0.7 |
+| healthy rows, % | 99.40, 99.46, 99.96 | 99.24, 99.41, 99.49 | 99.96, 99.67, 99.99 | 99.61, 99.98, 99.98 |
+| CPU ms, mean site | 13.1, 13.6, 14.5 | 15.8, 15.5, 15.2 | 15.9, 15.9, 14.0 | 15.0, 14.0, 13.7 |
+| CPU ms, largest site | 16.2, 15.7, 17.1 | 18.4, 17.9, 17.3 | 26.7, 24.4, 20.2 | 20.4, 19.5, 19.5 |
+| CPU ms, flooded site | 26.0, 23.5, 27.2 | 26.0, 26.5, 25.0 | 20.4, 19.3, 17.1 | 15.6, 13.8, 13.3 |
+| wrong, of those checked | 0 of 10, 0 of 11, 0 of 15 | 0 of 10, 0 of 14, 0 of 18 | 0 of 20, 0 of 25, 0 of 23 | 0 of 16, 0 of 23, 0 of 22 |
+
+- **On the hunt the rate is level with the release's again**, now with a commit every second and checked steps. On the held-out shapes the median is 31% higher, and each pair is higher, though the ranges overlap. The goals of 25 and 20 are missed.
+- The release's best run of the hunt missed nothing and covered 99.96%, at a rate that this code also reaches while it turns 90 questions away. So those 429s, and the rows that go with [the earlier ceiling](room-for-the-last-steps.md), are probably needless there.
+- **What stands in the way** is the processors. The slow machine is 94% busy and the others 80 to 90%. Of 16 ms the engine has 10 and the loop 4.7, and [neither profile has a large item left](lone-rows.md). Twenty answers a second need about a fifth less of everything, or fewer rows.
