@@ -6,7 +6,7 @@
 
   <groupId>org.muster</groupId>
   <artifactId>muster</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Muster</name>
   <description>A peer-to-peer SQL engine whose answers say exactly which sites they cover.</description>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>muster-core</artifactId>
   <description>The schema, plans, identities and the roster, and the interfaces to time, disk and network.</description>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>muster-lab</artifactId>
   <description>The simulator, test pacts, benchmarks, drills and integration tests. Never released.</description>

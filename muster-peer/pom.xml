@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>muster-peer</artifactId>
   <description>One running peer, with its servers, policy and configuration.</description>

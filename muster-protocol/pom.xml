@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>muster-protocol</artifactId>
   <description>The peer-to-peer protocol: overlay, membership, dataflow and stored answers.</description>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>muster-testkit</artifactId>
   <description>Synthetic logs and a simulated world, for the tests of other modules. Never released.</description>

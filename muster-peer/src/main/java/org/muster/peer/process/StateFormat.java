@@ -17,7 +17,7 @@ import org.muster.runtime.files.FileDisk;
  */
 final class StateFormat {
   /** The format that this release writes. CONTRIBUTING.md says when to raise it. */
-  static final int CURRENT = 7;
+  static final int CURRENT = 8;
 
   /** Earlier formats kept nothing of a followed pattern that had no file. */
   private static final int FIRST_WITH_PATTERNS = 5;
