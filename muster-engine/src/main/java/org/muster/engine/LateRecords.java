@@ -34,13 +34,15 @@ final class LateRecords {
     if (read == null || read < last) {
       snapshot.read(
           reader ->
-              spans.addAll(
-                  after(
-                      read == null ? reader.batchBefore(startOfEarlier(tick)) : read,
-                      reader,
-                      tick)));
+              spans.addAll(after(read == null ? readByEarlier(tick, reader) : read, reader, tick)));
     }
     return spans;
+  }
+
+  /** The number alone would not do, since a store that was restored gives out numbers again. */
+  private static long readByEarlier(Query tick, TableReader reader) throws SQLException {
+    long byClock = reader.batchBefore(startOfEarlier(tick));
+    return tick.hasEarlierBatch() ? Math.min(byClock, tick.getEarlierBatch()) : byClock;
   }
 
   /** By this site's clock. The query has been under way for less than its deadline. */

@@ -45,6 +45,7 @@ public final class HealthMonitor {
   private final Supplier<Duration> longestStuck;
   private final File stateFolder;
   private final DisputeFiles disputes;
+  private volatile Supplier<List<String>> failingWatches = List::of;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Makes the monitor. Call this before the stack starts. */
@@ -69,6 +70,11 @@ public final class HealthMonitor {
     this.store = store;
     this.stateFolder = stateFolder.toFile();
     this.disputes = new DisputeFiles(stateFolder);
+  }
+
+  /** Standing questions are read after the monitor is made. The supplier must not block. */
+  public void reportWatches(Supplier<List<String>> failing) {
+    failingWatches = failing;
   }
 
   /** Starts the regular checks. Call it on the peer's loop. */
@@ -101,7 +107,8 @@ public final class HealthMonitor {
                             stack.answerUsage(found.storage().freeBytes()),
                             longestStuck.get(),
                             loop.failedCallbacks(),
-                            found.falsifiers()))));
+                            found.falsifiers(),
+                            failingWatches.get()))));
     return report;
   }
 

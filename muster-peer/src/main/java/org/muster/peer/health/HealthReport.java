@@ -23,7 +23,8 @@ record HealthReport(
     AnswerUsage answers,
     Duration longestStuck,
     long failedCallbacks,
-    List<String> falsifiers) {
+    List<String> falsifiers,
+    List<String> failingWatches) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -301,6 +302,13 @@ record HealthReport(
               "Logs are not coming in properly from "
                   + String.join("; ", storage.failingSources())
                   + "."));
+    }
+    if (!failingWatches.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.WATCH_FAILING,
+              "The silence of these standing questions is no all-clear: %s. `muster standing list` says why."
+                  .formatted(String.join("; ", failingWatches))));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

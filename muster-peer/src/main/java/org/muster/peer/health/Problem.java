@@ -20,6 +20,7 @@ record Problem(Kind kind, String message) {
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,
     SOURCE_FAILING,
+    WATCH_FAILING,
     RELOAD_REFUSED,
     DISK_NEARLY_FULL,
     LOGS_NEARLY_FULL,

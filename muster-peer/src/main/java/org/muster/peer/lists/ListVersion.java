@@ -1,14 +1,11 @@
 package org.muster.peer.lists;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
@@ -21,28 +18,44 @@ import org.muster.peer.http.HttpException;
 import org.muster.sql.lists.AttachedList;
 
 /**
- * A named list's file. Its rows, their ages and their restriction are written together, so no crash
- * can part them.
+ * A named list's file. Its rows, their history and their restriction are written together, so no
+ * crash can part them.
  *
- * @param addedAtMillis for each row, when its indicator came into the list. Each version's new rows
- *     are later than all others, even if the clock has been set back
  * @param skipped how many lines of the text gave no row
  */
 record ListVersion(
     ListSource source,
     long fetchedAtMillis,
     ListTable table,
-    List<Long> addedAtMillis,
+    ListHistory history,
     int skipped,
     boolean endedInNewline,
     List<String> notes) {
 
+  /** A file of release 0.4.0 has dates in place of a history. */
+  @JsonCreator
+  static ListVersion read(
+      @JsonProperty("source") ListSource source,
+      @JsonProperty("fetched_at_millis") long fetchedAtMillis,
+      @JsonProperty("table") ListTable table,
+      @JsonProperty("history") @Nullable ListHistory history,
+      @JsonProperty("added_at_millis") List<Long> addedAtMillis,
+      @JsonProperty("skipped") int skipped,
+      @JsonProperty("ended_in_newline") boolean endedInNewline,
+      @JsonProperty("notes") List<String> notes) {
+    ListHistory known =
+        history == null ? ListHistory.ofDates(addedAtMillis, fetchedAtMillis) : history;
+    return new ListVersion(source, fetchedAtMillis, table, known, skipped, endedInNewline, notes);
+  }
+
   /**
    * Throws unless the download is a whole list that may take the last one's place.
    *
-   * @param last null if there is none. If it had other settings, only its rows' ages count
+   * @param last null if there is none. If it had other settings, only its history counts
+   * @param readByAll see {@link ListHistory#after}
    */
-  static ListVersion of(ListSource source, Download download, @Nullable ListVersion last, long now)
+  static ListVersion of(
+      ListSource source, Download download, @Nullable ListVersion last, long readByAll, long now)
       throws IOException {
     String text;
     try (var in = Files.newInputStream(download.file())) {
@@ -54,7 +67,9 @@ record ListVersion(
             source,
             now,
             file.table(),
-            ages(file.table(), last, now),
+            last == null
+                ? ListHistory.first(file.table(), now)
+                : last.history.after(last.table, file.table(), readByAll, now),
             file.skipped(),
             text.endsWith("\n"),
             file.notes());
@@ -108,46 +123,14 @@ record ListVersion(
     return Lists.transform(table.columns(), ListTable.Column::name);
   }
 
-  private static List<Long> ages(ListTable table, @Nullable ListVersion last, long now) {
-    Map<List<@Nullable String>, Long> known = new HashMap<>();
-    if (last != null) {
-      for (int row = 0; row < last.addedAtMillis.size(); row++) {
-        known.put(indicator(last.table, row), last.addedAtMillis.get(row));
-      }
-    }
-    long added = last == null ? now : Math.max(now, last.newestMillis() + 1);
-    return IntStream.range(0, table.rows().size())
-        .mapToObj(row -> known.getOrDefault(indicator(table, row), added))
-        .toList();
-  }
-
-  /** Its address, since feeds keep changing the scores and dates beside it. Otherwise the row. */
-  private static List<@Nullable String> indicator(ListTable table, int index) {
-    List<@Nullable String> row = table.rows().get(index);
-    List<@Nullable String> addresses = new ArrayList<>();
-    for (int column = 0; column < row.size(); column++) {
-      if (table.columns().get(column).type().equals("inet") && row.get(column) != null) {
-        addresses.add(row.get(column));
-      }
-    }
-    return addresses.isEmpty() ? row : addresses;
-  }
-
-  long newestMillis() {
-    return addedAtMillis.stream().reduce(0L, Math::max);
-  }
-
-  /** The rows whose time of coming passes the test, as a question reads them. */
-  AttachedList encode(LongPredicate addedAt) throws RefusedListException {
+  /** Those entries, as a question reads them. */
+  AttachedList encode(NamedLists.Selection selection) throws RefusedListException {
     try {
       return AttachedList.of(
           source.name(),
           Lists.transform(
               table.columns(), column -> new AttachedList.Column(column.name(), column.type())),
-          IntStream.range(0, table.rows().size())
-              .filter(row -> addedAt.test(addedAtMillis.get(row)))
-              .mapToObj(table.rows()::get)
-              .toList());
+          history.rows(table, selection));
     } catch (IllegalArgumentException unusable) {
       throw unusable(unusable);
     }

@@ -19,7 +19,7 @@ import org.muster.sql.lists.AttachedList;
 /**
  * What the peer keeps in memory of a list's version in force.
  *
- * @param newestMillis when its newest indicator came
+ * @param lastLeftIn see {@link ListHistory#lastLeftIn}
  * @param problem why the latest refresh failed, if it did
  */
 record NamedList(
@@ -28,14 +28,16 @@ record NamedList(
     List<ListTable.Column> columns,
     Tlp tlp,
     long fetchedAtMillis,
-    long newestMillis,
+    NamedLists.Version version,
+    long lastLeftIn,
+    long grewAtMillis,
     List<String> notes,
     @Nullable String problem) {
   /** A failing feed is tried this often, unless its own interval is shorter. */
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   static NamedList of(ListVersion version) throws IOException {
-    AttachedList content = version.encode(_ -> true);
+    AttachedList content = version.encode(NamedLists.Selection.PRESENT);
     if (content.content().size() > ListEncoding.MOST_BYTES) {
       throw new RefusedListException(
           "its values take more than the 16 MB that a question can read");
@@ -47,13 +49,25 @@ record NamedList(
         requireNonNullElse(
             version.source().tlp(), requireNonNullElse(version.table().tlp(), Tlp.CLEAR)),
         version.fetchedAtMillis(),
-        version.newestMillis(),
+        version.history().version(),
+        version.history().lastLeftIn(),
+        version.history().grewAtMillis(),
         version.notes(),
         null);
   }
 
   NamedList failing(String why) {
-    return new NamedList(source, content, columns, tlp, fetchedAtMillis, newestMillis, notes, why);
+    return new NamedList(
+        source,
+        content,
+        columns,
+        tlp,
+        fetchedAtMillis,
+        version,
+        lastLeftIn,
+        grewAtMillis,
+        notes,
+        why);
   }
 
   Duration pause() {
@@ -81,7 +95,7 @@ record NamedList(
         .put("rows", content.reference().getRows())
         .putPOJO("columns", columns)
         .put("refreshed_at", Timestamps.format(fetchedAtMillis))
-        .put("newest_entry_at", Timestamps.format(newestMillis))
+        .put("newest_entry_at", Timestamps.format(grewAtMillis))
         .put("stale", isStale(now))
         .put("problem", problem)
         .putPOJO("notes", notes);

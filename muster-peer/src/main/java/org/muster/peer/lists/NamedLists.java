@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
@@ -49,12 +50,27 @@ public final class NamedLists implements Closeable {
   private static final Set<String> BEFORE_A_TABLE = Set.of("from", "join", "table", ",", "(");
 
   /**
-   * The rows that have come into a list after some time.
+   * Names a list's version.
    *
-   * @param none the same list without any rows
-   * @param untilMillis when the last of them came
+   * @param lineage changes if the list is removed and added again, which begins the numbers anew
    */
-  public record Additions(AttachedList list, AttachedList none, long untilMillis) {}
+  public record Version(long lineage, long number) {}
+
+  /** Chooses a list's entries by the numbers of the versions in which they came and left. */
+  public record Selection(long addedAfter, long addedBy, long leftAfter) {
+    static final Selection PRESENT = new Selection(0, Long.MAX_VALUE, Long.MAX_VALUE - 1);
+
+    boolean takes(long addedIn, long leftIn) {
+      return addedIn > addedAfter && addedIn <= addedBy && leftIn > leftAfter;
+    }
+  }
+
+  /**
+   * Some entries of a list.
+   *
+   * @param lacksSome whether some of the new ones have left, and could not be kept
+   */
+  public record Entries(AttachedList list, Version version, boolean lacksSome) {}
 
   private final JsonFiles<ListVersion> files;
   private final Path scratch;
@@ -64,6 +80,8 @@ public final class NamedLists implements Closeable {
   private final SortedMap<String, NamedList> lists = new ConcurrentSkipListMap<>();
 
   private final Map<String, Closeable> refreshing = new ConcurrentHashMap<>();
+
+  private volatile ToLongFunction<String> readByAll = _ -> Long.MAX_VALUE;
 
   /** Lets one list be added or removed at a time. No refresh takes it. */
   private final Object changing = new Object();
@@ -102,6 +120,11 @@ public final class NamedLists implements Closeable {
    * @throws InvalidQueryException if it would show one to sites that may not see it
    */
   public Question attachTo(Question question) {
+    return attachTo(question, Map.of());
+  }
+
+  /** The same, but some of the lists have these entries in place of their present ones. */
+  public Question attachTo(Question question, Map<String, AttachedList> chosen) {
     Question whole = question;
     for (NamedList list : readBy(question.sql(), question.lists())) {
       String name = list.source().name();
@@ -109,7 +132,7 @@ public final class NamedLists implements Closeable {
       if (objection.isPresent() && !question.isLocal()) {
         throw new InvalidQueryException(objection.get());
       }
-      whole = whole.reading(list.content());
+      whole = whole.reading(chosen.getOrDefault(name, list.content()));
       if (list.isStale(clock.millis())) {
         String message =
             "The list %s may lack new entries. It was last refreshed at %s."
@@ -146,21 +169,31 @@ public final class NamedLists implements Closeable {
     return found;
   }
 
-  /** When the list's newest indicator came, or 0 if there is no such list. */
-  public long newestMillis(String name) {
-    NamedList list = lists.get(name);
-    return list == null ? 0 : list.newestMillis();
+  public Optional<Version> versionOf(String name) {
+    return Optional.ofNullable(lists.get(name)).map(NamedList::version);
   }
 
-  public Additions addedAfter(String name, long millis) throws IOException {
+  /** Keeps the entries that leave a list after the version that the function gives for its name. */
+  public void keepDepartedAfter(ToLongFunction<String> oldestRead) {
+    readByAll = oldestRead;
+  }
+
+  public Entries select(String name, Selection selection) throws IOException {
+    NamedList list = lists.get(name);
+    if (list != null
+        && selection.addedAfter() == 0
+        && selection.addedBy() >= list.version().number()
+        && selection.leftAfter() >= list.lastLeftIn()) {
+      return new Entries(list.content(), list.version(), false);
+    }
     return ReadingRoom.read(
         BYTES_OF_A_BYTE * files.size(name),
         () -> {
-          ListVersion version = files.read(name);
-          return new Additions(
-              version.encode(added -> added > millis),
-              version.encode(_ -> false),
-              version.newestMillis());
+          ListVersion saved = files.read(name);
+          return new Entries(
+              saved.encode(selection),
+              saved.history().version(),
+              selection.addedAfter() > 0 && saved.history().droppedUpTo() > selection.addedAfter());
         });
   }
 
@@ -243,7 +276,9 @@ public final class NamedLists implements Closeable {
           BYTES_OF_A_BYTE * Files.size(download.file()),
           () -> {
             ListVersion last = lastVersion(source.name());
-            ListVersion next = ListVersion.of(source, download, last, clock.millis());
+            ListVersion next =
+                ListVersion.of(
+                    source, download, last, readByAll.applyAsLong(source.name()), clock.millis());
             if (isRefresh && last != null) {
               next.checkFollows(last, download);
             }

@@ -145,6 +145,7 @@ final class ClientServices {
     serveSql();
     lists.start();
     standing.start();
+    monitor.reportWatches(standing::troubles);
   }
 
   /** Reads the certificate's files again, and returns what gives them to new connections. */

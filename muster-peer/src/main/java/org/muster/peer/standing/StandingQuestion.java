@@ -363,7 +363,7 @@ final class StandingQuestion {
     final long beganAtMillis = now();
     final Sweeps sweeps = state.sweeps;
     String sweptList = "";
-    NamedLists.@Nullable Additions additions;
+    NamedLists.@Nullable Entries additions;
 
     /** The named lists whose new entries the question can look for in the past. */
     Set<String> sweepable = Set.of();
@@ -412,15 +412,20 @@ final class StandingQuestion {
      */
     private Pact.Result sweep(Question question)
         throws IOException, InterruptedException, ExecutionException {
-      NamedLists.Additions added =
-          services.lists().addedAfter(sweptList, sweeps.latest(sweptList).untilMillis());
+      long swept = sweeps.latest(sweptList).untilMillis();
+      NamedLists.Entries added =
+          services
+              .lists()
+              .select(sweptList, new NamedLists.Selection(swept, Long.MAX_VALUE, swept));
+      NamedLists.Entries none =
+          services.lists().select(sweptList, new NamedLists.Selection(0, 0, 0));
       additions = added;
       Question patient =
           question.under(
               question.terms().toBuilder()
                   .setDeadlineMillis(Questions.MAX_DEADLINE_MILLIS)
                   .build());
-      Pact.Result without = put(services.lists().attachTo(patient.reading(added.none())));
+      Pact.Result without = put(services.lists().attachTo(patient.reading(none.list())));
       if (news == null) {
         return without;
       }
@@ -533,7 +538,7 @@ final class StandingQuestion {
   private void endSweep(Tick tick, Verdict verdict) {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
-    NamedLists.Additions added = tick.additions;
+    NamedLists.Entries added = tick.additions;
     String problem = verdict instanceof Verdict.Failed(String why) ? why : tick.objection;
     if (added == null || (draft == null && problem.isEmpty())) {
       return;
@@ -543,7 +548,7 @@ final class StandingQuestion {
     Sweeps.Swept swept;
     if (draft == null || news == null) {
       state.outbox.add(events().sweepFailed(tick.sweptList, problem));
-      swept = new Sweeps.Swept(added.untilMillis(), asOf, entries, 0, List.of(), problem);
+      swept = new Sweeps.Swept(added.version().number(), asOf, entries, 0, List.of(), problem);
     } else {
       Set<String> told = codesOf(state.sweeps.latest(tick.sweptList).warnings());
       if (!news.isEmpty()) {
@@ -555,7 +560,7 @@ final class StandingQuestion {
       state.past.credit(Maps.transformValues(tick.groups, ReportedRows.Group::values));
       swept =
           new Sweeps.Swept(
-              added.untilMillis(), asOf, entries, tick.groups.size(), draft.warnings(), null);
+              added.version().number(), asOf, entries, tick.groups.size(), draft.warnings(), null);
     }
     state.sweeps.note(tick.sweptList, swept);
     save();

@@ -60,6 +60,7 @@ public final class StandingQuestions implements Closeable, Dependants {
   private final Set<StandingQuestion> ticking = ConcurrentHashMap.newKeySet();
   private final Set<StandingQuestion> delivering = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile List<String> troubles = List.of();
   private final long startedAt = System.currentTimeMillis();
 
   /**
@@ -89,6 +90,11 @@ public final class StandingQuestions implements Closeable, Dependants {
     records.forEach(
         stored ->
             questions.put(stored.settings().name(), StandingQuestion.resume(services, stored)));
+  }
+
+  /** Says of each question whose silence is no all-clear why that is so. */
+  public List<String> troubles() {
+    return troubles;
   }
 
   public void start() {
@@ -227,6 +233,11 @@ public final class StandingQuestions implements Closeable, Dependants {
 
   private synchronized void review(boolean mayAsk) {
     double mostLoad = mostLoad();
+    troubles =
+        questions.values().stream()
+            .filter(each -> each.demand().isEmpty())
+            .map(each -> each.settings().name() + " is not being asked")
+            .toList();
     // Those that have waited longest go first, so that slow ticks cannot starve the others.
     List<StandingQuestion> inTurn =
         questions.values().stream()

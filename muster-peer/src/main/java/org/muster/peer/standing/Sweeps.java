@@ -60,7 +60,10 @@ final class Sweeps {
     byList.keySet().retainAll(names);
     names.forEach(name -> byList.putIfAbsent(name, Swept.NEVER));
     return byList.keySet().stream()
-        .filter(name -> lists.newestMillis(name) > latest(name).untilMillis())
+        .filter(
+            name ->
+                lists.versionOf(name).map(NamedLists.Version::number).orElse(0L)
+                    > latest(name).untilMillis())
         .toList();
   }
 

@@ -101,17 +101,64 @@ class NamedListsTest {
   @Test
   void anIndicatorIsNewOnceWhateverItsScoreAndTheClock() throws Exception {
     put("ip,score\n192.0.2.1,5\n", null);
-    long first = lists.newestMillis("intel");
+    long first = number();
     refreshTo("ip,score\n192.0.2.1,6\n");
-    assertThat(lists.newestMillis("intel")).isEqualTo(first);
+    assertThat(number()).isEqualTo(first);
 
-    now -= 60 * MINUTE;
+    now += 24 * 60 * MINUTE;
+    refreshTo("ip,score\n192.0.2.9,1\n192.0.2.1,7\n");
+    long swept = number();
+    now -= 24 * 60 * MINUTE;
     restart();
+    refreshTo("ip,score\n192.0.2.1,7\n");
     refreshTo("ip,score\n192.0.2.2,1\n192.0.2.1,7\n");
-    NamedLists.Additions added = lists.addedAfter("intel", first);
-    assertThat(added.list().reference().getRows()).isOne();
-    assertThat(lists.addedAfter("intel", added.untilMillis()).list().reference().getRows())
-        .isZero();
+    assertThat(addedAfter(swept).list().reference().getRows()).isOne();
+    assertThat(addedAfter(number()).list().reference().getRows()).isZero();
+  }
+
+  @Test
+  void anEntryThatHasLeftIsKeptUntilEveryWatchHasReadIt() throws Exception {
+    put(TWO, null);
+    long swept = number();
+    lists.keepDepartedAfter(_ -> swept);
+    refreshTo(TWO + "192.0.2.3\n");
+    refreshTo(TWO);
+    restart();
+    assertThat(addedAfter(swept).list().reference().getRows()).isOne();
+    assertThat(lists.attachTo(ALL).lists().getFirst().reference().getRows()).isEqualTo(2);
+
+    refreshTo(TWO);
+    assertThat(addedAfter(swept).list().reference().getRows()).isZero();
+  }
+
+  @Test
+  void oneThatCannotBeKeptIsKnownToBeLacking() throws Exception {
+    put(TWO, null);
+    long swept = number();
+    lists.keepDepartedAfter(_ -> swept);
+    refreshTo(TWO + "192.0.2.3\n");
+    put("ip,score\n192.0.2.1,5\n", null);
+
+    assertThat(addedAfter(swept).lacksSome()).isTrue();
+    assertThat(addedAfter(number()).lacksSome()).isFalse();
+  }
+
+  @Test
+  void aListThatIsRemovedAndAddedAgainHasAnotherLineage() throws Exception {
+    put(TWO, null);
+    NamedLists.Version first = lists.versionOf("intel").orElseThrow();
+    lists.delete("intel");
+    put(TWO, null);
+
+    assertThat(lists.versionOf("intel").orElseThrow()).isNotEqualTo(first);
+  }
+
+  private long number() {
+    return lists.versionOf("intel").orElseThrow().number();
+  }
+
+  private NamedLists.Entries addedAfter(long number) throws IOException {
+    return lists.select("intel", new NamedLists.Selection(number, Long.MAX_VALUE, number));
   }
 
   @ParameterizedTest
