@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.rewrite.Sweep;
+import org.muster.sql.rewrite.WatchShape;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Request;
@@ -170,14 +172,14 @@ public final class Planner {
         });
   }
 
-  /** The lists whose new entries can be {@linkplain Sweep swept} through the past. */
-  public Set<String> sweepableLists(String sql, Attachments attachments, Instant asOf) {
+  /** What a standing question needs to know of a statement. It throws as {@link #firstPass} does. */
+  public WatchShape shapeOf(String sql, Attachments attachments, Instant asOf) {
     return read(
         sql,
         (statement, kind) ->
             kind == Request.Kind.RUN
-                ? Sweep.listsOf(QueryBinder.bind(statement, asOf, attachments))
-                : Set.of());
+                ? WatchShape.of(asOf, now -> QueryBinder.bind(statement, now, attachments))
+                : WatchShape.UNDATED);
   }
 
   private static Request.Kind checkLocal(Request.Kind kind) {
@@ -202,8 +204,9 @@ public final class Planner {
 
   private static QueryTree bind(
       Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
-    QueryTree written = QueryBinder.bind(statement, asOf, attachments);
-    QueryTree bound = attachments.isSweep() ? Sweep.overAllTimes(written) : written;
+    Function<Instant, QueryTree> binder = now -> QueryBinder.bind(statement, now, attachments);
+    OptionalLong from = attachments.sweptFromMillis();
+    QueryTree bound = from.isPresent() ? Sweep.over(from.getAsLong(), asOf, binder) : binder.apply(asOf);
     reader.accept(bound);
     return bound;
   }

@@ -118,7 +118,7 @@ public final class StandingCommand {
                 status.at("/last_tick/as_of").asText(),
                 status.path("expires_at").asText("never"),
                 String.join(", ", status.path("sweeps").findValuesAsText("list")),
-                joined(Stream.of(status.path("problem"), status.path("webhook_problem"))),
+                joined(Stream.concat(Stream.of(status.path("problem"), status.path("webhook_problem")), status.path("sweeps").findValues("problem").stream())),
                 joined(status.at("/last_tick/warnings").findValues("message").stream())));
   }
 
@@ -173,11 +173,14 @@ public final class StandingCommand {
             ? status.path("expires_at").asText() + " unless you renew it"
             : "you stop it";
     spec.commandLine().getOut().printf("It is asked every %s, until %s.%n", interval(status), end);
+    status.path("warnings").findValuesAsText("message").forEach(spec.commandLine().getOut()::println);
   }
 
   private static String interval(JsonNode status) {
     long paced = status.path("paced_every_ms").asLong();
+    long chosen = status.path("every_ms").asLong();
     return Durations.roughly(Duration.ofMillis(paced))
-        + (paced > status.path("every_ms").asLong() ? " (slowed to fit the budgets)" : "");
+        + (paced > chosen ? " (slowed to fit the budgets)" : "")
+        + (paced < chosen ? " (so that no record falls between its windows)" : "");
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -32,16 +33,14 @@ public interface Questions {
    * How a question relates to earlier times.
    *
    * @param earlierMillis for a standing question's tick; see {@code Query.earlier_tick_millis}
-   * @param isPast whether it repeats an earlier instant, and so reads no record that is dated later
-   * @param isSweep whether it reads all the logs, whatever window of time its text has
+   * @param earlierBatch see {@code Query.earlier_batch}
+   * @param isBounded whether it reads no record that is dated after its {@code as_of}
+   * @param sweptFromMillis if present, it reads the logs from then on, whatever its window
    */
-  record Tick(long earlierMillis, boolean isPast, boolean isSweep) {
-    public Tick(long earlierMillis, boolean isPast) {
-      this(earlierMillis, isPast, false);
-    }
-
-    static final Tick NONE = new Tick(0, false);
-    private static final Warning PAST =
+  record Tick(
+      long earlierMillis, OptionalLong earlierBatch, boolean isBounded, OptionalLong sweptFromMillis) {
+    static final Tick NONE = new Tick(0, OptionalLong.empty(), false, OptionalLong.empty());
+    public static final Warning PAST =
         Warnings.of(
             "past_tick",
             "This is a standing question's tick that was asked after its time. It read no record that is dated after its as_of.");
@@ -116,23 +115,18 @@ public interface Questions {
     }
 
     /** The same question as a standing question's tick. */
-    public Question as(Tick other) {
-      return with(new Tick(other.earlierMillis(), other.isPast() || tick.isPast(), other.isSweep()))
-          .warning(other.isPast() ? List.of(Tick.PAST) : List.of());
+    public Question asOf(long millis, Tick other) {
+      return new Question(analyst, sql, millis, terms, lists, isLocal, warnings, other);
     }
 
     /** The same question, but one that reads no record that is dated after its {@code as_of}. */
     public Question untilAsOf() {
-      return with(new Tick(tick.earlierMillis(), true)).warning(List.of(Tick.UNTIL_AS_OF));
-    }
-
-    private Question with(Tick other) {
-      return new Question(analyst, sql, asOfMillis, terms, lists, isLocal, warnings, other);
+      return asOf(asOfMillis, new Tick(0, OptionalLong.empty(), true, OptionalLong.empty())).warning(List.of(Tick.UNTIL_AS_OF));
     }
 
     /** All that planning needs besides the SQL, for the pact and for this site's logs alike. */
     public Attachments attachments(NetworkDirectory networks) {
-      return new Attachments(lists, networks, tick.isPast(), tick.isSweep());
+      return new Attachments(lists, networks, tick.isBounded(), tick.sweptFromMillis());
     }
 
     public Question reading(AnswerTable table) {

@@ -81,6 +81,7 @@ final class LocalInquiry implements Lanes.Work {
             .setAsOfMillis(question.asOfMillis())
             .setEarlierTickMillis(question.tick().earlierMillis())
             .setTerms(question.terms());
+    question.tick().earlierBatch().ifPresent(query::setEarlierBatch);
   }
 
   private CompletableFuture<Verdict> start() {

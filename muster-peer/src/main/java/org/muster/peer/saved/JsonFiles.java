@@ -10,10 +10,12 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.TreeSet;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.api.QuestionReader;
 import org.muster.peer.http.Exchange;
@@ -30,6 +32,11 @@ public final class JsonFiles<T> {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
+
+  /** Takes a record, and throws if it finds that damaged. */
+  public interface Reader<T> {
+    void accept(T record) throws IOException;
+  }
 
   private final Disk disk;
   private final Class<T> type;
@@ -71,15 +78,23 @@ public final class JsonFiles<T> {
     }
   }
 
-  /** Reads every record. A damaged file is logged and left alone, so the peer still starts. */
-  public void forEach(Consumer<T> action) throws IOException {
+  /**
+   * Reads every record. A damaged file is logged and left alone, so the peer still starts.
+   *
+   * @return the {@linkplain #fileOf files} that are damaged
+   */
+  @CanIgnoreReturnValue
+  public Set<String> forEach(Reader<T> action) throws IOException {
+    Set<String> unread = new TreeSet<>();
     for (String file : disk.names()) {
       try {
         action.accept(readFile(file));
       } catch (IOException damaged) {
         LoggerFactory.getLogger(type).warn("Cannot read {}: {}", file, damaged.getMessage());
+        unread.add(file);
       }
     }
+    return unread;
   }
 
   public T read(String name) throws IOException {
@@ -112,7 +127,7 @@ public final class JsonFiles<T> {
   }
 
   /** A name may hold characters that a file's name cannot. */
-  private static String fileOf(String name) {
+  public static String fileOf(String name) {
     return Hashing.sha256().hashString(name, UTF_8).toString().substring(0, 32) + ".json";
   }
 }

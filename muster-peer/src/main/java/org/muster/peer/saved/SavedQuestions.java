@@ -57,6 +57,10 @@ public final class SavedQuestions {
         .concat(ByteString.copyFromUtf8("]}"));
   }
 
+  public synchronized List<String> names() {
+    return List.copyOf(briefs.keySet());
+  }
+
   /** Returns the question without its attached lists, or throws a 404. */
   public synchronized SavedQuestion brief(String name) throws HttpException {
     ByteString brief = briefs.get(name);

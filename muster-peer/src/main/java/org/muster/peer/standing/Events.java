@@ -1,5 +1,6 @@
 package org.muster.peer.standing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +28,8 @@ import org.muster.peer.api.Replies;
 record Events(String site, String question, long nowMillis, @Nullable String lastAnswer) {
   private static final int MOST_LISTED_ROWS = 50;
   private static final int MOST_LISTED_CHARACTERS = 8_000;
+  private static final List<String> IDENTIFYING =
+      List.of("type site question as_of columns appeared appeared_count changed changed_count part sweep code from until new_gaps".split(" ", -1));
 
   /**
    * Reports news in an answer that has been stored under this ID. The answer's own is a draft's.
@@ -61,7 +64,7 @@ record Events(String site, String question, long nowMillis, @Nullable String las
             .formatted(
                 news.appeared().size(),
                 news.changed().size(),
-                sweptList == null ? "" : ", from a sweep for the new entries of " + sweptList);
+                sweptList == null ? "" : ", from a sweep for the entries of " + sweptList);
     List<ObjectNode> parts = new ArrayList<>();
     List<List<JsonNode>> appeared = news.appeared();
     List<List<JsonNode>> changed = news.changed();
@@ -98,16 +101,6 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("sweep", list);
   }
 
-  ObjectNode sweepWarnings(String list, Answer answer) {
-    return begin(
-            "warnings",
-            "found nothing new in its sweep for the new entries of %s, but may have missed rows."
-                .formatted(list))
-        .put("as_of", answer.asOf())
-        .put("sweep", list)
-        .set("warnings", JSON.valueToTree(answer.warnings()));
-  }
-
   /** Too few sites were reached, so there is no answer. */
   ObjectNode refused(Refusal refusal) {
     int members = refusal.getReached() + refusal.getMissingCount();
@@ -132,10 +125,10 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("message", message);
   }
 
-  /** The ticks from that time on were not all asked, or not once their records were there. */
-  ObjectNode skipped(long fromMillis) {
+  /** The ticks of that time were not all asked, or not once their records were there. */
+  ObjectNode skipped(long fromMillis, long untilMillis) {
     String from = Timestamps.format(fromMillis);
-    String until = Timestamps.format(nowMillis);
+    String until = Timestamps.format(untilMillis);
     return begin("unanswered", "was not asked from %s to %s.".formatted(from, until))
         .put("code", "skipped")
         .put("message", "News from that time may have been missed. Ask about it yourself.")
@@ -143,16 +136,33 @@ record Events(String site, String question, long nowMillis, @Nullable String las
         .put("until", until);
   }
 
-  /** The answers now have these warnings, which may be none. */
-  ObjectNode warnings(String asOf, List<Answer.Warning> warnings) {
+  /** An answer without news has other warnings, which may be none. */
+  ObjectNode warnings(Answer answer, @Nullable String sweptList) {
+    List<Answer.Warning> warnings = ToldWarnings.of(answer);
     List<String> codes = warnings.stream().map(Answer.Warning::code).distinct().toList();
-    return begin(
-            "warnings",
-            codes.isEmpty()
-                ? "no longer has warnings."
-                : "may be missing rows. Its warnings are: %s.".formatted(String.join(", ", codes)))
-        .put("as_of", asOf)
+    String predicate =
+        sweptList != null
+            ? "found nothing new in its sweep for %s, but may have missed rows.".formatted(sweptList)
+            : "may be missing rows. Its warnings are: %s.".formatted(String.join(", ", codes));
+    return begin("warnings", codes.isEmpty() ? "no longer has warnings." : predicate)
+        .put("as_of", answer.asOf())
+        .put("sweep", sweptList)
         .set("warnings", JSON.valueToTree(warnings));
+  }
+
+  static ObjectNode withGaps(ObjectNode event, List<ToldWarnings.Gap> gaps) {
+    return gaps.isEmpty()
+        ? event
+        : event.set("new_gaps", JSON.valueToTree(gaps.stream().limit(MOST_LISTED_ROWS).toList()));
+  }
+
+  /**
+   * Gives an event its key, which follows from what it reports. So if a peer has lost its state and
+   * finds the same again, the receiver can tell.
+   */
+  static ObjectNode named(ObjectNode event, String occasion) {
+    String content = occasion + event.objectNode().<ObjectNode>setAll(event).retain(IDENTIFYING);
+    return event.put("event", UUID.nameUUIDFromBytes(content.getBytes(UTF_8)).toString());
   }
 
   ObjectNode recovered() {
@@ -165,7 +175,7 @@ record Events(String site, String question, long nowMillis, @Nullable String las
 
   private ObjectNode begin(String type, String predicate) {
     return JSON.createObjectNode()
-        .put("event", UUID.randomUUID().toString())
+        .put("event", "")
         .put("type", type)
         .put("site", site)
         .put("question", question)

@@ -22,7 +22,7 @@ final class Pacing {
   private static final long MILLIS_PER_MEMBER = 20;
 
   /** So many past ticks may be asked again for each present one, in the long run. */
-  private static final int MOST_REVISITS = 2;
+  static final int MOST_REVISITS = 2;
 
   /** So many more may be asked at once. Later intervals pay for them. */
   static final int MOST_DEBT = 30;
@@ -54,6 +54,11 @@ final class Pacing {
     long intervalWithin(double mostLoad) {
       return Math.max(
           everyMillis, Math.round((mayOweMore(mostLoad) ? 1 : 2) * costMillis / mostLoad));
+    }
+
+    /** Past ticks are as far apart as present ones are once the debt is full, if it is nearly so. */
+    long pastIntervalWithin(double mostLoad) {
+      return new Demand(everyMillis, costMillis, 2 * debt, 2 * debtMillis).intervalWithin(mostLoad);
     }
 
     /** What is left of the debt after one such interval. */

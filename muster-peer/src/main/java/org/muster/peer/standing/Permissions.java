@@ -38,12 +38,19 @@ public final class Permissions {
 
   /** Says why this analyst may not have the webhook called. It is empty if they may. */
   Optional<String> objection(String analyst, Webhook webhook) {
-    boolean isListed = prefixes.stream().anyMatch(prefix -> isUnder(prefix, webhook.url()));
-    return (isListed && mayAsk(analyst)) || has(analyst, Right.ADMINISTER)
+    return (isListed(webhook) && mayAsk(analyst)) || mayCallAny(analyst)
         ? Optional.empty()
         : Optional.of(
             "%s may not call that webhook. The operator lists those that are allowed in api.webhooks."
                 .formatted(analyst));
+  }
+
+  boolean isListed(Webhook webhook) {
+    return prefixes.stream().anyMatch(prefix -> isUnder(prefix, webhook.url()));
+  }
+
+  boolean mayCallAny(String analyst) {
+    return has(analyst, Right.ADMINISTER);
   }
 
   private boolean has(String analyst, Right right) {

@@ -1,114 +1,99 @@
 package org.muster.peer.standing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Doubles;
-import java.math.MathContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.peer.standing.Findings.Group;
 
 /**
- * The rows that a standing question has reported, against which each new answer is compared.
+ * The keys that a standing question has reported, against which each answer is compared. Ticks may
+ * come in any order: a key is new if it is unknown, or if it had gone before the tick's time.
  *
- * <p>A row is identified by its key columns, and its other columns are its values. A new key is
- * always news. But in a large pact no two answers cover the same sites, so values move and rows
- * come and go although nothing has happened. Two rules keep that from being reported:
+ * <p>In a large pact no two answers cover the same sites, so values move and rows come and go
+ * although nothing has happened. Two rules keep that from being reported:
  *
  * <ul>
- *   <li>Changed values are news if the answer covers the same sites as the one that they were last
- *       seen in, or as the fullest one, or if they have changed between two answers in a row over
- *       the same sites. Otherwise they are news only if a number has grown by more than a quarter.
- *   <li>A row that has gone is remembered while a site that may have held it is missing, so it is
- *       not news when that site returns.
+ *   <li>Changed values are news if two answers over the same sites differ. Otherwise they are news
+ *       only if a number has grown by more than a quarter.
+ *   <li>A row has not gone while a site that may have held it is missing.
  * </ul>
  *
  * <p>After an hour, a difference in coverage is taken to be lasting, and explains nothing further.
  *
  * @param sql the question that gave these rows. Another question starts afresh, as do other columns
  *     or keys
+ * @param absences the sites that answers lacked, by {@link Sighting#sites}
+ * @param forgottenUntil ticks up to this time may have had keys for which there was no more room
  */
 record ReportedRows(
-    String sql, List<Answer.Column> columns, List<String> keyColumns, List<Basis> bases) {
-  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of(), List.of());
-  static final int MOST_ROWS = 5_000;
-
-  /** A total is remembered for each column of each row, so there may be fewer wide rows. */
-  private static final int MOST_VALUES = 100_000;
-
-  private static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
+    String sql,
+    List<Answer.Column> columns,
+    List<String> keyColumns,
+    Map<Long, Known> keys,
+    Map<Long, Set<String>> absences,
+    long forgottenUntil) {
+  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0);
+  static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
   private static final double CLEAR_GROWTH = 0.25;
 
   /**
-   * The types of counts, sums, averages and times. By default, all other columns are keys, and so
-   * is any column by which the question groups.
+   * @param seenAt the latest tick that had the key
+   * @param goneAt the first tick after that which shows that it has gone, or 0
+   * @param peaks the greatest of each total that has been reported since it was new
+   * @param values null once it has gone
    */
-  private static final Set<String> VALUE_TYPES =
-      Set.of("bigint", "numeric", "double precision", "timestamp", "interval");
-
-  /** The last digits of a double depend on the order in which the sites' parts were merged. */
-  private static final MathContext RELIABLE_DIGITS = new MathContext(9);
-
-  /**
-   * The rows that were last seen with their reported values in one answer.
-   *
-   * @param missing the sites that this answer lacked
-   * @param rows by the hashes of their keys
-   */
-  record Basis(long atMillis, Set<String> missing, Map<Long, Values> rows) {}
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Known(long seenAt, long goneAt, List<Double> peaks, @Nullable Values values) {}
 
   /**
-   * The reported values of the rows with one key. There is usually one such row.
+   * What was last reported for a key.
    *
-   * @param digest a hash of the rows, whatever their order
-   * @param totals the number of rows, and then the sum of each column's numbers
-   * @param seenAtMillis when an answer last had this key; for a made-up tick, its own time
-   * @param fullest the answer with the most sites among those that had these values
-   * @param latest the answer that last had this key. Earlier builds saved neither of the two
+   * @param agreed the latest answer that had these values, which was as of {@code agreedAt}
+   * @param fullest the answer with the most sites among those that had them
+   * @param latest the answer that last had the key
    */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Values(
       long digest,
       List<Double> totals,
-      long seenAtMillis,
-      @Nullable Sighting fullest,
-      @Nullable Sighting latest) {
-    boolean hasClearlyOutgrown(Values earlier) {
-      return IntStream.range(0, totals.size())
-          .anyMatch(
-              at -> {
-                double before = earlier.totals.get(at);
-                return totals.get(at) - before > CLEAR_GROWTH * Math.abs(before);
-              });
+      long agreedAt,
+      Sighting agreed,
+      Sighting fullest,
+      Sighting latest) {
+    Values(Group group, long asOf, Sighting seen) {
+      this(group.digest(), group.totals(), asOf, seen, seen, seen);
     }
 
-    /** What to remember after an answer has had those values, which were not reported. */
-    Values after(Values seen) {
-      Sighting sighting = requireNonNull(seen.latest);
-      boolean isFullest =
-          sighting.digest() == digest
-              && (fullest == null || sighting.missing() <= fullest.missing());
-      return new Values(
-          digest, totals, seen.seenAtMillis, isFullest ? sighting : fullest, sighting);
+    /** What to remember after a sighting that was not reported. */
+    Values after(long asOf, Sighting seen) {
+      if (seen.digest == digest) {
+        return new Values(digest, totals, asOf, seen, seen.missing <= fullest.missing ? seen : fullest, seen);
+      }
+      return asOf - agreedAt < HOLD_MILLIS
+          ? new Values(digest, totals, agreedAt, agreed, fullest, seen)
+          : new Values(digest, totals, asOf, new Sighting(digest, seen.sites, seen.missing), fullest, seen);
     }
 
-    boolean differsOverTheSameSites(Values earlier) {
-      Sighting sighting = requireNonNull(latest);
-      return sighting.contradicts(earlier.fullest) || sighting.contradicts(earlier.latest);
+    boolean areChangedBy(Group group, Sighting seen) {
+      return seen.digest != digest
+          && (seen.contradicts(agreed)
+              || seen.contradicts(fullest)
+              || seen.contradicts(latest)
+              || exceeds(group.totals(), totals, CLEAR_GROWTH));
     }
   }
 
@@ -118,97 +103,38 @@ record ReportedRows(
    * @param sites a hash of the sites that it lacked
    * @param missing their number
    */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Sighting(long digest, long sites, int missing) {
-    boolean contradicts(@Nullable Sighting other) {
-      return other != null && sites == other.sites && digest != other.digest;
+    boolean contradicts(Sighting other) {
+      return sites == other.sites && digest != other.digest;
     }
   }
-
-  /** The rows of one answer that have one key. */
-  record Group(List<List<JsonNode>> rows, Values values) {}
 
   /**
    * What is news in an answer.
    *
+   * @param unlikeTick unless 0, the tick before, which had other values but also other sites
    * @param next what to remember once it has been reported
    */
-  record News(List<List<JsonNode>> appeared, List<List<JsonNode>> changed, ReportedRows next) {
+  record News(
+      List<List<JsonNode>> appeared, List<List<JsonNode>> changed, long unlikeTick, ReportedRows next) {
     boolean isEmpty() {
       return appeared.isEmpty() && changed.isEmpty();
     }
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} if the answer does not suit these settings.
-   *
-   * @param grouped the positions of the columns by which the question groups
-   */
-  News compare(Answer answer, Set<Integer> grouped, Settings settings, long now) {
-    return compare(answer, grouped, settings, now, null);
+  News compare(Findings found, Settings settings, long asOf) {
+    Comparison comparison = new Comparison(found, settings, asOf);
+    comparison.noteAbsent();
+    found.groups().forEach(comparison::noteOfTick);
+    return comparison.news();
   }
 
-  /**
-   * Does the same for a tick that is made up, and so read no record after {@code asOf}. The present
-   * tick before it read further. The keys which that one found there have not gone, nor changed.
-   */
-  News compareMadeUp(
-      Answer answer, Set<Integer> grouped, Settings settings, long asOf, ReadAhead ahead) {
-    return compare(answer, grouped, settings, asOf, ahead);
-  }
-
-  private News compare(
-      Answer answer, Set<Integer> grouped, Settings settings, long now, @Nullable ReadAhead ahead) {
-    Map<Long, Group> unknown = groupsOf(answer, grouped, settings, now);
-    Set<String> missing = missingFrom(answer);
-    Basis latest = new Basis(now, missing, new HashMap<>());
-    List<Basis> next = new ArrayList<>(List.of(latest));
-    List<List<JsonNode>> changed = new ArrayList<>();
-    int roomForAbsent = mostRows(answer);
-    for (Basis basis : isAbout(answer, settings) ? bases : List.<Basis>of()) {
-      boolean hasSameSites = missing.equals(basis.missing());
-      boolean hasLostSites = !basis.missing().containsAll(missing);
-      Basis held =
-          now - basis.atMillis() < HOLD_MILLIS
-              ? new Basis(basis.atMillis(), basis.missing(), new HashMap<>())
-              : new Basis(now, missing, new HashMap<>());
-      for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
-        Values reported = known.getValue();
-        Group group = unknown.remove(known.getKey());
-        if (ahead != null
-            && (reported.seenAtMillis() > now || ahead.explains(known.getKey(), group, reported))) {
-          held.rows().put(known.getKey(), reported);
-          continue;
-        }
-        if (group == null) {
-          if (hasLostSites && now - reported.seenAtMillis() < HOLD_MILLIS && roomForAbsent-- > 0) {
-            held.rows().put(known.getKey(), reported);
-          }
-          continue;
-        }
-        Values values = group.values();
-        if (values.digest() == reported.digest()) {
-          latest.rows().put(known.getKey(), reported.after(values));
-        } else if (settings.onlyNew()) {
-          latest.rows().put(known.getKey(), values);
-        } else if (hasSameSites
-            || values.differsOverTheSameSites(reported)
-            || values.hasClearlyOutgrown(reported)) {
-          latest.rows().put(known.getKey(), values);
-          changed.addAll(group.rows());
-        } else {
-          held.rows().put(known.getKey(), reported.after(values));
-        }
-      }
-      if (!held.rows().isEmpty()) {
-        next.add(held);
-      }
-    }
-    unknown.forEach((key, group) -> latest.rows().put(key, group.values()));
-    Set<List<JsonNode>> changedRows = new HashSet<>(changed);
-    return new News(
-        unknown.values().stream().flatMap(group -> group.rows().stream()).toList(),
-        answer.rows().stream().filter(changedRows::contains).toList(),
-        new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
+  /** A sweep does not say when a key had its rows. It is new unless a tick since then has had it. */
+  News compareSweep(Findings found, Settings settings, long since, long asOf) {
+    Comparison comparison = new Comparison(found, settings, asOf);
+    found.groups().forEach((key, group) -> comparison.noteOfSweep(key, group, since));
+    return comparison.news();
   }
 
   boolean isAbout(Answer answer, Settings settings) {
@@ -217,113 +143,154 @@ record ReportedRows(
         && keyColumns.equals(settings.keyColumns());
   }
 
-  boolean remembers(long key) {
-    return bases.stream().anyMatch(basis -> basis.rows().containsKey(key));
+  /** Otherwise what was seen under a clock that was far ahead would be no news until that time. */
+  ReportedRows setBackTo(long now) {
+    Map<Long, Known> redated = new HashMap<>(keys);
+    redated.replaceAll(
+        (_, known) ->
+            Math.max(known.seenAt, known.goneAt) <= now
+                ? known
+                : new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values));
+    return new ReportedRows(sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil));
   }
 
-  Map<Long, Values> byKey() {
-    Map<Long, Values> rows = new HashMap<>();
-    bases.forEach(basis -> rows.putAll(basis.rows()));
-    return rows;
+  private static boolean exceeds(List<Double> totals, List<Double> earlier, double share) {
+    return IntStream.range(0, totals.size())
+        .anyMatch(at -> totals.get(at) - earlier.get(at) > share * Math.abs(earlier.get(at)));
   }
 
-  /** The same, and rows that have been reported for a past tick. */
-  ReportedRows and(Basis late) {
-    return new ReportedRows(
-        sql, columns, keyColumns, Stream.concat(bases.stream(), Stream.of(late)).toList());
-  }
+  private final class Comparison {
+    final Findings found;
+    final Settings settings;
+    final long asOf;
+    final Set<String> missing;
+    final long sites;
+    final boolean isContinued;
+    final Map<Long, Known> next;
+    final List<List<JsonNode>> appeared = new ArrayList<>();
+    final List<List<JsonNode>> changed = new ArrayList<>();
+    long unlikeTick;
 
-  /** An answer's rows, by the hashes of their keys. It throws as {@link #compare} does. */
-  static Map<Long, Group> groupsOf(
-      Answer answer, Set<Integer> grouped, Settings settings, long now) {
-    int mostRows = mostRows(answer);
-    // A local answer comes in pages.
-    long count = Math.max(answer.totalRows(), answer.rows().size());
-    if (count > mostRows || count > answer.rows().size()) {
-      throw new IllegalArgumentException(
-          "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
-              .formatted(count, Math.min(mostRows, answer.rows().size())));
+    Comparison(Findings found, Settings settings, long asOf) {
+      this.found = found;
+      this.settings = settings;
+      this.asOf = asOf;
+      missing = Findings.missingFrom(found.answer());
+      sites = Hashing.sha256().hashString(new TreeSet<>(missing).toString(), UTF_8).asLong();
+      isContinued = isAbout(found.answer(), settings);
+      next = new HashMap<>(isContinued ? keys : Map.of());
     }
-    List<Integer> keys = keysOf(answer, grouped, settings.keyColumns());
-    if (settings.onlyNew() && keys.isEmpty() && answer.rows().size() > 1) {
-      throw new IllegalArgumentException(
-          "No column tells this answer's rows apart, so a new row would never be reported. Name the key columns.");
+
+    void noteAbsent() {
+      next.replaceAll(
+          (key, known) ->
+              !found.groups().containsKey(key)
+                      && asOf > known.seenAt
+                      && (known.goneAt == 0 || asOf < known.goneAt)
+                      && (asOf - known.seenAt >= HOLD_MILLIS || hasAllSitesOf(known))
+                  ? new Known(known.seenAt, asOf, known.peaks, null)
+                  : known);
     }
-    IntPredicate isRounded =
-        at -> !keys.contains(at) && answer.columns().get(at).type().startsWith("double precision");
-    Map<Long, List<List<JsonNode>>> byKey =
-        answer.rows().stream()
-            .collect(
-                Collectors.groupingBy(
-                    row -> hash(keys.stream().map(row::get).toList(), _ -> false),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    Set<String> missing = missingFrom(answer);
-    long sites = Hashing.sha256().hashString(new TreeSet<>(missing).toString(), UTF_8).asLong();
-    Map<Long, Group> groups = new LinkedHashMap<>();
-    byKey.forEach(
-        (key, rows) -> {
-          long digest = rows.stream().mapToLong(row -> hash(row, isRounded)).sum();
-          Sighting sighting = new Sighting(digest, sites, missing.size());
-          groups.put(
-              key, new Group(rows, new Values(digest, totalsOf(rows), now, sighting, sighting)));
-        });
-    return groups;
-  }
 
-  static Set<String> missingFrom(Answer answer) {
-    return answer.manifest().missing().stream()
-        .map(Answer.Missing::site)
-        .collect(Collectors.toSet());
-  }
-
-  private static int mostRows(Answer answer) {
-    return Math.min(MOST_ROWS, MOST_VALUES / Math.max(1, answer.columns().size()));
-  }
-
-  private static List<Integer> keysOf(Answer answer, Set<Integer> grouped, List<String> named) {
-    List<Answer.Column> columns = answer.columns();
-    List<String> names = columns.stream().map(Answer.Column::name).toList();
-    if (!names.containsAll(named)) {
-      throw new IllegalArgumentException(
-          "The key columns must be among the answer's: " + String.join(", ", names) + ".");
+    boolean hasAllSitesOf(Known known) {
+      if (known.values == null) {
+        return missing.isEmpty();
+      }
+      Set<String> lacked = absences.get(known.values.latest.sites);
+      return lacked != null && lacked.containsAll(missing);
     }
-    IntPredicate isKey =
-        named.isEmpty()
-            ? at -> grouped.contains(at) || isKeyType(columns.get(at).type())
-            : at -> named.contains(names.get(at));
-    return IntStream.range(0, columns.size()).filter(isKey).boxed().toList();
-  }
 
-  private static boolean isKeyType(String type) {
-    return !VALUE_TYPES.contains(type) && !type.endsWith("[]");
-  }
-
-  private static List<Double> totalsOf(List<List<JsonNode>> rows) {
-    double[] totals = new double[1 + rows.getFirst().size()];
-    totals[0] = rows.size();
-    for (int column = 0; column < rows.getFirst().size(); column++) {
-      int at = column;
-      totals[1 + at] = rows.stream().mapToDouble(row -> row.get(at).doubleValue()).sum();
+    void noteOfTick(long key, Group group) {
+      Known known = next.get(key);
+      Sighting seen = sighting(group);
+      if (known == null || (known.goneAt != 0 && asOf > known.goneAt)) {
+        noteNew(key, group);
+      } else if (asOf < known.seenAt) {
+        Values values = known.values;
+        if (values != null && asOf == values.agreedAt) {
+          values = new Values(values.digest, values.totals, asOf, seen, values.fullest, values.latest);
+        }
+        next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), values));
+      } else {
+        long goneAt = known.goneAt == asOf ? 0 : known.goneAt;
+        Values values = known.values;
+        List<Double> peaks = known.peaks;
+        if (values == null || settings.onlyNew()) {
+          peaks = peaksAfter(known, group);
+          values = new Values(group, asOf, seen);
+        } else if (values.areChangedBy(group, seen)) {
+          changed.addAll(group.rows());
+          peaks = greater(peaks, group.totals());
+          values = new Values(group, asOf, seen);
+        } else {
+          if (seen.digest != values.digest && values.agreedAt == known.seenAt) {
+            unlikeTick = Math.max(unlikeTick, known.seenAt);
+          }
+          values = values.after(asOf, seen);
+        }
+        next.put(key, new Known(asOf, goneAt, peaks, values));
+      }
     }
-    return Doubles.asList(totals);
-  }
 
-  private static long hash(List<JsonNode> values, IntPredicate isRounded) {
-    String text =
-        IntStream.range(0, values.size())
-            .mapToObj(at -> canonical(values.get(at), isRounded.test(at)))
-            .collect(Collectors.joining(","));
-    return Hashing.sha256().hashString(text, UTF_8).asLong();
-  }
+    void noteOfSweep(long key, Group group, long since) {
+      Known known = next.get(key);
+      if (known == null || (known.goneAt != 0 && known.seenAt < since)) {
+        noteNew(key, group);
+      } else {
+        next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), known.values));
+      }
+    }
 
-  private static String canonical(JsonNode value, boolean isRounded) {
-    return value.isFloatingPointNumber()
-        ? value
-            .decimalValue()
-            .round(isRounded ? RELIABLE_DIGITS : MathContext.UNLIMITED)
-            .stripTrailingZeros()
-            .toPlainString()
-        : value.toString();
+    void noteNew(long key, Group group) {
+      appeared.addAll(group.rows());
+      next.put(key, new Known(asOf, 0, group.totals(), new Values(group, asOf, sighting(group))));
+    }
+
+    /** Values of the past are news only if they go beyond all that has been reported. */
+    List<Double> peaksAfter(Known known, Group group) {
+      // A sum of doubles may differ in its last digits.
+      if (settings.onlyNew() || !exceeds(group.totals(), known.peaks, 1e-9)) {
+        return known.peaks;
+      }
+      changed.addAll(group.rows());
+      return greater(known.peaks, group.totals());
+    }
+
+    static List<Double> greater(List<Double> some, List<Double> others) {
+      return Streams.zip(some.stream(), others.stream(), Math::max).toList();
+    }
+
+    Sighting sighting(Group group) {
+      return new Sighting(group.digest(), sites, missing.size());
+    }
+
+    /** The keys that were seen longest ago make room. */
+    News news() {
+      long forgotten = isContinued ? forgottenUntil : 0;
+      int surplus = next.size() - 2 * Findings.mostRows(found.answer());
+      if (surplus > 0) {
+        for (long key :
+            next.keySet().stream()
+                .filter(key -> !found.groups().containsKey(key))
+                .sorted(Comparator.comparingLong(key -> next.get(key).seenAt))
+                .limit(surplus)
+                .toList()) {
+          forgotten = Math.max(forgotten, next.remove(key).seenAt);
+        }
+      }
+      Map<Long, Set<String>> lacked = new HashMap<>();
+      for (Known known : next.values()) {
+        if (known.values != null) {
+          lacked.computeIfAbsent(
+              known.values.latest.sites, hash -> hash == sites ? missing : absences.get(hash));
+        }
+      }
+      Answer answer = found.answer();
+      return new News(
+          appeared,
+          changed,
+          unlikeTick,
+          new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
+    }
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import org.muster.core.runtime.Disk;
 import org.muster.runtime.files.FileDisk;
 
 /**
- * Room that is set aside for each standing question's events, for when the disk is full. A reserve
+ * Room that is set aside for each standing question's state, for when the disk is full. A reserve
  * is a file that was written beforehand and is overwritten in place, so nothing else can take its
  * room. Its two slots are written in turn, so that a torn write leaves the one before it.
  *
@@ -34,9 +34,6 @@ final class Reserves {
 
   /** A slot has a checksum of the rest, its number, its content's length, and its content. */
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
-
-  /** The part of a {@link State} without which news would be lost, and not only repeated. */
-  record Unsaved(List<ObjectNode> outbox, long unreportedAsOfMillis) {}
 
   /** The slot with the higher number counts. It has no content if the reserve is not in use. */
   private record Slot(long number, ByteString content) {}
@@ -64,18 +61,19 @@ final class Reserves {
     }
   }
 
-  Optional<Unsaved> read(String name) throws IOException {
+  /** It is a missing node if the reserve is not in use. */
+  JsonNode read(String name) throws IOException {
     ByteString content = latest(name).content();
     if (content.isEmpty()) {
-      return Optional.empty();
+      return JSON.missingNode();
     }
     try (InputStream json = new GZIPInputStream(content.newInput())) {
-      return Optional.of(JSON.readValue(json, Unsaved.class));
+      return JSON.readTree(json);
     }
   }
 
   /** Returns once that is on the disk. */
-  void write(String name, Unsaved unsaved) throws IOException {
+  void write(String name, StandingQuestion.Stored unsaved) throws IOException {
     ByteString.Output content = ByteString.newOutput();
     try (OutputStream json = new GZIPOutputStream(content)) {
       JSON.writeValue(json, unsaved);
@@ -100,7 +98,7 @@ final class Reserves {
   private void write(String name, Slot slot) throws IOException {
     int length = HEADER_BYTES + slot.content().size();
     if (length > SLOT_BYTES) {
-      throw new IOException("the events have outgrown their reserve");
+      throw new IOException("the question has outgrown its reserve");
     }
     ByteBuffer bytes = ByteBuffer.allocate(length);
     bytes.putInt(0).putLong(slot.number()).putInt(slot.content().size());

@@ -1,5 +1,10 @@
 package org.muster.peer.standing;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.muster.peer.saved.JsonFiles.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.muster.peer.conversion.FormerWatch;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,7 +15,7 @@ import org.muster.peer.standing.StandingQuestion.Stored;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one standing question to its file, or failing that, its events to its reserve. */
+/** Writes one standing question to its file, or failing that, to its reserve. */
 final class Saving {
   private static final Logger LOG = LoggerFactory.getLogger(Saving.class);
 
@@ -18,7 +23,7 @@ final class Saving {
   enum Outcome {
     SAVED(null),
     IN_RESERVE(
-        "The peer cannot write to its disk, so the events that are waiting are in a small reserve."),
+        "The peer cannot write to its disk, so the question is saved in a small reserve."),
     UNSAVED(
         "The peer cannot write to its disk, so the question is asked only while its webhook takes the events.");
 
@@ -34,6 +39,29 @@ final class Saving {
 
   Saving(Services services) {
     this.services = services;
+  }
+
+  /** Takes a question's file, or its reserve if that is newer. It throws if the file is damaged. */
+  static Stored read(Services services, JsonNode file) throws IOException {
+    String name = file.at("/settings/name").asText();
+    JsonNode reserve = JSON.missingNode();
+    try {
+      reserve = services.reserves().read(name);
+      services.reserves().setAside(name);
+    } catch (IOException trouble) {
+      LOG.warn("Cannot use a standing question's reserve: {}", trouble.toString());
+    }
+    try {
+      if (FormerWatch.isFormer(file)) {
+        FormerWatch.convert((ObjectNode) file, reserve.has("state") ? JSON.missingNode() : reserve);
+      }
+      boolean isNewer = reserve.at("/state/revision").asLong() > file.at("/state/revision").asLong();
+      JsonNode latest = isNewer ? reserve : file;
+      checkArgument(!name.isEmpty() && latest.at("/state/account").isObject(), "a part is missing");
+      return JSON.treeToValue(latest, Stored.class);
+    } catch (IllegalArgumentException damaged) {
+      throw new IOException(damaged);
+    }
   }
 
   Outcome outcome() {
@@ -62,7 +90,7 @@ final class Saving {
   }
 
   /** If this fails, it is tried again with the next write. */
-  void setReserveAside(String name) {
+  private void setReserveAside(String name) {
     try {
       services.reserves().setAside(name);
     } catch (IOException trouble) {
@@ -83,16 +111,8 @@ final class Saving {
   }
 
   private Outcome saveInReserve(Stored stored) {
-    State state = stored.state();
-    // Without a webhook, the list is an event's only report.
-    List<ObjectNode> events =
-        new ArrayList<>(stored.settings().webhook() == null ? state.delivered : List.of());
-    events.addAll(state.outbox);
     try {
-      services
-          .reserves()
-          .write(
-              stored.settings().name(), new Reserves.Unsaved(events, state.unreportedAsOfMillis));
+      services.reserves().write(stored.settings().name(), stored);
       return Outcome.IN_RESERVE;
     } catch (IOException trouble) {
       LOG.debug("Nor can its reserve be written", trouble);

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.memory.NoRoomException;
+import org.muster.sql.InvalidQueryException;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
@@ -68,7 +70,8 @@ public final class StandingCalls {
     Webhook webhook = webhook(request);
     Webhook former = standing.settingsOf(call.name()).map(Settings::webhook).orElse(null);
     if (request.keepWebhook() && former != null && (webhook == null || webhook.secret() == null)) {
-      webhook = new Webhook(requireNonNullElse(webhook, former).url(), former.secret());
+      String secret = Strings.emptyToNull(request.webhookSecret());
+      webhook = new Webhook(requireNonNullElse(webhook, former).url(), secret == null ? former.secret() : secret);
     }
     boolean isLocal = request.dryRun() ? request.local() : saved.brief(call.name()).asksLocally();
     StandingQuestions.checkRight(call.caller(), isLocal);
@@ -93,6 +96,12 @@ public final class StandingCalls {
     entry.checkMayChange(call.caller());
     entry.checkCanStand();
     standing.put(settings);
+    try {
+      // So that the reply says what cannot be promised.
+      var _ = standing.find(call.name()).outline();
+    } catch (InvalidQueryException | NoRoomException _) {
+      // The first tick reports that.
+    }
     return standing.describe(call.name(), call.caller());
   }
 

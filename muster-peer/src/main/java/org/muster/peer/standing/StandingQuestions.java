@@ -1,10 +1,12 @@
 package org.muster.peer.standing;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +62,10 @@ public final class StandingQuestions implements Closeable, Dependants {
   private final Set<StandingQuestion> ticking = ConcurrentHashMap.newKeySet();
   private final Set<StandingQuestion> delivering = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** The damaged files whose saved questions have gone too. */
+  private final List<String> nameless;
+
   private volatile List<String> troubles = List.of();
   private final long startedAt = System.currentTimeMillis();
 
@@ -87,9 +93,43 @@ public final class StandingQuestions implements Closeable, Dependants {
             records,
             new Reserves(reserves),
             InstantSource.system());
-    records.forEach(
-        stored ->
-            questions.put(stored.settings().name(), StandingQuestion.resume(services, stored)));
+    Set<String> unread =
+        new JsonFiles<>(disk, JsonNode.class)
+            .forEach(
+                file -> {
+                  StandingQuestion.Stored stored = Saving.read(services, file);
+                  questions.put(stored.settings().name(), new StandingQuestion(services, stored));
+                });
+    for (String name : saved.names()) {
+      if (unread.remove(JsonFiles.fileOf(name))) {
+        questions.put(name, standInFor(name));
+      }
+    }
+    nameless = unread.stream().map(file -> "the file " + file + " cannot be read").toList();
+    lists.keepDepartedAfter(this::readByAll);
+    noteTroubles();
+  }
+
+  private StandingQuestion standInFor(String name) throws IOException {
+    try {
+      SavedQuestion entry = services.saved().brief(name);
+      return StandingQuestion.damaged(
+          services,
+          new Settings(
+              name, entry.savedBy(), 60_000, Settings.FOR_EVER, null, List.of(), false, entry.asksLocally()));
+    } catch (HttpException impossible) {
+      throw new IOException(impossible);
+    }
+  }
+
+  private synchronized long readByAll(String list) {
+    return questions.values().stream().map(each -> each.readUpTo(list)).reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private void noteTroubles() {
+    List<String> found = new ArrayList<>(nameless);
+    questions.forEach((name, each) -> each.trouble().ifPresent(why -> found.add(name + " " + why)));
+    troubles = List.copyOf(found);
   }
 
   /** Says of each question whose silence is no all-clear why that is so. */
@@ -158,15 +198,17 @@ public final class StandingQuestions implements Closeable, Dependants {
     if (question == null) {
       question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     }
-    question.renew(settings);
-    question.tickSoon();
+    question.renew(settings, true);
     questions.put(settings.name(), question);
     notifyAll();
   }
 
   synchronized void renew(String name) throws HttpException, IOException {
     StandingQuestion question = find(name);
-    question.renew(question.settings());
+    if (question.isDamaged()) {
+      throw HttpException.badRequest("The settings of '" + name + "' are lost. Start it again.");
+    }
+    question.renew(question.settings(), false);
   }
 
   @Override
@@ -181,6 +223,7 @@ public final class StandingQuestions implements Closeable, Dependants {
     if (question != null) {
       question.delete();
       questions.remove(name);
+      noteTroubles();
     }
   }
 
@@ -233,21 +276,16 @@ public final class StandingQuestions implements Closeable, Dependants {
 
   private synchronized void review(boolean mayAsk) {
     double mostLoad = mostLoad();
-    troubles =
-        questions.values().stream()
-            .filter(each -> each.demand().isEmpty())
-            .map(each -> each.settings().name() + " is not being asked")
-            .toList();
+    noteTroubles();
     // Those that have waited longest go first, so that slow ticks cannot starve the others.
     List<StandingQuestion> inTurn =
         questions.values().stream()
-            .map(question -> Map.entry(question.tickedAtMillis(), question))
+            .map(question -> Map.entry(question.askedAtMillis(), question))
             .sorted(Map.Entry.comparingByKey())
             .map(Map.Entry::getValue)
             .toList();
     for (StandingQuestion question : inTurn) {
-      question.expireIfDue();
-      question.saveIfDue();
+      question.review();
       boolean isLocal = question.settings().isLocal();
       if ((mayAsk || isLocal)
           && ticking.stream().filter(each -> each.settings().isLocal() == isLocal).count()

@@ -1,18 +1,16 @@
 package org.muster.peer.standing;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 
-/** All that changes in a standing question, and that a restart must not lose. */
+/**
+ * All that changes in a standing question. It is saved as one, so an event is never on the disk
+ * without the change that it reports, nor the change without its event.
+ */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class State {
   /**
@@ -30,13 +28,16 @@ final class State {
       int members,
       @Nullable List<Answer.Warning> warnings) {}
 
+  /** The latest report of rows. */
+  record Report(String at, int appeared, int changed, @Nullable String sweep) {}
+
+  /** Of a question's file and its reserve, the one with the higher number counts. */
+  long revision;
+
   long expiresAtMillis;
   boolean hasExpired;
 
-  /** When the latest tick began, or 0 if the next one is due at once. */
-  long tickedAtMillis;
-
-  /** What that tick cost. See {@link Pacing}. */
+  /** What the latest tick cost. See {@link Pacing}. */
   long costMillis;
 
   /** See {@link Pacing.Demand}. */
@@ -44,54 +45,24 @@ final class State {
 
   double debtMillis;
 
+  Account account = new Account();
+  ReportedRows reported = ReportedRows.NONE;
+  ToldWarnings toldWarnings = new ToldWarnings();
+  Outbox outbox = new Outbox();
+
+  /** The codes that have been posted as {@code unanswered} since a tick was last answered. */
+  Set<String> toldProblems = new TreeSet<>();
+
+  /** How many events without rows there have been. It tells like ones apart. */
+  long notices;
+
+  /** Whether the analyst could call any webhook, when they last could call this one. */
+  boolean hadAnyWebhook;
+
   @Nullable Tick lastTick;
+  @Nullable Report lastReport;
+  @Nullable String lastAnswer;
 
   /** Why the latest tick had no answer. */
   @Nullable String problem;
-
-  int overloadsInARow;
-
-  /** Whether the latest word to the webhook was that the question is unanswered. */
-  boolean hasReportedOutage;
-
-  /**
-   * The {@code as_of} of the oldest tick that was missed, or that found news and has not yet
-   * recorded its event; or 0. That tick is repeated, because its rows may have left the question's
-   * window by the next one.
-   */
-  long unreportedAsOfMillis;
-
-  /**
-   * The {@code as_of} of the tick that is under way, or else of the next one; 0 if none is known. A
-   * start repeats that tick, since the disk may have refused all that it found.
-   */
-  long nextAsOfMillis;
-
-  PastTicks past = new PastTicks();
-  ReportedRows reported = ReportedRows.NONE;
-  ReadAhead readAhead = ReadAhead.NONE;
-  @Nullable String lastAnswer;
-
-  Sweeps sweeps = new Sweeps();
-
-  /** The codes of the warnings that the webhook was last told of. */
-  Set<String> reportedWarnings = Set.of();
-
-  /** Events that the webhook has not acknowledged, oldest first. */
-  List<ObjectNode> outbox = new ArrayList<>();
-
-  /** The latest of the other events, oldest first. */
-  List<ObjectNode> delivered = new ArrayList<>();
-
-  /** It takes nothing away, since a crash can leave a reserve that is older than this state. */
-  void add(Reserves.Unsaved unsaved) {
-    Set<JsonNode> known =
-        Stream.concat(outbox.stream(), delivered.stream()).map(State::idOf).collect(toSet());
-    unsaved.outbox().stream().filter(event -> !known.contains(idOf(event))).forEach(outbox::add);
-    unreportedAsOfMillis = Math.max(unreportedAsOfMillis, unsaved.unreportedAsOfMillis());
-  }
-
-  private static JsonNode idOf(ObjectNode event) {
-    return event.path("event");
-  }
 }

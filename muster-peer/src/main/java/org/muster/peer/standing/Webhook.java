@@ -2,8 +2,11 @@ package org.muster.peer.standing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -24,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 record Webhook(URI url, @Nullable String secret) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /**
+   * @param retryAfterMillis how long the receiver has asked to be left alone
+   */
+  record Failure(String message, long retryAfterMillis) {}
+
   /** The URL without its path, which is often a secret. */
   String origin() {
     return url.getScheme() + "://" + url.getRawAuthority();
@@ -33,8 +41,11 @@ record Webhook(URI url, @Nullable String secret) {
    * Posts an event, and returns what went wrong, if anything. It follows no redirect and reads no
    * reply but its status, so an analyst can neither steer the call nor read a page through it.
    */
-  Optional<String> post(JsonNode event) throws InterruptedException {
-    byte[] body = event.toString().getBytes(UTF_8);
+  Optional<Failure> post(ObjectNode event) throws InterruptedException {
+    // Mattermost takes a type that is not its own only beside an attachment.
+    ObjectNode posted = event.deepCopy();
+    posted.putArray("attachments").addObject().put("footer", "Muster").set("fallback", event.get("text"));
+    byte[] body = posted.toString().getBytes(UTF_8);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
             .timeout(PATIENCE)
@@ -53,13 +64,22 @@ record Webhook(URI url, @Nullable String secret) {
       reply.body().close();
       return reply.statusCode() / 100 == 2
           ? Optional.empty()
-          : Optional.of("The webhook replied with status " + reply.statusCode() + ".");
+          : Optional.of(new Failure("The webhook replied with status " + reply.statusCode() + ".", reply.headers().firstValue("Retry-After").map(Webhook::millisOf).orElse(0L)));
     } catch (IOException | IllegalArgumentException trouble) {
       // The exception's message can quote what the other end sent.
       return Optional.of(
-          "The webhook could not be called (" + trouble.getClass().getSimpleName() + ").");
+new Failure("The webhook could not be called (" + trouble.getClass().getSimpleName() + ").", 0));
     } finally {
       client.shutdownNow();
     }
+  }
+
+  /** The header has seconds, or a date. */
+  private static long millisOf(String retryAfter) {
+    Integer seconds = Ints.tryParse(retryAfter.strip());
+    Date date = DateFormatter.parseHttpDate(retryAfter);
+    return seconds != null
+        ? 1000L * seconds
+        : date == null ? 0 : date.toInstant().toEpochMilli() - System.currentTimeMillis();
   }
 }

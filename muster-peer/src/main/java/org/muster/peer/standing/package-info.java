@@ -2,8 +2,9 @@
  * Standing questions: saved questions that this peer asks at an interval, and whose news it posts
  * to a webhook. docs/standing.md describes them. One asking is a <em>tick</em>.
  *
- * <p>{@code StandingQuestions} decides when each is due, within the limits of {@code Pacing}.
- * {@code StandingQuestion} is the state machine of one, and {@code ReportedRows} decides what
- * counts as news. To the rest of the pact, a tick is a question like any other.
+ * <p>Each has an {@code Account} of what it has read, from which {@code Agenda} works out what is
+ * owed. A {@code Reading} asks for that, {@code ReportedRows} and {@code ToldWarnings} decide what
+ * is news, and the {@code Bookkeeper} enters it all in the one {@code State} that is saved. {@code
+ * StandingQuestions} gives each its turn, within the limits of {@code Pacing}.
  */
 package org.muster.peer.standing;

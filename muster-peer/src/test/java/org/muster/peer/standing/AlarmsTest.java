@@ -1,189 +1,288 @@
 package org.muster.peer.standing;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
-import org.muster.peer.api.Questions.Question;
-import org.muster.peer.api.Verdict;
+import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
+import org.muster.peer.standing.ModelLogs.Flow;
 import org.muster.testkit.world.SimulatedDisk;
 
 /**
- * Each alarm is reported exactly once, while sites come and go, records arrive late or are dated
- * ahead, ticks stall or are refused, and the peer restarts. No record leaves the question's window.
+ * A watch of a random kind, window and interval, against an oracle that knows every record and
+ * entry. Each match is reported once, or lies in a span that is reported as skipped.
  */
-class AlarmsTest implements Pact {
-  private static final long EVERY = 2_000;
-  private static final int SITES = 4;
-
-  private record Alarm(String address, String site, long millis, long storedMillis) {}
+class AlarmsTest {
+  private static final long SECOND = 1_000;
+  private static final long DAY = 86_400_000;
 
   @TempDir Path folder;
-  private final List<Alarm> alarms = new ArrayList<>();
-  private final Set<String> away = new TreeSet<>();
-  private final List<String> reported = new ArrayList<>();
-  private long now = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli();
   private final Random random = new Random(0);
-  private boolean isTroubled = true;
-  private long aheadMillis;
+  private final SimulatedDisk standing = new SimulatedDisk(random);
+  private final SimulatedDisk listDisk = new SimulatedDisk(random);
+  private final SimulatedDisk saved = new SimulatedDisk(random);
+  private final Map<String, List<String>> feeds = new TreeMap<>();
+  private final Set<String> everListed = new HashSet<>();
+
+  /** The flows that have been stored while their targets were listed. */
+  private final Set<Flow> matches = new HashSet<>();
+
+  private final Map<String, JsonNode> events = new LinkedHashMap<>();
+  private long now = Instant.parse("2027-01-04T13:00:00.123Z").toEpochMilli();
+  private long clockError;
+  private long began;
+  private long window;
+  private LongUnaryOperator windowStart;
+  private boolean isLocal;
+  private boolean hasToken = true;
+  private boolean hasFaults;
+  private boolean isLive = true;
+  private int targets = 1;
+  private List<String> sites;
+  private ModelLogs logs;
   private StandingQuestion.Services services;
   private StandingQuestion question;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("alarms.seeds", 16));
+    return IntStream.range(0, Integer.getInteger("alarms.seeds", 40));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void eachAlarmIsReportedOnce(int seed) throws Exception {
-    random.setSeed(seed);
-    for (int step = 0; step < 60; step++) {
-      pass(1_000);
-      if (random.nextInt(20) == 0) {
-        now += random.nextInt(10_000);
-        services.records().forEach(stored -> question = StandingQuestion.resume(services, stored));
+  void withoutFaultsEachMatchIsReportedOnceAndNothingElseIsPosted(int seed) throws Exception {
+    run(seed);
+
+    assertThat(events.values()).allMatch(event -> event.path("type").asText().equals("rows"));
+    assertThat(events.values())
+        .flatMap(event -> event.path("warnings").findValuesAsText("code"))
+        .isSubsetOf("past_tick");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underFaultsEachMatchIsReportedOnceOrSkipped(int seed) throws Exception {
+    hasFaults = true;
+    run(seed);
+  }
+
+  private void run(int seed) throws Exception {
+    random.setSeed(new Random(seed).nextLong());
+    long every = SECOND * List.of(2, 5, 10, 30, 90).get(random.nextInt(5));
+    start(every);
+    for (int step = 0; step < 150; step++) {
+      pass(random.nextLong(3 * SECOND));
+      if (hasFaults) {
+        strike();
       }
       work();
     }
-    isTroubled = false;
-    away.clear();
-    for (int step = 0; step < 150; step++) {
-      now += 1_000;
+    isLive = false;
+    hasToken = true;
+    clockError = 0;
+    logs.away.clear();
+    logs.budgetShare = 0;
+    standing.setFull(false);
+    for (int step = 0, idle = 0; idle < 3; step++) {
+      assertThat(step).as("steps until nothing is owed").isLessThan(5_000);
+      now += question.describe(1, false).path("paced_every_ms").asLong();
       work();
+      JsonNode state = JSON.readTree(standing.read(JsonFiles.fileOf("watch")).orElseThrow().newInput()).path("state");
+      Account account = JSON.treeToValue(state.path("account"), Account.class);
+      idle = account.due().isEmpty() && account.skipped.isEmpty() && account.through > now - 2 * every ? idle + 1 : 0;
     }
-
-    assertThat(reported)
-        .containsExactlyInAnyOrderElementsOf(alarms.stream().map(Alarm::address).toList());
+    judge();
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void anAlarmThatIsDatedAheadIsReportedOnce(int seed) throws Exception {
-    aheadMillis = seed % 2 == 0 ? 30_000 : Duration.ofDays(365).toMillis();
-    eachAlarmIsReportedOnce(seed);
+  private void judge() {
+    Multiset<String> reported = HashMultiset.create();
+    events.values().forEach(event -> event.path("appeared").forEach(row -> reported.add(row.get(0).asText())));
+    for (Flow flow : logs.flows) {
+      boolean isOwed = isLocal ? matches.contains(flow) : flow.millis() >= windowStart.applyAsLong(began);
+      assertThat(reported.count(flow.source()))
+          .as("reports of %s, in %s", flow, events.values().stream().filter(event -> event.has("code")).toList())
+          .isBetween(isOwed && !isSkipped(flow) ? 1 : 0, isLocal && !everListed.contains(flow.target()) ? 0 : 1);
+    }
+    assertThat(reported).isNotEmpty();
   }
 
-  @BeforeEach
-  void start() throws IOException {
-    SimulatedDisk saved = new SimulatedDisk(random);
+  private boolean isSkipped(Flow flow) {
+    return events.values().stream()
+        .filter(event -> event.path("code").asText().equals("skipped"))
+        .anyMatch(
+            event ->
+                Timestamps.parse(event.path("from").asText()) - window <= flow.millis()
+                    && flow.millis() <= Timestamps.parse(event.path("until").asText()));
+  }
+
+  private void start(long every) throws Exception {
+    isLocal = random.nextBoolean();
+    boolean beginsAtAMinute = random.nextInt(5) == 0;
+    window = beginsAtAMinute ? 60 * SECOND : SECOND * List.of(2, 5, 10, 30, 120).get(random.nextInt(5));
+    windowStart = asOf -> beginsAtAMinute ? asOf - asOf % window : asOf - window + 1;
+    sites = isLocal ? List.of("a") : List.of("a", "b", "c", "d");
+    logs = new ModelLogs(sites, windowStart, this::clock, () -> isLocal ? clock() : now);
+    logs.whileAsked = () -> pass(hasFaults && isLive && random.nextInt(20) == 0 ? 20 * SECOND : 10);
+    String sql =
+        "SELECT src_ip, dst_ip FROM flows WHERE %s %s GROUP BY 1, 2 %s"
+            .formatted(
+                beginsAtAMinute
+                    ? "ts >= date_trunc('minute', now())"
+                    : "ts > now() - INTERVAL '%d seconds'".formatted(window / SECOND),
+                isLocal ? "AND (dst_ip IN (SELECT ip FROM one) OR dst_ip IN (SELECT ip FROM two))" : "",
+                random.nextInt(3) == 0 ? "HAVING count(*) > 0" : "");
     new JsonFiles<>(saved, SavedQuestion.class)
-        .write(
-            "scans",
-            new SavedQuestion(
-                "scans", "", "alice", "", JSON.createObjectNode().put("sql", "SELECT now()")));
+        .write("watch", new SavedQuestion("watch", "", "ada", "", JSON.createObjectNode().put("sql", sql).put("local", isLocal)));
+    restart();
+    for (String list : isLocal ? List.of("one", "two") : List.<String>of()) {
+      feeds.put(list, new ArrayList<>(List.of("192.0.2.1", target(0))));
+      refresh(list);
+    }
+    store(now - DAY);
+    Settings settings = new Settings("watch", "ada", every, Settings.FOR_EVER, null, List.of(), true, isLocal);
+    question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
+    question.renew(settings, true);
+    began = now;
+    work();
+  }
+
+  private void restart() throws IOException {
+    NamedLists lists = new NamedLists(listDisk, folder, (_, _, _) -> () -> {}, () -> Instant.ofEpochMilli(clock()));
+    lists.keepDepartedAfter(list -> question == null ? Long.MAX_VALUE : question.readUpTo(list));
+    Caller ada = new Caller("ada", Set.of(Caller.Right.ASK, Caller.Right.LOCAL));
     services =
         new StandingQuestion.Services(
-            this,
+            logs,
             new SavedQuestions(saved),
-            new NamedLists(
-                new SimulatedDisk(new Random(0)),
-                folder,
-                (_, _, _) -> () -> {},
-                () -> Instant.ofEpochMilli(now)),
-            new Permissions(
-                name -> Optional.of(new Caller(name, Set.of(Caller.Right.ASK))), List.of()),
-            new JsonFiles<>(new SimulatedDisk(random), StandingQuestion.Stored.class),
-            new Reserves(folder),
-            () -> Instant.ofEpochMilli(now));
-    Settings settings =
-        new Settings("scans", "alice", EVERY, 1L << 30, null, List.of(), true, false);
-    question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
-    question.renew(settings);
+            lists,
+            new Permissions(_ -> Optional.of(ada).filter(_ -> hasToken), List.of()),
+            new JsonFiles<>(standing, StandingQuestion.Stored.class),
+            new Reserves(folder.resolve("reserves")),
+            () -> Instant.ofEpochMilli(clock()));
+    new JsonFiles<>(standing, JsonNode.class)
+        .forEach(file -> question = new StandingQuestion(services, Saving.read(services, file)));
+    logs.batches.remove(sites.getFirst());
+  }
+
+  private long clock() {
+    return now + clockError;
+  }
+
+  private void strike() throws IOException {
+    String site = sites.get(random.nextInt(sites.size()));
+    switch (random.nextInt(60)) {
+      case 0, 1, 2 -> {
+        pass(random.nextLong(random.nextInt(8) == 0 ? DAY : 60 * SECOND));
+        restart();
+      }
+      case 3, 4, 5, 6, 7, 8 -> {
+        logs.batches.remove(site);
+        if (!logs.away.remove(site) && !isLocal) {
+          logs.away.add(site);
+        }
+      }
+      case 9, 10 -> standing.setFull(random.nextBoolean());
+      case 11, 12 -> hasToken = random.nextBoolean();
+      case 13, 14 -> logs.budgetShare = isLocal || random.nextBoolean() ? 0 : random.nextDouble(0.02);
+      case 15, 16 -> {
+        // The pact declines a peer whose clock is far off.
+        clockError = random.nextBoolean() ? 0 : random.nextLong(-1, 2) * (isLocal && random.nextBoolean() ? DAY : 15 * SECOND);
+        if (random.nextBoolean()) {
+          restart();
+        }
+      }
+      default -> {}
+    }
   }
 
   private void work() throws InterruptedException {
-    for (int ticks = 0; ticks < 4 && question.isTickDue(1); ticks++) {
-      question.tick();
-      while (question.isDeliveryDue()) {
-        question.deliver();
-        JsonNode events = question.describe(1, true).path("events");
-        JsonNode delivered = events.get(question.describe(1, false).path("undelivered").asInt());
-        delivered.path("appeared").forEach(row -> reported.add(row.get(0).asText()));
+    for (int turn = 0; turn < 40; turn++) {
+      question.review();
+      for (JsonNode event : question.describe(1, true).path("events")) {
+        events.putIfAbsent(event.path("event").asText(), event);
       }
+      if (!question.isTickDue(1)) {
+        return;
+      }
+      question.tick();
     }
   }
 
-  /** Meanwhile a site may leave or return, and one may store an alarm. */
+  /** Meanwhile a site may store a flow, which may be late or dated ahead, and a feed may change. */
   private void pass(long millis) {
     now += millis;
-    String site = "site-" + random.nextInt(SITES);
-    if (isTroubled && random.nextInt(4) == 0 && !away.remove(site)) {
-      away.add(site);
+    if (isLive && random.nextInt(3) == 0) {
+      long longest = random.nextInt(20) == 0 ? DAY : 100 * SECOND;
+      store(now - (random.nextBoolean() ? random.nextLong(-2 * SECOND, SECOND) : random.nextLong(longest)));
     }
-    if (isTroubled && random.nextInt(8) == 0) {
-      long lag = random.nextBoolean() ? -aheadMillis : random.nextInt(20_000);
-      alarms.add(new Alarm("192.0.2." + alarms.size(), site, now - lag, now));
-    }
-  }
-
-  @Override
-  public Result ask(Question asked, Predicate<ByteString> isWorthStoring) {
-    pass(isTroubled && random.nextInt(10) == 0 ? 3 * EVERY : 10);
-    if (away.size() > SITES / 2) {
-      return new Result(new Verdict.Refused(Refusal.getDefaultInstance()), 0, SITES);
-    }
-    long until = asked.tick().isPast() ? asked.asOfMillis() : Long.MAX_VALUE;
-    String rows =
-        alarms.stream()
-            .filter(alarm -> !away.contains(alarm.site()) && alarm.millis() <= until)
-            .map(alarm -> "['%s', 1, 1]".formatted(alarm.address()))
-            .collect(joining(", "));
-    ByteString answer =
-        ByteString.copyFromUtf8(
-            SampleAnswers.json("id", rows, away.toArray(String[]::new))
-                .replace("\"covered\": []", "\"covered\": " + lateRecordsFor(asked)));
-    return new Result(
-        isWorthStoring.test(answer) ? new Verdict.Answered(answer) : new Verdict.Unstored(),
-        0,
-        SITES);
-  }
-
-  private ArrayNode lateRecordsFor(Question asked) {
-    ArrayNode covered = JSON.createArrayNode();
-    ArrayNode spans = covered.addObject().put("site", "any").putArray("late_records");
-    long earlier = asked.tick().earlierMillis();
-    for (Alarm alarm : alarms) {
-      if (earlier != 0 && alarm.storedMillis() > earlier && !away.contains(alarm.site())) {
-        String time = Timestamps.format(alarm.millis());
-        spans.addObject().put("from", time).put("to", time);
+    if (isLive && isLocal && random.nextInt(12) == 0) {
+      String list = random.nextBoolean() ? "one" : "two";
+      if (random.nextBoolean()) {
+        String entry = target(targets++);
+        for (String gaining : random.nextBoolean() ? feeds.keySet() : Set.of(list)) {
+          feeds.get(gaining).add(entry);
+          refresh(gaining);
+        }
+      } else if (feeds.get(list).size() > 1) {
+        feeds.get(list).remove(random.nextInt(1, feeds.get(list).size()));
+        refresh(list);
       }
     }
-    return covered;
   }
 
-  @Override
-  public String site() {
-    return "here";
+  private void store(long millis) {
+    int number = logs.flows.size();
+    logs.flows.add(
+        new Flow(
+            sites.get(random.nextInt(sites.size())),
+            "10.0.%d.%d".formatted(number / 256, number % 256),
+            target(number == 0 ? 0 : random.nextInt(targets + 3)),
+            millis,
+            isLocal ? clock() : now));
+    noteMatches();
   }
 
-  @Override
-  public boolean isReady() {
-    return true;
+  private void refresh(String list) {
+    try {
+      FileFeeds.put(services.lists(), folder, list, feeds.get(list));
+    } catch (Exception trouble) {
+      throw new AssertionError(trouble);
+    }
+    everListed.addAll(feeds.get(list));
+    noteMatches();
+  }
+
+  private void noteMatches() {
+    logs.flows.stream()
+        .filter(flow -> feeds.values().stream().anyMatch(feed -> feed.contains(flow.target())))
+        .forEach(matches::add);
+  }
+
+  private static String target(int number) {
+    return "198.18.%d.%d".formatted(number / 256, number % 256);
   }
 }

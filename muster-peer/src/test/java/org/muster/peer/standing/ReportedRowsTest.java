@@ -132,15 +132,15 @@ class ReportedRowsTest {
   void newRowsCannotBeAskedForIfNothingTellsThemApart() throws IOException {
     String json = SampleAnswers.json("", "[1, 1, 1], [2, 1, 1]").replace("inet", "bigint");
     Answer answer = Answer.parse(json);
-    assertThatThrownBy(() -> reported.compare(answer, Set.of(), settings(List.of(), true), now))
+    assertThatThrownBy(() -> Findings.of(answer, Set.of(), settings(List.of(), true)))
         .hasMessageContaining("Name the key columns");
   }
 
   @Test
   void wideRowsAreRememberedOnlyIfTheyAreFew() throws IOException {
-    assertThat(reported.compare(wideAnswer(100), Set.of(), settings, now).appeared()).hasSize(100);
+    assertThat(Findings.of(wideAnswer(100), Set.of(), settings).groups()).hasSize(100);
     Answer many = wideAnswer(101);
-    assertThatThrownBy(() -> reported.compare(many, Set.of(), settings, now))
+    assertThatThrownBy(() -> Findings.of(many, Set.of(), settings))
         .hasMessageContaining("a standing question may have 100.");
   }
 
@@ -184,7 +184,7 @@ class ReportedRowsTest {
   private String news(String rows, String... missing) throws IOException {
     Answer answer = Answer.parse(SampleAnswers.json("", rows, missing).replace("SELECT", sql));
     ReportedRows.News news =
-        reported.compare(answer, GroupedColumns.of(sql, List.of(), Instant.EPOCH), settings, now);
+        reported.compare(Findings.of(answer, GroupedColumns.of(sql, List.of(), Instant.EPOCH), settings), settings, ++now);
     reported = JSON.readValue(JSON.writeValueAsBytes(news.next()), ReportedRows.class);
     return sources(news.appeared()) + " " + sources(news.changed());
   }

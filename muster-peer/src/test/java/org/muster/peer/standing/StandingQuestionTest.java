@@ -2,7 +2,9 @@ package org.muster.peer.standing;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +59,9 @@ class StandingQuestionTest {
   private static final long MINUTE = 60_000;
   private static final String SCAN = "['192.0.2.1', 5, 1]";
 
+  private static final String SQL =
+      "SELECT src_ip, count(*), avg(bytes) FROM flows WHERE ts > now() - INTERVAL '15' MINUTE GROUP BY 1 HAVING count(*) > 0";
+
   @TempDir Path folder;
   private final Map<String, Caller> analysts =
       new HashMap<>(Map.of("alice", new Caller("alice", Set.of(Right.ASK))));
@@ -74,11 +81,17 @@ class StandingQuestionTest {
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
     final Map<Long, Verdict> failuresAsOf = new HashMap<>();
+    final List<Long> pastAsOfs = new ArrayList<>();
     final List<String> warningCodes = new ArrayList<>();
     String rows = "";
     String warnings = "";
     final List<Questions.Tick> ticks = new ArrayList<>();
     final List<Long> lateRecords = new ArrayList<>();
+
+    /** When each site's gap was. Ticks after {@code gapsEnd} have none. */
+    final Map<String, Long> gaps = new HashMap<>();
+
+    long gapsEnd = Long.MAX_VALUE;
     String[] missing = {};
     Runnable whileAsked = () -> {};
     @Nullable Verdict failure;
@@ -102,6 +115,9 @@ class StandingQuestionTest {
       terms.add(asked.terms());
       ticks.add(asked.tick());
       asked.warnings().forEach(warning -> warningCodes.add(warning.getCode()));
+      if (!asked.warnings().isEmpty()) {
+        pastAsOfs.add(asked.asOfMillis());
+      }
       whileAsked.run();
       ArrayNode covered = tellOfLateRecords();
       Verdict failed = failuresAsOf.getOrDefault(asked.asOfMillis(), failure);
@@ -119,15 +135,25 @@ class StandingQuestionTest {
 
     private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
-      ArrayNode spans = covered.addObject().put("site", "here").putArray("late_records");
+      covered.addObject().put("site", "here");
+      if (missing.length == 0) {
+        covered.addObject().put("site", "there");
+      }
+      ArrayNode spans = covered.get(covered.size() - 1).withArrayProperty("late_records");
       if (ticks.getLast().earlierMillis() != 0) {
         lateRecords.forEach(
             time ->
                 spans
                     .addObject()
                     .put("from", Timestamps.format(time))
-                    .put("to", Timestamps.format(time + MINUTE)));
+                    .put("to", Timestamps.format(time + 15 * MINUTE)));
         lateRecords.clear();
+      }
+      for (JsonNode site : asOfs.getLast() <= gapsEnd ? covered : List.<JsonNode>of()) {
+        if (gaps.get(site.path("site").asText()) instanceof Long time) {
+          String at = Timestamps.format(time);
+          site.withArrayProperty("gaps").addObject().put("from", at).put("to", at).put("cause", "not_listening");
+        }
       }
       return covered;
     }
@@ -135,8 +161,10 @@ class StandingQuestionTest {
     private ByteString answer(String id, ArrayNode covered) {
       return ByteString.copyFromUtf8(
           SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows), missing)
+              .replace("SELECT now()", SQL)
+              .replace("2027-01-04T13:00:00.000Z", Timestamps.format(asOfs.getLast()))
               .replace("\"covered\": []", "\"covered\": " + covered)
-              .replaceFirst("}\\s*$", ", \"warnings\": [" + warnings + "]}"));
+              .replaceFirst("}\\s*$", ", \"warnings\": [" + (covered.findValue("gaps") == null ? warnings : "{\"code\": \"gaps\"}") + "]}"));
     }
   }
 
@@ -152,6 +180,9 @@ class StandingQuestionTest {
             posted.add(JSON.readTree(body));
           }
           call.getResponseHeaders().add("Location", "/elsewhere");
+          if (webhookStatus == 429) {
+            call.getResponseHeaders().add("Retry-After", "600");
+          }
           call.sendResponseHeaders(webhookStatus, -1);
           call.close();
         });
@@ -159,7 +190,7 @@ class StandingQuestionTest {
     String url = "http://127.0.0.1:" + webhook.getAddress().getPort() + "/hook";
 
     FileDisk savedDisk = new FileDisk(folder.resolve("saved"));
-    ObjectNode body = JSON.createObjectNode().put("sql", "SELECT now()");
+    ObjectNode body = JSON.createObjectNode().put("sql", SQL);
     new JsonFiles<>(savedDisk, SavedQuestion.class)
         .write("scans", new SavedQuestion("scans", "", "alice", "", body));
     services =
@@ -180,7 +211,7 @@ class StandingQuestionTest {
     Settings settings =
         new Settings("scans", "alice", MINUTE, 100 * MINUTE, hook, List.of(), false, false);
     question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
-    question.renew(settings);
+    question.renew(settings, false);
   }
 
   @AfterEach
@@ -222,13 +253,14 @@ class StandingQuestionTest {
   void aTickThatCrashedWhileStoringIsRepeatedForItsOwnTime() throws Exception {
     pact.rows = SCAN;
     pact.crashesWhileStoring = true;
+    question.renew(question.settings(), true);
     assertThatThrownBy(question::tick).isInstanceOf(InterruptedException.class);
     long crashedAt = now;
     now += 30 * MINUTE;
     restart();
     pass(2);
 
-    assertThat(pact.asOfs).containsExactly(crashedAt, crashedAt, crashedAt + MINUTE);
+    assertThat(pact.asOfs).containsExactly(crashedAt, crashedAt, now);
     assertThat(values("answer")).containsExactly("answer-1");
   }
 
@@ -268,12 +300,13 @@ class StandingQuestionTest {
   }
 
   @Test
-  void refusedTicksThatAreNoLongerRememberedAreReportedAsSkipped() throws Exception {
+  void refusedTicksThatAreTooManyToAskAgainAreReportedAsSkipped() throws Exception {
     pass(1);
     pact.failure = new Verdict.Refused(Refusal.getDefaultInstance());
-    pass(70);
+    question.renew(lasting(), false);
+    pass(170);
     pact.failure = null;
-    pass(1);
+    passAndCatchUp(1);
 
     assertThat(values("code")).containsOnlyOnce("refused", "skipped");
   }
@@ -397,7 +430,7 @@ class StandingQuestionTest {
     assertThat(pact.warningCodes).isEmpty();
 
     catchUp();
-    assertThat(pact.warningCodes).containsExactly("past_tick", "past_tick");
+    assertThat(pact.warningCodes).containsExactly("past_tick");
   }
 
   @Test
@@ -425,7 +458,7 @@ class StandingQuestionTest {
     assertThat(values("type")).containsExactly("expired");
     assertThat(pact.asOfs).isEmpty();
 
-    question.renew(question.settings());
+    question.renew(question.settings(), false);
     pass(1);
     analysts.clear();
     pass(2);
@@ -464,7 +497,7 @@ class StandingQuestionTest {
     tickWhileTheDiskRefusesWrites();
     assertThat(status().path("problem").asText()).contains("cannot write to its disk");
     now += 1_000;
-    question.saveIfDue();
+    question.review();
     assertThat(status().path("problem").isNull()).isTrue();
     restart();
     pass(1);
@@ -484,7 +517,7 @@ class StandingQuestionTest {
   @Test
   void norIsOneThatIsOnlyListed() throws Exception {
     question.renew(
-        new Settings("scans", "alice", MINUTE, 100 * MINUTE, null, List.of(), false, false));
+        new Settings("scans", "alice", MINUTE, 100 * MINUTE, null, List.of(), false, false), false);
     Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
     pact.rows = SCAN;
     pass(1);
@@ -510,8 +543,9 @@ class StandingQuestionTest {
   @Test
   void aReserveThatACrashLeftUnemptiedHidesNoLaterEvent() throws Exception {
     tickWhileTheDiskRefusesWrites();
-    Reserves.Unsaved earlier = services.reserves().read("scans").orElseThrow();
+    StandingQuestion.Stored earlier = JSON.treeToValue(services.reserves().read("scans"), StandingQuestion.Stored.class);
     pact.rows = "['192.0.2.2', 5, 1]";
+    now += MINUTE;
     question.tick();
     services.reserves().write("scans", earlier);
     restart();
@@ -528,28 +562,28 @@ class StandingQuestionTest {
     Files.delete(obstacle);
     assertThat(reserves.read("scans")).isEmpty();
     reserves.setAside("scans");
-    reserves.write("scans", new Reserves.Unsaved(List.of(), 1));
-    assertThat(reserves.read("scans")).isPresent();
+    reserves.write("scans", revision(1));
+    assertThat(reserves.read("scans")).isNotEmpty();
   }
 
   @Test
   void aTornWriteOfTheReserveLeavesTheOneBeforeIt() throws Exception {
     Reserves reserves = services.reserves();
-    List<ObjectNode> outbox = List.of(JSON.createObjectNode().put("event", "first"));
-    reserves.write("scans", new Reserves.Unsaved(outbox, 1));
-    reserves.write("scans", new Reserves.Unsaved(outbox, 2));
-    assertThat(reserves.read("scans")).contains(new Reserves.Unsaved(outbox, 2));
+    reserves.write("scans", revision(1));
+    reserves.write("scans", revision(2));
+    assertThat(reserves.read("scans").at("/state/revision").asInt()).isEqualTo(2);
     FileDisk disk = new FileDisk(folder.resolve("reserves"));
     String file = disk.names().getFirst();
     byte[] torn = disk.read(file).orElseThrow().toByteArray();
     torn[30] ^= 1;
     disk.write(file, ByteString.copyFrom(torn));
 
-    assertThat(reserves.read("scans")).contains(new Reserves.Unsaved(outbox, 1));
+    assertThat(reserves.read("scans").at("/state/revision").asInt()).isEqualTo(1);
   }
 
   @Test
   void norIfTheDiskRefusesToOverwriteTheReserveToo() throws Exception {
+    question.renew(question.settings(), true);
     now += 150;
     Path away = Files.move(folder.resolve("reserves"), folder.resolve("reserves-away"));
     tickWhileTheDiskRefusesWrites();
@@ -565,7 +599,7 @@ class StandingQuestionTest {
   void aRepeatedTickWithTooManyRowsDoesNotHoldUpThePresentOnes() throws Exception {
     pass(1);
     now += MINUTE;
-    pact.rowsAsOf.put(now, SCAN + ("," + SCAN).repeat(ReportedRows.MOST_ROWS));
+    pact.rowsAsOf.put(now, SCAN + ("," + SCAN).repeat(Findings.MOST_ROWS));
     restart();
     pact.rows = SCAN;
     pass(2);
@@ -591,18 +625,20 @@ class StandingQuestionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"45, 31", "90, 1"})
-  void ticksThatAreNotMadeUpAreReportedAsSkipped(int minutesDown, int firstSkipped)
-      throws Exception {
+  @CsvSource({"45, 0", "90, 0", "400, 250"})
+  void eachMissedTickIsMadeUpOrReportedAsSkipped(int minutesDown, int skipped) throws Exception {
+    question.renew(lasting(), false);
     pass(1);
-    long from = now + firstSkipped * MINUTE;
+    long first = now;
     now += minutesDown * MINUTE;
     restart();
-    catchUp();
+    passAndCatchUp(70);
 
-    assertThat(values("type")).containsExactly("unanswered", "recovered");
-    assertThat(values("from")).startsWith(Timestamps.format(from));
-    assertThat(values("until")).startsWith(Timestamps.format(now));
+    assertThat(Set.copyOf(pact.asOfs)).hasSize(71 + minutesDown - skipped);
+    assertThat(values("type")).isEqualTo(skipped == 0 ? List.of() : List.of("unanswered", "recovered"));
+    assertThat(posted.stream().limit(1))
+        .allMatch(event -> event.path("from").asText().equals(Timestamps.format(first + 1)))
+        .allMatch(event -> Timestamps.parse(event.path("until").asText()) >= first + skipped * MINUTE);
   }
 
   @ParameterizedTest
@@ -652,32 +688,128 @@ class StandingQuestionTest {
   }
 
   @Test
-  void aCountThatIncludesARecordDatedAheadDoesNotChangeInMadeUpTicks() throws Exception {
+  void ticksLieOnAGridAndEachEndsAtItsOwnTime() throws Exception {
+    pass(1);
+    long first = now;
+    for (long delay : new long[] {150, 59_000, 1_000, 0}) {
+      now += delay;
+      passAndCatchUp(1);
+    }
+
+    assertThat(pact.asOfs).map(asOf -> asOf - first).containsExactly(0L, MINUTE, 2 * MINUTE, 3 * MINUTE, 4 * MINUTE, 5 * MINUTE);
+    assertThat(pact.ticks).allMatch(Questions.Tick::isBounded);
+  }
+
+  @Test
+  void anIntervalThatIsLongerThanTheWindowIsShortenedToIt() throws Exception {
+    question.renew(new Settings("scans", "alice", 1440 * MINUTE, Settings.FOR_EVER, null, List.of(), false, false), false);
+    pass(31);
+
+    assertThat(pact.asOfs).containsExactly(now - 30 * MINUTE, now - 15 * MINUTE, now);
+  }
+
+  @Test
+  void aQuestionThatLosesItsTokenSaysSoOnceAheadOfTheRowsThatItMayNoLongerPost() throws Exception {
+    webhookStatus = 503;
     pact.rows = SCAN;
     pass(1);
-    for (int minute = 0; minute < 3; minute++) {
-      pact.rowsAsOf.put(now + minute * MINUTE, "['192.0.2.1', 4, 1]");
+    Caller alice = analysts.remove("alice");
+    webhookStatus = 200;
+    posted.clear();
+    pass(2);
+    restart();
+    pass(2);
+    assertThat(values("code")).containsExactly("paused");
+    assertThat(question.trouble()).contains("is paused");
+
+    analysts.put("alice", alice);
+    passAndCatchUp(2);
+    assertThat(values("type")).containsExactly("unanswered", "rows", "recovered");
+    assertThat(question.trouble()).isEmpty();
+  }
+
+  @Test
+  void aGapAtAFurtherSiteIsToldAndAnOldOneIsNotToldAgain() throws Exception {
+    pact.gaps.put("here", now);
+    pass(3);
+    pact.gaps.put("there", now);
+    pass(2);
+    pact.missing = new String[] {"there"};
+    pact.gaps.remove("here");
+    pass(1);
+    pact.missing = new String[0];
+    passAndCatchUp(1);
+    assertThat(posted).map(event -> event.at("/new_gaps/0/site").asText()).containsExactly("here", "there");
+
+    pact.gapsEnd = now;
+    for (int minute = 0; minute < 5; minute++) {
+      pact.lateRecords.add(pact.gapsEnd - MINUTE);
+      passAndCatchUp(1);
     }
-    now += 5 * MINUTE;
-    catchUp();
+    assertThat(posted).hasSize(3).last().matches(event -> event.path("warnings").isEmpty());
+  }
+
+  @Test
+  void aChangeIsFoundThoughASiteWithoutSuchRowsLeftAtTheSameTime() throws Exception {
+    pact.rows = "['192.0.2.1', 100, 1]";
+    pass(1);
+    pact.rowsAsOf.put(now, pact.rows);
+    pact.rows = "['192.0.2.1', 10, 1]";
+    pact.missing = new String[] {"there"};
+    passAndCatchUp(1);
+
+    assertThat(posted).map(event -> event.at("/changed/0/1").asInt()).containsExactly(0, 10);
+  }
+
+  @Test
+  void rowsThatWerePostedFromAFullDiskAreNotNewsAfterARestart() throws Exception {
+    pass(1);
+    Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
+    pact.rows = SCAN;
+    pass(2);
+    Files.move(away, folder.resolve("standing"));
+    restart();
+    passAndCatchUp(2);
 
     assertThat(values("type")).containsExactly("rows");
   }
 
   @Test
-  void aRecordDatedAheadIsNoNewsInARefusedTickThatIsAskedAgainAfterItHasGone() throws Exception {
+  void andIfNothingCouldBeSavedTheyComeAgainUnderTheSameKey() throws Exception {
+    pass(1);
+    Files.move(folder.resolve("reserves"), folder.resolve("reserves-away"));
+    Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
     pact.rows = SCAN;
     pass(1);
-    pact.rows = "";
-    long dated = now + 2 * MINUTE;
-    pact.rowsAsOf.put(dated, SCAN);
-    pact.failuresAsOf.put(dated, new Verdict.Refused(Refusal.getDefaultInstance()));
-    now += 4 * MINUTE;
-    catchUp();
-    pact.failuresAsOf.clear();
+    Files.move(away, folder.resolve("standing"));
+    restart();
     passAndCatchUp(2);
 
-    assertThat(values("type")).containsOnlyOnce("rows");
+    assertThat(values("event")).hasSize(2).containsOnly(values("event").getFirst());
+  }
+
+  @Test
+  void aDamagedFileIsAProblemUntilTheQuestionIsStartedAgain() throws Exception {
+    FileDisk disk = new FileDisk(folder.resolve("standing"));
+    disk.write(JsonFiles.fileOf("scans"), ByteString.copyFromUtf8("{\"settings\": {\"na"));
+    try (StandingQuestions all =
+        new StandingQuestions(disk, folder.resolve("reserves"), pact, services.saved(), services.lists(), services.permissions())) {
+      assertThat(all.troubles()).containsExactly("scans cannot be read");
+      assertThat(all.describe("scans", analysts.get("alice")).path("state").asText()).isEqualTo("paused");
+
+      all.put(question.settings());
+      assertThat(all.find("scans").trouble()).isEmpty();
+    }
+  }
+
+  @Test
+  void theWebhookIsLeftAloneForAsLongAsItAsks() throws Exception {
+    webhookStatus = 429;
+    pact.rows = SCAN;
+    pass(10);
+    assertThat(posted).hasSize(1);
+    pass(1);
+    assertThat(posted).hasSize(2).allMatch(event -> !event.path("attachments").isEmpty());
   }
 
   @Test
@@ -688,8 +820,13 @@ class StandingQuestionTest {
     pact.failure = new Verdict.Failed("Out of range.");
     pass(3);
     catchUp();
+    pact.failure = null;
+    pact.failuresAsOf.put(now - MINUTE, new Verdict.Failed("Out of range."));
+    passAndCatchUp(1);
+    pact.failure = new Verdict.Failed("Out of range.");
+    pass(1);
 
-    assertThat(values("code")).containsExactly("skipped", "query_failed");
+    assertThat(values("code")).containsExactly("query_failed", "", "skipped", "query_failed");
   }
 
   @ParameterizedTest
@@ -769,8 +906,8 @@ class StandingQuestionTest {
 
     assertThat(pact.asOfs)
         .map(asOf -> (asOf - first) / MINUTE)
-        .containsExactly(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L, 4L);
-    assertThat(pact.ticks).filteredOn(Questions.Tick::isPast).hasSize(4);
+        .containsExactly(0L, 1L, 2L, 3L, 0L, 1L, 2L, 4L);
+    assertThat(pact.pastAsOfs).hasSize(3);
     assertThat(values("type")).containsExactly("rows", "rows");
   }
 
@@ -782,36 +919,6 @@ class StandingQuestionTest {
     pact.rowsAsOf.put(now, SCAN);
     pact.lateRecords.add(broken);
     passAndCatchUp(4);
-
-    assertThat(values("type")).containsExactly("rows");
-  }
-
-  @Test
-  void ticksThatTheLastReleaseWasUnsureOfAreAskedAgain() throws Exception {
-    pass(3);
-    long unsure = now - MINUTE;
-    pact.rowsAsOf.put(unsure, SCAN);
-    List<ObjectNode> saved = new ArrayList<>();
-    services.records().forEach(stored -> saved.add(JSON.valueToTree(stored)));
-    saved.getFirst().withObject("/state/past").putArray("unsure").add(unsure);
-    saved.getFirst().withObject("/state/past").putObject("last_batches").put("old", 7);
-    question =
-        StandingQuestion.resume(
-            services, JSON.treeToValue(saved.getFirst(), StandingQuestion.Stored.class));
-    passAndCatchUp(1);
-
-    assertThat(values("type")).containsExactly("rows");
-  }
-
-  @Test
-  void aMadeUpTickForgetsNoRowThatAStalledOneFoundAfterItsTime() throws Exception {
-    pass(1);
-    pact.rows = SCAN;
-    pact.rowsAsOf.put(now + 2 * MINUTE, "");
-    pact.whileAsked = () -> now += 3 * MINUTE;
-    pass(1);
-    pact.whileAsked = () -> {};
-    catchUp();
 
     assertThat(values("type")).containsExactly("rows");
   }
@@ -859,25 +966,27 @@ class StandingQuestionTest {
   }
 
   @Test
-  void recordsThatKeepComingTooLateAreReportedHourlyAndOlderLogsNever() throws Exception {
+  void ticksWhoseKeysAreForgottenAreSkippedEverMoreRarelyAndOlderLogsNever() throws Exception {
+    question.renew(lasting(), false);
     long start = now;
-    pass(80);
-    pact.lateRecords.add(start - 100 * MINUTE);
-    pass(1);
-    catchUp();
-    assertThat(pact.asOfs).hasSize(81);
-    assertThat(posted).isEmpty();
-    for (int minute = 5; minute < 15; minute++) {
-      pact.lateRecords.add(start + minute * MINUTE);
+    for (int tick = 0; tick < 3; tick++) {
+      String network = "['10.%d.".formatted(tick);
+      pact.rows = IntStream.range(0, 4_000).mapToObj(n -> network + n / 256 + "." + n % 256 + "', 1, 1]").collect(joining(","));
       pass(1);
-      catchUp();
+    }
+    pact.rows = "";
+    posted.clear();
+    pact.lateRecords.add(start - 100 * MINUTE);
+    passAndCatchUp(1);
+    assertThat(pact.asOfs).hasSize(4);
+    assertThat(posted).isEmpty();
+    for (int minute = 0; minute < 20; minute++) {
+      pact.lateRecords.add(start - 14 * MINUTE);
+      passAndCatchUp(1);
     }
 
-    assertThat(values("code")).containsExactly("skipped", "");
-    assertThat(values("from")).startsWith(Timestamps.format(start + 5 * MINUTE));
-    question.renew(question.settings());
-    pass(60);
-    assertThat(values("from")).hasSize(4).contains(Timestamps.format(start + 6 * MINUTE));
+    assertThat(values("code")).filteredOn("skipped"::equals).hasSizeBetween(2, 6);
+    assertThat(values("from")).startsWith(Timestamps.format(start + MINUTE));
   }
 
   @Test
@@ -919,17 +1028,16 @@ class StandingQuestionTest {
     pass(10);
     pact.lateRecords.add(now - 5 * MINUTE);
     pact.rowsAsOf.put(now, SCAN);
-    pact.whileAsked = () -> pact.budgetShare = pact.ticks.getLast().isPast() ? 0.1 : 0;
+    pact.whileAsked = () -> pact.budgetShare = pact.asOfs.getLast() < now || pact.pastAsOfs.contains(now) ? 0.1 : 0;
     pass(1);
     catchUp();
-    assertThat(pact.ticks).filteredOn(Questions.Tick::isPast).hasSize(3);
+    assertThat(pact.pastAsOfs).hasSize(3);
 
     restart();
     for (int minute = 0; minute < 36; minute++) {
       pass(1);
       catchUp();
-      assertThat(pact.ticks)
-          .filteredOn(Questions.Tick::isPast)
+      assertThat(pact.pastAsOfs)
           .hasSizeLessThanOrEqualTo(4 + minute / 12);
     }
     assertThat(pact.asOfs).hasSize(47 + 6);
@@ -938,7 +1046,7 @@ class StandingQuestionTest {
 
   @Test
   void askingForATickDuringAnotherSkipsNothing() throws Exception {
-    pact.whileAsked = question::tickSoon;
+    pact.whileAsked = () -> assertThatCode(() -> question.renew(question.settings(), true)).doesNotThrowAnyException();
     pass(2);
 
     assertThat(posted).isEmpty();
@@ -970,12 +1078,14 @@ class StandingQuestionTest {
   @Test
   void aQuestionThatKeepsFallingBehindSkipsToThePresent() throws Exception {
     pact.whileAsked = () -> now += 2 * MINUTE + 1;
-    for (int tick = 0; tick < 40; tick++) {
+    question.renew(lasting(), false);
+    for (int tick = 0; tick < 200; tick++) {
       question.tick();
-      assertThat(now - pact.asOfs.getLast()).isLessThanOrEqualTo(35 * MINUTE);
+      question.review();
+      assertThat(now - Collections.max(pact.asOfs)).isLessThanOrEqualTo(35 * MINUTE);
     }
 
-    assertThat(status().findValuesAsText("code")).containsExactly("skipped");
+    assertThat(status().findValuesAsText("code")).containsOnly("skipped");
   }
 
   @Test
@@ -991,6 +1101,7 @@ class StandingQuestionTest {
     while (question.isTickDue(1)) {
       question.tick();
     }
+    question.review();
     while (question.isDeliveryDue()) {
       question.deliver();
     }
@@ -1009,7 +1120,7 @@ class StandingQuestionTest {
     webhookStatus = 200;
     pass(3);
     long first = pact.asOfs.getFirst();
-    assertThat(pact.asOfs).containsExactly(first, first, first + 2 * MINUTE, first + 3 * MINUTE);
+    assertThat(pact.asOfs).containsExactly(first, first + MINUTE, first + 2 * MINUTE);
   }
 
   /** Only this one tick finds the row. */
@@ -1025,8 +1136,7 @@ class StandingQuestionTest {
   private void pass(int minutes) throws InterruptedException {
     for (int minute = 0; minute < minutes; minute++) {
       now += MINUTE;
-      question.expireIfDue();
-      question.saveIfDue();
+      question.review();
       if (question.isTickDue(1)) {
         question.tick();
       }
@@ -1037,7 +1147,18 @@ class StandingQuestionTest {
   }
 
   private void restart() throws IOException {
-    services.records().forEach(stored -> question = StandingQuestion.resume(services, stored));
+    new JsonFiles<>(new FileDisk(folder.resolve("standing")), JsonNode.class).forEach(file -> question = new StandingQuestion(services, Saving.read(services, file)));
+  }
+
+  private StandingQuestion.Stored revision(int number) {
+    State state = new State();
+    state.revision = number;
+    return new StandingQuestion.Stored(question.settings(), state);
+  }
+
+  private Settings lasting() {
+    Webhook hook = question.settings().webhook();
+    return new Settings("scans", "alice", MINUTE, Settings.FOR_EVER, hook, List.of(), false, false);
   }
 
   private JsonNode status() {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.muster.core.plan.ListEncoding;
@@ -23,16 +24,16 @@ public final class Attachments {
   private final List<AttachedList> given;
   private final NetworkDirectory directory;
   private final boolean logsEndNow;
-  private final boolean isSweep;
+  private final OptionalLong sweptFromMillis;
   private final Map<ListReference, ByteString> contents = new ConcurrentHashMap<>();
 
   public Attachments(List<AttachedList> given, NetworkDirectory directory) {
-    this(given, directory, false, false);
+    this(given, directory, false, OptionalLong.empty());
   }
 
   public Attachments(
-      List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow, boolean isSweep) {
-    this.isSweep = isSweep;
+      List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow, OptionalLong sweptFromMillis) {
+    this.sweptFromMillis = sweptFromMillis;
     this.logsEndNow = logsEndNow;
     this.given = given;
     this.directory = directory;
@@ -80,9 +81,9 @@ public final class Attachments {
     return logsEndNow;
   }
 
-  /** Whether the question reads all the logs, whatever window of time its text has. */
-  public boolean isSweep() {
-    return isSweep;
+  /** If present, the question reads the logs from then until {@code now()}, whatever its window. */
+  public OptionalLong sweptFromMillis() {
+    return sweptFromMillis;
   }
 
   public List<String> names() {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +39,9 @@ class SweepTest {
         "now() - INTERVAL '1 hour' <= ts",
         "now() - ts < INTERVAL '1 hour'",
         "date_trunc('hour', ts) >= date_trunc('hour', now())",
-        "ts >= current_date"
+        "ts >= current_date",
+"ts::date = current_date",
+"ts >= now() - INTERVAL '1 day' AND ts + coalesce(dst_port, 0) * INTERVAL '1 millisecond' >= now() - INTERVAL '15 minutes'"
       })
   void aSweepIsTheQuestionWithoutItsWindow(String window) {
     String rest = "dst_port = 443 AND extract(hour FROM ts) > 20";
@@ -47,8 +51,9 @@ class SweepTest {
             "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip AND %s",
             "SELECT src_ip FROM (SELECT ts, src_ip, dst_ip, dst_port FROM flows UNION ALL"
                 + " SELECT ts, src_ip, dst_ip, dst_port FROM firewall) f, intel WHERE dst_ip <<= ip AND %s")) {
-      assertThat(plan(question.formatted(window + " AND " + rest), true))
-          .isEqualTo(plan(question.formatted(rest), false));
+      assertThat(sweep(question.formatted(window + " AND " + rest) + " LIMIT 50"))
+          .isEqualTo(sweep(question.formatted(rest)));
+      assertThat(swept(question.formatted(window))).containsExactly("intel");
     }
   }
 
@@ -64,6 +69,10 @@ class SweepTest {
           WHERE EXISTS (SELECT 1 FROM intel WHERE src_ip <<= ip OR dst_ip <<= ip) | true
           LEFT JOIN intel ON dst_ip <<= ip WHERE ip IS NOT NULL | true
           JOIN intel ON dst_ip <<= ip WHERE NOT EXISTS (SELECT 1 FROM friends f WHERE src_ip <<= f.ip) | true
+          WHERE src_ip IN (SELECT ip FROM intel) AND dst_ip IN (SELECT ip FROM intel) | false
+          JOIN intel a ON src_ip <<= a.ip JOIN intel b ON dst_ip <<= b.ip WHERE true | false
+          JOIN intel ON dst_ip <<= ip WHERE NOT EXISTS (SELECT 1 FROM blocklist b WHERE b.network >>= dst_ip) | true
+          JOIN intel ON dst_ip <<= ip WHERE ts > '2026-12-01' | true
           WHERE dst_ip NOT IN (SELECT ip FROM intel) | false
           WHERE (dst_port = 1 OR NOT EXISTS (SELECT 1 FROM intel WHERE dst_ip <<= ip)) | false
           LEFT JOIN intel ON dst_ip <<= ip WHERE ip IS NULL | false
@@ -77,23 +86,111 @@ class SweepTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WHERE ($ AND dst_port = 1) OR ($ AND dst_port = 2) GROUP BY 1, 2 | true
+          WHERE $ GROUP BY 1, 2 HAVING count(*) > 3 AND sum(bytes) >= 100 | true
+          WHERE $ GROUP BY 1, 2 ORDER BY count(*) DESC LIMIT 5 | true
+          WHERE $ GROUP BY 1, 2 HAVING count(*) < 3 | false
+          WHERE $ GROUP BY 1, 2 HAVING avg(bytes) > 3 | false
+          WHERE $ GROUP BY 1, 2 HAVING sum(bytes - 500) > 3 | false
+          WHERE $ GROUP BY 1, 2 HAVING min(ts) > now() - INTERVAL '1 minute' | false
+          WHERE $ GROUP BY 1, 2 ORDER BY 1 LIMIT 5 OFFSET 5 | false
+          WHERE $ AND NOT EXISTS (SELECT 1 FROM flows o WHERE o.src_ip = f.src_ip AND o.ts < now() - INTERVAL '5 minutes') | false
+          WHERE ts > (SELECT now() - INTERVAL '5 minutes') AND ts <= now() | false
+          WHERE extract(epoch FROM ts) > extract(epoch FROM now()) - 300 | false
+          WHERE $ AND bytes > (SELECT max(bytes) FROM flows WHERE $) | false
+          """)
+  void aShapeIsSweptOnlyIfThatFindsAllAndOtherwiseSaysSo(String clauses, boolean isSwept) {
+    WatchShape shape =
+        shape(
+            "SELECT src_ip, dst_ip FROM flows f JOIN intel ON dst_ip <<= ip "
+                + clauses.replace("$", RECENT));
+
+    assertThat(isSwept ? shape.sweepable() : shape.unsweepable()).containsExactly("intel");
+    assertThat(isSwept ? shape.unsweepable() : shape.sweepable()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip",
-        "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip GROUP BY 1 HAVING min(ts) > now()",
-        "SELECT dst_ip FROM flows WHERE " + RECENT + " EXCEPT SELECT ip FROM intel",
-        "SELECT dst_ip FROM flows WHERE " + RECENT + " EXCEPT ALL SELECT ip FROM intel"
+        "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip WHERE $ GROUP BY 1 HAVING count(*) > 3",
+        "SELECT * FROM (SELECT dst_ip FROM flows WHERE $ ORDER BY bytes LIMIT 9) f JOIN intel ON dst_ip <<= ip",
+        "SELECT dst_ip FROM flows WHERE $ EXCEPT SELECT ip FROM intel",
+        "SELECT dst_ip FROM flows WHERE $ EXCEPT ALL SELECT ip FROM intel"
       })
-  void aQuestionThatASweepWouldNotWidenHasNone(String sql) {
-    assertThat(swept(sql)).isEmpty();
+  void norAreThese(String sql) {
+    assertThat(swept(sql.replace("$", RECENT))).isEmpty();
+  }
+
+  @Test
+  void neitherAListOfExceptionsNorAQuestionWithoutAWindowNeedsASweep() {
+    assertThat(shape("SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip").isDated()).isFalse();
+    assertThat(shape("SELECT now() - ts FROM flows").isDated()).isFalse();
+    for (String test :
+        List.of(
+            "NOT EXISTS (SELECT 1 FROM friends WHERE src_ip <<= ip)",
+            "src_ip NOT IN (SELECT ip FROM friends)")) {
+      assertThat(shape("SELECT 1 FROM flows WHERE %s AND %s".formatted(RECENT, test)).unsweepable())
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WHERE ts > now() - INTERVAL '5 minutes' | 299999 | 0 | true
+          WHERE now() - ts <= INTERVAL '5 minutes' | 299999 | 0 | true
+          WHERE ts BETWEEN now() - INTERVAL '15 minutes' AND now() - INTERVAL '1 second' | 899999 | 1000 | false
+          WHERE ts >= date_trunc('day', now()) | 46800000 | 0 | true
+          WHERE ts::date = current_date | 46800000 | 0 | true
+          WHERE ts > now() - INTERVAL '1 day' GROUP BY 1 HAVING min(ts) >= now() - INTERVAL '1 minute' | 59999 | 0 | false
+          WHERE ts >= now() - INTERVAL '1 minute' GROUP BY 1 HAVING count(*) > 3 | 59999 | 0 | false
+          WHERE ts >= now() - INTERVAL '1 minute' LIMIT 5 | 59999 | 0 | false
+          WHERE ts >= (SELECT now() - INTERVAL '1 minute') | 59999 | 0 | false
+          """)
+  void theLatestWindowIsFound(
+      String clauses, long firstAgo, long lastAgo, boolean isPerRecord) {
+    WatchShape shape = shape("SELECT src_ip FROM flows " + clauses);
+    long now = NOW.toEpochMilli();
+
+    assertThat(shape.window().orElseThrow().first(now)).isEqualTo(now - firstAgo);
+    assertThat(shape.window().orElseThrow().last(now)).isEqualTo(now - lastAgo);
+    assertThat(shape.isObscure()).isFalse();
+    assertThat(shape.isPerRecord()).isEqualTo(isPerRecord);
+  }
+
+  @Test
+  void aWindowThatBeginsAtAWholeHourLastReachesItJustBeforeTheNext() {
+    Window window =
+        shape("SELECT 1 FROM flows WHERE ts >= date_trunc('hour', now())").window().orElseThrow();
+
+    assertThat(window.lastReaching(NOW.plusSeconds(7_300).toEpochMilli()))
+        .isEqualTo(NOW.plusSeconds(10_800).toEpochMilli() - 1);
+    assertThat(window.stride()).isEqualTo(3_600_000);
+  }
+
+  @Test
+  void aWindowThatCannotBeFoundIsObscure() {
+    String window = "extract(epoch FROM ts) > extract(epoch FROM now()) - 300";
+    assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
   }
 
   private static Set<String> swept(String sql) {
-    return new Planner().sweepableLists(sql, new Attachments(LISTS, NetworkDirectory.NONE), NOW);
+    return shape(sql).sweepable();
   }
 
-  private static Plan plan(String sql, boolean isSweep) {
-    Attachments attachments = new Attachments(LISTS, NetworkDirectory.NONE, false, isSweep);
+  private static WatchShape shape(String sql) {
+    return new Planner().shapeOf(sql, new Attachments(LISTS, NetworkDirectory.NONE), NOW);
+  }
+
+  private static Plan sweep(String sql) {
+    Attachments attachments =
+        new Attachments(LISTS, NetworkDirectory.NONE, false, OptionalLong.of(Long.MIN_VALUE));
     return new Planner().planLocally(sql, attachments, NOW, CostEstimator.TYPICAL, _ -> {});
   }
 }

@@ -1,0 +1,300 @@
+package org.muster.peer.standing;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.lists.NamedLists.Version;
+import org.muster.peer.standing.Spans.Span;
+import org.muster.sql.rewrite.WatchShape;
+import org.muster.sql.rewrite.Window;
+
+/**
+ * What a standing question has read. Every time from {@link #start} to {@link #through} has been
+ * read at every site, or is owed, or has been given up and is in {@link #skipped}. {@link Agenda}
+ * says what to ask next, and only an answer or a skip takes a time out of what is owed.
+ *
+ * <p>If the question's rows each come from one record, the times are those of records, and any
+ * window that has them will do. Otherwise they are those of ticks.
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class Account {
+  /** What one site is owed for: it was missing from a tick, or has stored records since. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Site {
+    Spans owed = new Spans();
+
+    /** Whether the latest tick lacked it. What it is owed for then waits. */
+    boolean isAway;
+
+    /** Unless 0, it has yet to tell what it has stored since this tick. */
+    long unheardSince;
+  }
+
+  /**
+   * How far a named list has been read, by the numbers of its versions.
+   *
+   * @param swept the entries that had come by then have been sought in the past; 0 if none has
+   * @param held ticks still read the entries that have left since, for the records of their time
+   * @param nextHeld what that becomes once nothing before {@link #heldAt} is due
+   * @param triedAt the tick after which a sweep was last tried
+   * @param failures how many in a row have had no answer
+   */
+  record Mark(
+      long lineage,
+      long swept,
+      long held,
+      long nextHeld,
+      long triedAt,
+      int failures,
+      @Nullable Swept latest) {
+    static Mark before(Version version) {
+      return new Mark(version.lineage(), 0, version.number(), version.number(), 0, 0, null);
+    }
+
+    Version version() {
+      return new Version(lineage, nextHeld);
+    }
+
+    Swept shown() {
+      return latest == null ? new Swept(null, 0, 0, List.of(), null) : latest;
+    }
+
+    /** A list that was restored, or added anew, gives out its numbers again. */
+    boolean isOf(Version version) {
+      return lineage == version.lineage() && Math.max(swept, nextHeld) <= version.number();
+    }
+  }
+
+  /** How a list's latest sweep ended. It is only shown. */
+  record Swept(
+      @Nullable String asOf,
+      long entries,
+      int rows,
+      List<Answer.Warning> warnings,
+      @Nullable String problem) {}
+
+  /** The first tick's time and the latest one's, answered or not; 0 before the first. */
+  long start;
+
+  long through;
+
+  /** Unless 0, the next tick is no later than this. */
+  long wantedAt;
+
+  /** The latest tick that was answered, and for a local question the last batch that it read. */
+  long toldAt;
+
+  @Nullable Long batch;
+
+  /** Whether that is the latest tick. Until then nothing else is asked. */
+  boolean isAnswered;
+
+  /** Even if the next tick is always due when one ends, something past is asked between them. */
+  boolean isTurnOfThePast;
+
+  /** What all sites are owed for. */
+  Spans owed = new Spans();
+
+  Map<String, Site> sites = new TreeMap<>();
+  Map<String, Mark> lists = new TreeMap<>();
+
+  /** Owed times that have had no answer. One is tried after each tick, so they hold up no others. */
+  Spans setAside = new Spans();
+
+  boolean mayRetry;
+  boolean hasJustFailed;
+  long retriedUntil;
+
+  /** The tick that read the versions in {@link Mark#nextHeld}. */
+  long heldAt;
+
+  /** Ticks to ask again only so that their values can be compared over the same sites. */
+  List<Long> comparisons = new ArrayList<>();
+
+  /** What has been given up, until that is posted. */
+  Spans skipped = new Spans();
+
+  /** What is owed, and can be asked for now. */
+  Spans due() {
+    Spans due = Spans.of(owed.all());
+    sites.values().stream().filter(site -> !site.isAway).forEach(site -> due.addAll(site.owed.all()));
+    return due;
+  }
+
+  /** Takes up the next tick. Until it is answered, its time is owed. */
+  void advance(long asOf, boolean isDated) {
+    if (asOf < through) {
+      // The clock has been set back. The times after it will come again.
+      forget(asOf + 1, Spans.DUSK);
+      heldAt = 0;
+    }
+    start = start == 0 ? asOf : Math.min(start, asOf);
+    if (isDated) {
+      owed.add(through == 0 ? asOf : Math.min(through + 1, asOf), asOf);
+    }
+    through = asOf;
+    wantedAt = 0;
+    isAnswered = false;
+    isTurnOfThePast = true;
+    comparisons.clear();
+  }
+
+  /**
+   * Notes the answer to the tick that was last taken up.
+   *
+   * @param from the first of the times that it stands for
+   * @param versions those of the named lists that it read, unless it was asked late
+   */
+  void answered(long from, Answer answer, WatchShape shape, Map<String, Version> versions) {
+    Set<String> missing = Findings.missingFrom(answer);
+    Set<String> members = new HashSet<>(missing);
+    for (Answer.Covered covered : answer.manifest().covered()) {
+      members.add(covered.site());
+      if (toldAt != 0) {
+        oweLateRecords(covered, shape);
+      }
+    }
+    sites.keySet().retainAll(members);
+    pay(from, through, missing);
+    if (!shape.isDated()) {
+      forget(Spans.DAWN, Spans.DUSK);
+      sites.clear();
+    }
+    sites.forEach(
+        (name, site) -> {
+          site.isAway = missing.contains(name);
+          if (site.isAway && site.unheardSince == 0) {
+            site.unheardSince = toldAt == 0 ? through : toldAt;
+          } else if (!site.isAway && site.unheardSince != 0) {
+            site.owed.add(through, through);
+          }
+        });
+    toldAt = through;
+    batch = answer.local() ? answer.manifest().covered().getFirst().sequence() : null;
+    isAnswered = true;
+    Spans due = due();
+    setAside = Spans.of(setAside.all().stream().flatMap(span -> due.within(span.from(), span.until()).stream()).toList());
+    mayRetry = true;
+    if (due.within(Spans.DAWN, heldAt).isEmpty()) {
+      heldAt = through;
+      versions.forEach((name, version) -> hold(name, version.number(), due.isEmpty()));
+    }
+  }
+
+  private void hold(String list, long number, boolean isAllRead) {
+    lists.computeIfPresent(
+        list,
+        (_, mark) ->
+            new Mark(
+                mark.lineage,
+                mark.swept,
+                isAllRead ? number : mark.nextHeld,
+                number,
+                mark.triedAt,
+                mark.failures,
+                mark.latest));
+  }
+
+  /** The tick since which sites that have come back must tell what they have stored, or 0. */
+  long unheardSince() {
+    return sites.values().stream()
+        .filter(site -> !site.isAway && site.unheardSince != 0)
+        .mapToLong(site -> site.unheardSince)
+        .min()
+        .orElse(0);
+  }
+
+  /** Notes an answer about times that were owed. */
+  void answeredAgain(Span span, Answer answer, WatchShape shape) {
+    for (Answer.Covered covered : answer.manifest().covered()) {
+      Site site = sites.get(covered.site());
+      // A site tells only of records before the tick. It is owed for the later ones already.
+      if (site != null
+          && !site.isAway
+          && site.unheardSince != 0
+          && Math.min(site.unheardSince, through) <= span.until()) {
+        site.unheardSince = 0;
+        oweLateRecords(covered, shape);
+      }
+    }
+    pay(span.from(), span.until(), Findings.missingFrom(answer));
+  }
+
+  /** Notes that something past has been asked, with an answer or without. */
+  void tried(Span span, boolean hasFailed) {
+    comparisons.remove((Long) span.until());
+    if (!setAside.within(span.from(), span.until()).isEmpty()) {
+      retriedUntil = span.until();
+      mayRetry = !hasFailed;
+    }
+    if (hasFailed) {
+      setAside.add(span.from(), span.until());
+    }
+    hasJustFailed = hasFailed;
+    isTurnOfThePast = false;
+  }
+
+  /** Gives up what is due in a span. */
+  void skip(Span span) {
+    skipped.addAll(due().within(span.from(), span.until()));
+    owed.remove(span.from(), span.until());
+    sites.values().stream()
+        .filter(site -> !site.isAway)
+        .forEach(site -> site.owed.remove(span.from(), span.until()));
+  }
+
+  /** Gives up all that is owed, since no more will be asked. */
+  void close() {
+    sites.values().forEach(site -> site.isAway = false);
+    skip(new Span(Spans.DAWN, Spans.DUSK));
+  }
+
+  /** A sweep makes all of the past a question's business. Otherwise that begins with its first tick. */
+  private void oweLateRecords(Answer.Covered covered, WatchShape shape) {
+    long earliest =
+        lists.isEmpty()
+            ? shape.window().filter(_ -> shape.isPerRecord()).map(this::firstRead).orElse(start)
+            : Spans.DAWN;
+    for (Answer.Gap late : Objects.requireNonNullElse(covered.lateRecords(), List.<Answer.Gap>of())) {
+      site(covered.site())
+          .owed
+          .add(
+              Math.max(earliest, Timestamps.parse(late.from())),
+              Math.min(through, Timestamps.parse(late.to())));
+    }
+  }
+
+  private long firstRead(Window window) {
+    return window.first(start);
+  }
+
+  private void pay(long from, long until, Set<String> missing) {
+    List<Span> common = owed.within(from, until);
+    owed.remove(from, until);
+    missing.forEach(name -> site(name).owed.addAll(common));
+    sites.forEach(
+        (name, site) -> {
+          if (!missing.contains(name)) {
+            site.owed.remove(from, until);
+          }
+        });
+    sites.values().removeIf(site -> site.owed.isEmpty() && site.unheardSince == 0);
+  }
+
+  private void forget(long from, long until) {
+    owed.remove(from, until);
+    sites.values().forEach(site -> site.owed.remove(from, until));
+  }
+
+  private Site site(String name) {
+    return sites.computeIfAbsent(name, _ -> new Site());
+  }
+}

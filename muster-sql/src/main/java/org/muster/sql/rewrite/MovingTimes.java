@@ -1,0 +1,214 @@
+package org.muster.sql.rewrite;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.QueryTree;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.TimeBand.Comparison;
+
+/**
+ * How the rows that a query takes from the logs depend on {@code now()}. The binder makes a constant
+ * of that, so the query is bound at two instants, and the constants that differ are the moving ones.
+ */
+final class MovingTimes {
+  /** Every field of a time differs after this. */
+  private static final Duration SHIFT = Duration.parse("P400DT1H1M1.001S");
+
+  private static final long LONGEST_PERIOD_MILLIS = Duration.ofDays(32).toMillis();
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  /**
+   * A constant of a query.
+   *
+   * @param test how a column is compared with it, or UNRECOGNIZED if none is
+   */
+  private record Use(Constant value, Operator test) {
+    Optional<Long> millis() {
+      if (value.isNull()) {
+        return Optional.empty();
+      } else if (value.type().equals(SqlType.DATE)) {
+        return Optional.of(value.asLong() * DAY_MILLIS);
+      }
+      return value.type().isTimestamp()
+          ? Optional.of(Math.floorDiv(value.asLong(), 1000))
+          : Optional.empty();
+    }
+  }
+
+  private final long asOf;
+  private final Function<Instant, QueryTree> binder;
+  private final List<Window.Edge> starts = new ArrayList<>();
+  private final List<Window.Edge> ends = new ArrayList<>();
+  private boolean isObscure;
+
+  /** The binder gives the simplified query, with {@code now()} meaning an instant. */
+  MovingTimes(Instant asOf, Function<Instant, QueryTree> binder) {
+    this.asOf = asOf.toEpochMilli();
+    this.binder = binder;
+    List<Use> own = usesOf(binder.apply(asOf));
+    List<Use> others = usesOf(binder.apply(otherThan(asOf)));
+    isObscure = own.size() != others.size();
+    for (int at = 0; at < own.size() && own.size() == others.size(); at++) {
+      if (!own.get(at).equals(others.get(at))) {
+        note(at, own.get(at), others.get(at));
+      }
+    }
+  }
+
+  static boolean differ(QueryTree query, QueryTree other) {
+    return !usesOf(query).equals(usesOf(other));
+  }
+
+  static Instant otherThan(Instant asOf) {
+    return asOf.plus(SHIFT);
+  }
+
+  static boolean differ(Term term, Term other) {
+    List<Use> own = new ArrayList<>();
+    List<Use> others = new ArrayList<>();
+    collect(term, own);
+    collect(other, others);
+    return !own.equals(others);
+  }
+
+  boolean moves() {
+    return isObscure || !starts.isEmpty() || !ends.isEmpty();
+  }
+
+  /** Whether {@code now()} is also used in a way whose effect is not known. */
+  boolean isObscure() {
+    return isObscure;
+  }
+
+  Optional<Window> window() {
+    return starts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Window(List.copyOf(starts), List.copyOf(ends)));
+  }
+
+  /** A time that is compared with nothing, as in a WITH query, is taken for a start. */
+  private void note(int at, Use use, Use other) {
+    Optional<Window.Edge> found =
+        use.millis()
+            .flatMap(
+                time ->
+                    other.millis().equals(Optional.of(time + SHIFT.toMillis()))
+                        ? Optional.of(new Window.Edge(asOf, time, 1))
+                        : findStep(at, time));
+    if (found.isEmpty()) {
+      isObscure = true;
+      return;
+    }
+    Window.Edge edge = found.get();
+    long unit = use.value.type().equals(SqlType.DATE) ? DAY_MILLIS : 1;
+    switch (use.test) {
+      case LESS -> ends.add(shifted(edge, -1));
+      case LESS_OR_EQUAL -> ends.add(shifted(edge, unit - 1));
+      default -> {
+        if (edge.at(asOf) > asOf || (edge.period() == 1 && edge.value() == asOf)) {
+          isObscure = true;
+        } else {
+          // Records have microseconds, so a sliding start must lie at the last window's very end.
+          starts.add(shifted(edge, use.test == Operator.GREATER || edge.period() == 1 ? unit : 0));
+        }
+      }
+    }
+  }
+
+  private static Window.Edge shifted(Window.Edge edge, long millis) {
+    return new Window.Edge(edge.movesAt(), edge.value() + millis, edge.period());
+  }
+
+  /** Finds by bisection when a bound such as the start of the hour next moves, and by how much. */
+  private Optional<Window.Edge> findStep(int at, long time) {
+    long before = asOf;
+    long after = asOf + LONGEST_PERIOD_MILLIS;
+    while (after - before > 1) {
+      long middle = (before + after) / 2;
+      if (timeAt(at, middle).equals(Optional.of(time))) {
+        before = middle;
+      } else {
+        after = middle;
+      }
+    }
+    long movesAt = after;
+    return timeAt(at, movesAt)
+        .filter(next -> next > time)
+        .map(next -> new Window.Edge(movesAt, next, next - time));
+  }
+
+  private Optional<Long> timeAt(int at, long instant) {
+    return usesOf(binder.apply(Instant.ofEpochMilli(instant))).stream()
+        .skip(at)
+        .findFirst()
+        .flatMap(Use::millis);
+  }
+
+  /** What is only shown, and what chooses among a list's own rows, takes nothing from the logs. */
+  private static List<Use> usesOf(QueryTree query) {
+    Node node = query.root();
+    while (node instanceof Node.Project
+        || (node instanceof Node.Sort sort && sort.keepsAllRows())) {
+      node = node.inputs().getFirst();
+    }
+    List<Use> uses = new ArrayList<>();
+    collect(node, uses);
+    return uses;
+  }
+
+  private static void collect(Node node, List<Use> uses) {
+    switch (node) {
+      case Node.Filter filter when filter.input() instanceof Node.ListScan -> {}
+      case Node.Values values ->
+          values.rows().forEach(row -> row.forEach(value -> collect(value, uses)));
+      default -> {
+        node.terms().forEach(term -> collect(term, uses));
+        node.inputs().forEach(input -> collect(input, uses));
+      }
+    }
+  }
+
+  private static void collect(Term term, List<Use> uses) {
+    if (term instanceof Constant constant) {
+      uses.add(new Use(constant, Operator.UNRECOGNIZED));
+    } else if (term instanceof Apply call) {
+      Optional<Comparison> test =
+          Comparison.of(call)
+              .map(each -> each.first() instanceof Constant ? each.withFirst(each.second()) : each)
+              .map(MovingTimes::withoutAge);
+      if (test.isPresent() && test.get().second() instanceof Constant bound) {
+        uses.add(new Use(bound, test.get().operator()));
+        collect(test.get().first(), uses);
+      } else {
+        call.arguments().forEach(argument -> collect(argument, uses));
+      }
+    }
+  }
+
+  /** Reads {@code now - ts < age} as {@code ts > now - age}. */
+  private static Comparison withoutAge(Comparison test) {
+    List<Term> sides = test.first().argumentsOf(Operator.SUBTRACT);
+    if (!sides.isEmpty()
+        && sides.getFirst() instanceof Constant now
+        && now.type().isTimestamp()
+        && test.second() instanceof Constant age
+        && age.type().isInterval()
+        && !now.isNull()
+        && !age.isNull()) {
+      Constant start = new Constant(now.type(), now.asLong() - age.asLong());
+      return new Comparison(start, test.operator(), sides.getLast()).withFirst(sides.getLast());
+    }
+    return test;
+  }
+}
