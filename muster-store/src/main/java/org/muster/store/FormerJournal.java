@@ -33,14 +33,42 @@ import org.muster.store.writing.WithdrawalMessages.Stretch;
  * left no bars, so those are made from what the store's ledger still knows.
  */
 final class FormerJournal {
-  interface Committed {
-    boolean test(SavedWithdrawal entry) throws SQLException;
+  private final JournalFile journal;
+  private final SiteStore store;
+
+  /** Whole if they are of release 0.2.0, or erasures with only the bar that those get. */
+  private final List<SavedWithdrawal> entries = new ArrayList<>();
+
+  private final Set<Long> erasures = new HashSet<>();
+
+  /** For the first hash of each bar that the store should have, until when. */
+  private final Map<Long, Long> firstHashes = new HashMap<>();
+
+  FormerJournal(JournalFile journal, SiteStore store) {
+    this.journal = journal;
+    this.store = store;
   }
 
-  private FormerJournal() {}
+  /** Must see every entry before the other methods are called. It keeps little of them. */
+  void survey(SavedWithdrawal entry) {
+    boolean isErasure = !entry.getAddress().isEmpty();
+    if (isErasure) {
+      erasures.add(entry.getId());
+    }
+    if (isUndated(entry) || isUnplaced(entry) || (isErasure && barsItsWholeAddress(entry))) {
+      entries.add(entry);
+    }
+    inForce(entry)
+        .forEach(bar -> firstHashes.merge(bar.getHashes(0), bar.getUntilMillis(), Math::max));
+  }
+
+  private static boolean barsItsWholeAddress(SavedWithdrawal erasure) {
+    IpAddress address = IpAddress.of(erasure.getAddress().toByteArray());
+    return erasure.getBarsList().equals(List.of(ErasedRows.allOf(address, erasure.getAtMillis())));
+  }
 
   /** Up to 0.3.0 a withdrawal wrote the whole file anew, as a draft that a crash could leave. */
-  static void settleDraft(JournalFile journal, Committed committed)
+  static void settleDraft(JournalFile journal, JournalFile.Committed committed)
       throws IOException, SQLException {
     JournalFile draft = new JournalFile(journal.sibling(".next"));
     if (Files.isRegularFile(draft.path())) {
@@ -54,21 +82,12 @@ final class FormerJournal {
     }
   }
 
-  /** Completes the entries of release 0.2.0, in the file. */
-  static void complete(JournalFile journal, SiteStore store) throws IOException {
-    Set<Long> erasures = new HashSet<>();
-    List<SavedWithdrawal> incomplete = new ArrayList<>();
-    journal.forEach(
-        entry -> {
-          if (!entry.getAddress().isEmpty()) {
-            erasures.add(entry.getId());
-          }
-          if (isUndated(entry) || isUnplaced(entry)) {
-            incomplete.add(entry);
-          }
-        });
+  /** Completes the entries of release 0.2.0, in the file. Returns whether any has changed. */
+  boolean complete() throws IOException {
+    List<SavedWithdrawal> incomplete =
+        entries.stream().filter(entry -> isUndated(entry) || isUnplaced(entry)).toList();
     if (incomplete.isEmpty()) {
-      return;
+      return false;
     }
     long written = Files.getLastModifiedTime(journal.path()).toMillis();
     Map<SavedWithdrawal, SavedWithdrawal> completed =
@@ -76,22 +95,24 @@ final class FormerJournal {
     if (!completed.isEmpty()) {
       journal.rewrite(entry -> completed.getOrDefault(entry, entry));
     }
+    return !completed.isEmpty();
   }
 
   /** Gives the store the bars that it lacks because release 0.2.0 carried out their removals. */
-  static void addMissingBars(JournalFile journal, SiteStore store, LongPredicate isCarriedOut)
-      throws IOException {
-    List<Long> firstHashes = new ArrayList<>();
-    journal.forEach(
-        entry -> inForce(entry, store).forEach(bar -> firstHashes.add(bar.getHashes(0))));
+  void addMissingBars(LongPredicate isCarriedOut) throws IOException {
     if (firstHashes.isEmpty()) {
       return;
     }
-    Map<Long, Long> known = store.onWriter(connection -> Bars.among(connection, firstHashes));
+    Map<Long, Long> known =
+        store.onWriter(connection -> Bars.among(connection, firstHashes.keySet()));
+    if (firstHashes.entrySet().stream()
+        .allMatch(bar -> known.getOrDefault(bar.getKey(), Head.NEVER) >= bar.getValue())) {
+      return;
+    }
     journal.forEach(
         entry -> {
           List<Bar> missing =
-              inForce(entry, store).stream()
+              inForce(entry).stream()
                   .filter(
                       bar ->
                           known.getOrDefault(bar.getHashes(0), Head.NEVER) < bar.getUntilMillis())
@@ -103,27 +124,23 @@ final class FormerJournal {
   }
 
   /** Names the removals of release 0.2.0 that may come undone, since it kept too little of them. */
-  static List<String> uncarried(JournalFile journal, SiteStore store) throws IOException {
+  List<String> uncarried() throws IOException {
     List<String> removals = new ArrayList<>();
-    journal.forEach(
-        entry -> {
-          if (isUnplaced(entry) && entry.getImportId().isEmpty()) {
-            for (SavedWithdrawal.Batch batch : entry.getBatchesList()) {
-              if (!store.onWriter(connection -> wasPosted(batch, connection))) {
-                removals.add("the withdrawal of batch " + batch.getSequence());
-              }
-            }
-          } else if (!entry.getAddress().isEmpty()) {
-            IpAddress address = IpAddress.of(entry.getAddress().toByteArray());
-            IpAddress other = address.otherForm().orElse(null);
-            if (entry.getBarsList().equals(List.of(ErasedRows.allOf(address, entry.getAtMillis())))
-                && other != null
-                && HostErasure.isLogged(other, store)) {
-              removals.add(
-                  "the erasure of %s, which is still logged as %s".formatted(address, other));
-            }
+    for (SavedWithdrawal entry : entries) {
+      if (isUnplaced(entry) && entry.getImportId().isEmpty()) {
+        for (SavedWithdrawal.Batch batch : entry.getBatchesList()) {
+          if (!store.onWriter(connection -> wasPosted(batch, connection))) {
+            removals.add("the withdrawal of batch " + batch.getSequence());
           }
-        });
+        }
+      } else if (!entry.getAddress().isEmpty()) {
+        IpAddress address = IpAddress.of(entry.getAddress().toByteArray());
+        IpAddress other = address.otherForm().orElse(null);
+        if (barsItsWholeAddress(entry) && other != null && HostErasure.isLogged(other, store)) {
+          removals.add("the erasure of %s, which is still logged as %s".formatted(address, other));
+        }
+      }
+    }
     String drops = "SELECT sequence FROM ledger, owner WHERE sequence <= former_batch AND kind = ?";
     removals.addAll(
         store.onWriter(
@@ -149,7 +166,7 @@ final class FormerJournal {
         .isEmpty();
   }
 
-  private static List<Bar> inForce(SavedWithdrawal entry, SiteStore store) {
+  private List<Bar> inForce(SavedWithdrawal entry) {
     return entry.getBarsList().stream()
         .filter(bar -> bar.getHashesCount() > 0)
         .filter(bar -> bar.getUntilMillis() >= store.head().retainedFromMillis())

@@ -12,24 +12,35 @@ import org.muster.store.batches.GapCause;
 import org.muster.store.database.Sql;
 import org.muster.store.ledger.Ledger;
 
-/** Finds the gap of a blocklist whose bookmark says that it lacks entries. Thread-safe. */
+/**
+ * Finds how a blocklist came, and its gap if its bookmark says that it lacks entries. Thread-safe.
+ */
 final class IncompleteLists {
-  private record Line(String source, String position, long millis) {}
+  /**
+   * @param batch the one that brought the list, before any copy with released entries
+   */
+  record Delivery(long batch, List<Gap> gaps) {}
 
-  private final Cache<Long, List<Gap>> known =
+  private record Line(String source, String position, long millis) {
+    List<Gap> gap(GapCause cause) {
+      return List.of(new Gap(Table.BLOCKLIST, millis, millis, cause, null));
+    }
+  }
+
+  private final Cache<Long, Delivery> known =
       CacheBuilder.newBuilder().maximumSize(Ledger.KEPT_BLOCKLISTS).build();
 
   /** Takes a statement only the first time that it is asked about a list. */
-  List<Gap> gapsOf(long batch, Snapshot snapshot) throws SQLException {
-    List<Gap> gaps = batch == 0 ? List.of() : known.getIfPresent(batch);
-    if (gaps == null) {
-      gaps = find(batch, snapshot);
-      known.put(batch, gaps);
+  Delivery deliveryOf(long batch, Snapshot snapshot) throws SQLException {
+    Delivery delivery = batch == 0 ? new Delivery(0, List.of()) : known.getIfPresent(batch);
+    if (delivery == null) {
+      delivery = find(batch, snapshot);
+      known.put(batch, delivery);
     }
-    return gaps;
+    return delivery;
   }
 
-  private List<Gap> find(long batch, Snapshot snapshot) throws SQLException {
+  private Delivery find(long batch, Snapshot snapshot) throws SQLException {
     List<Line> lines = new ArrayList<>();
     snapshot.read(
         _ ->
@@ -41,17 +52,15 @@ final class IncompleteLists {
                     batch)));
     for (Line line : lines) {
       if (line.source().equals(Bookmark.COPIED_LIST)) {
-        return gapsOf(Long.parseLong(line.position()), snapshot);
+        return deliveryOf(Long.parseLong(line.position()), snapshot);
       }
       if (line.position().endsWith(Bookmark.INCOMPLETE_LIST)) {
-        return List.of(
-            new Gap(Table.BLOCKLIST, line.millis(), line.millis(), GapCause.MALFORMED, null));
+        return new Delivery(batch, line.gap(GapCause.MALFORMED));
       }
       if (line.position().endsWith(Bookmark.POSSIBLY_CUT_LIST)) {
-        return List.of(
-            new Gap(Table.BLOCKLIST, line.millis(), line.millis(), GapCause.POSSIBLY_CUT, null));
+        return new Delivery(batch, line.gap(GapCause.POSSIBLY_CUT));
       }
     }
-    return List.of();
+    return new Delivery(batch, List.of());
   }
 }

@@ -50,6 +50,10 @@ final class Purge {
   private final Pins pins;
   private long recordsDeletedBefore = Head.NEVER;
   private long withdrawalsDeleted;
+
+  /** The same, though the rows' bytes may be left. */
+  private long rowsDeletedUpTo;
+
   private boolean mustOverwrite;
   private boolean roomIsFreed = true;
 
@@ -68,7 +72,8 @@ final class Purge {
    */
   boolean run(boolean mayPause) throws StoreException {
     deleteExpired();
-    List<Tombstone> due = dueTombstones();
+    long honoured = pins.least(Head::withdrawalSequence);
+    List<Tombstone> due = storage.current().tombstones().upTo(honoured);
     List<Tombstone> fresh =
         due.stream().filter(each -> each.sequence() > withdrawalsDeleted).toList();
     if (!fresh.isEmpty()) {
@@ -77,11 +82,17 @@ final class Purge {
       // What is deleted for its room goes first, since copying a table may need that room.
       deleteWithdrawn(fresh.stream().filter(each -> !each.overwrites()).toList(), false);
       freeRoom(false);
-      copyOrDelete(fresh.stream().filter(Tombstone::overwrites).toList());
+      copyOrDelete(fresh.stream().filter(Tombstone::overwrites).toList(), honoured);
       mustOverwrite |= fresh.stream().anyMatch(Tombstone::overwrites);
       withdrawalsDeleted = fresh.getLast().sequence();
     }
+    rowsDeletedUpTo = honoured;
     return freeRoom(mayPause) && retire(due, mayPause) && !isHeldUpByASnapshot();
+  }
+
+  boolean hasDeletedAllThatIsHiddenBy(Head head) {
+    return head.withdrawalSequence() <= rowsDeletedUpTo
+        && head.retainedFromMillis() <= recordsDeletedBefore;
   }
 
   /** Returns at once, and needs no monitor. */
@@ -94,11 +105,6 @@ final class Purge {
   /** Says whether the checkpoint after a deletion was made. */
   void noteCheckpoint(boolean made) {
     roomIsFreed = made;
-  }
-
-  private List<Tombstone> dueTombstones() throws StoreException {
-    long honoured = pins.least(Head::withdrawalSequence);
-    return storage.current().tombstones().upTo(honoured);
   }
 
   private boolean freeRoom(boolean mayPause) throws StoreException {
@@ -142,11 +148,12 @@ final class Purge {
   /**
    * A mistaken import may be what has filled the disk, and its room then serves the next attempt.
    */
-  private void copyOrDelete(List<Tombstone> tombstones) throws StoreException {
+  private void copyOrDelete(List<Tombstone> tombstones, long honoured) throws StoreException {
     try {
       deleteWithdrawn(tombstones, true);
     } catch (StoreException cannotCopy) {
       deleteWithdrawn(tombstones, false);
+      rowsDeletedUpTo = honoured;
       freeRoom(false);
       throw new BytesRemainException(cannotCopy);
     }
@@ -253,11 +260,7 @@ final class Purge {
 
   private static boolean forget(Open open, List<Tombstone> due) throws SQLException, IOException {
     long lastWithdrawal = due.getLast().sequence();
-    if (due.stream().anyMatch(Tombstone::overwrites)) {
-      open.log().wipe();
-    } else {
-      open.log().trim();
-    }
+    open.log().trim();
     new FreeBlocks(open.database()).release();
     open.database().change("DELETE FROM tombstones WHERE sequence <= " + lastWithdrawal);
     open.tombstones().set(Tombstone.readAll(open.database().writer()));

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -58,6 +59,12 @@ final class ReopeningDatabase implements Closeable {
     T run(Open open) throws SQLException, IOException;
   }
 
+  /** Brings what is kept in memory of removals into line with the database. */
+  interface Settling {
+    void settle(Connection writer) throws SQLException, StoreException;
+  }
+
+  private final Settling settling;
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
@@ -85,7 +92,9 @@ final class ReopeningDatabase implements Closeable {
   private boolean closed;
 
   /** Each opening publishes the newest head that is on disk. */
-  ReopeningDatabase(StoreFolder folder, String site, StoreLimits limits, Pins pins) {
+  ReopeningDatabase(
+      StoreFolder folder, String site, StoreLimits limits, Pins pins, Settling settling) {
+    this.settling = settling;
     this.folder = folder;
     this.site = site;
     this.limits = limits;
@@ -288,10 +297,19 @@ final class ReopeningDatabase implements Closeable {
     }
     note(new ConfirmedBatches(head.sequence()));
     lacksRows = folder.isLossMarked();
+    if (!lacksRows) {
+      folder.deleteLogsSetAside();
+    }
     Tombstones tombstones = new Tombstones(Tombstone.readAll(database.writer()));
     if (head.equals(stored) && head.oldestRecord().isEmpty() && head.newestRecord().isPresent()) {
       // Formats before 5 did not note it.
       head = head.with(head.times().withOldestOf(TableReader.ofWriter(database.writer(), head)));
+    }
+    try {
+      settling.settle(database.writer());
+    } catch (StoreException journalIsUnwritable) {
+      // Memory is up to date, so questions can go on. The next batch tries again.
+      LOG.warn("{}", journalIsUnwritable.getMessage());
     }
     pins.publish(head);
     closing = null;
@@ -325,7 +343,8 @@ final class ReopeningDatabase implements Closeable {
           current
               .ledger()
               .correct(new LedgerCheck(current.database().writer(), pins.newest()).wrongBatches());
-          current.log().wipe();
+          current.log().giveUpTheRest();
+          folder.deleteLogsSetAside();
           folder.unmarkLoss();
           lacksRows = false;
           return true;

@@ -49,6 +49,10 @@ final class Reorganiser {
     return purge.isHeldUpByASnapshot();
   }
 
+  synchronized boolean hasDeletedAllThatIsHiddenBy(Head head) {
+    return purge.hasDeletedAllThatIsHiddenBy(head);
+  }
+
   /** Whether rows that the operator has withdrawn are still in the store's files. */
   boolean hasWithdrawnRowsOnDisk() throws StoreException {
     return storage.current().tombstones().upTo(Long.MAX_VALUE).stream()

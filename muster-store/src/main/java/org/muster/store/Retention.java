@@ -3,6 +3,7 @@ package org.muster.store;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.muster.store.batches.Withdrawal;
 import org.muster.store.errors.StoreException;
@@ -26,6 +27,11 @@ public final class Retention {
   private static final long ALWAYS_KEPT_MILLIS = Duration.ofMinutes(1).toMillis();
 
   private static final double FILL_AFTER_DROPPING = 0.8;
+
+  /** No more of the logs goes before their room is measured again. */
+  private static final double LARGEST_STEP = 0.75;
+
+  private record Step(long beforeMillis, boolean isLast) {}
 
   /** Questions are paused to free room once the logs take this share of their limit. */
   private static final double FILL_WORTH_A_PAUSE = 1.1;
@@ -86,7 +92,7 @@ public final class Retention {
       }
     } catch (Purge.BytesRemainException e) {
       // The limit must not wait for work that may itself be waiting for room.
-      if (maxBytes.isPresent() && !store.reorganiser().isReadingHiddenRecords()) {
+      if (maxBytes.isPresent()) {
         fit(maxBytes.getAsLong());
       }
       throw e;
@@ -127,38 +133,56 @@ public final class Retention {
             && store.onWriter(LogSizes::inFile) > FILL_WORTH_A_PAUSE * maxBytes.getAsLong());
   }
 
+  /** Drops records in steps, for as long as it can measure what the last has freed. */
   private void fit(long limit) throws StoreException {
     store.emptyBatchLog();
-    OptionalLong cutoff = store.read(reader -> cutoffFor(limit, reader));
-    if (cutoff.isEmpty()) {
-      return;
+    boolean needsMore = true;
+    while (needsMore) {
+      Head head = store.head();
+      // Hidden records would be weighed, and others dropped in their place.
+      if (!store.reorganiser().hasDeletedAllThatIsHiddenBy(head)) {
+        return;
+      }
+      Optional<Step> step = store.read(reader -> nextStep(limit, reader));
+      needsMore =
+          step.isPresent()
+              && take(step.get(), head)
+              && store.reorganiser().deleteHiddenRecords()
+              && !step.get().isLast();
     }
-    Head head = store.head();
+  }
+
+  /** Returns whether it has dropped any. */
+  private boolean take(Step step, Head head) throws StoreException {
     long present = Math.max(System.currentTimeMillis(), head.times().newestMillis());
     // Lines are remembered by their second. If one were split, an import would skip its dropped
     // part.
     long before =
         Longs.min(
-            cutoff.getAsLong(),
+            step.beforeMillis(),
             Math.floorDiv(present - ALWAYS_KEPT_MILLIS, 1_000) * 1_000,
             Math.floorDiv(head.times().newestMillis(), 1_000) * 1_000 + 1_000);
-    if (head.oldestRecord().filter(oldest -> oldest < before).isPresent()) {
-      store.withdraw(new Withdrawal.Before(before));
-      store.reorganiser().deleteHiddenRecords();
-    }
+    return head.oldestRecord().filter(oldest -> oldest < before).isPresent()
+        && store.dropForRoom(before, head.cuts());
   }
 
-  private OptionalLong cutoffFor(long limit, TableReader reader) throws SQLException {
+  private Optional<Step> nextStep(long limit, TableReader reader) throws SQLException {
     long inFile = LogSizes.inFile(reader.connection());
     if (inFile <= limit) {
       shareOfLimit = (double) inFile / limit;
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     LogSizes sizes = new LogSizes(reader);
-    shareOfLimit = Math.min(1, (double) sizes.bytes() / limit);
-    return sizes.bytes() > limit
-        ? sizes.millisThatFree(sizes.bytes() - (long) (FILL_AFTER_DROPPING * limit))
-        : OptionalLong.empty();
+    long bytes = Math.min(inFile, sizes.bytes());
+    shareOfLimit = Math.min(1, (double) bytes / limit);
+    if (bytes <= limit) {
+      return Optional.empty();
+    }
+    long excess = bytes - (long) (FILL_AFTER_DROPPING * limit);
+    long most = (long) (LARGEST_STEP * bytes);
+    return sizes.millisThatFree(Math.min(excess, most)).stream()
+        .mapToObj(millis -> new Step(millis, excess <= most))
+        .findFirst();
   }
 
   /** A snapshot keeps its ID unless something really is dropped. */

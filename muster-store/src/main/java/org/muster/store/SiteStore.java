@@ -1,7 +1,5 @@
 package org.muster.store;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ import org.muster.store.ReopeningDatabase.Open;
 import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.HeldSelection;
+import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.RequestKey;
 import org.muster.store.batches.Withdrawal;
@@ -69,8 +69,9 @@ public final class SiteStore implements Closeable {
   private final ReopeningDatabase storage;
   private final Reorganiser reorganiser;
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
-  private final RecentErasures recentErasures = new RecentErasures();
+
   private final UnstoredGaps unstoredGaps;
+  private final Losses losses = new Losses();
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -86,9 +87,11 @@ public final class SiteStore implements Closeable {
     this.limits = limits;
     this.networks = networks;
     pins = new Pins(Head.empty(site));
-    storage = new ReopeningDatabase(folder, site, limits, pins);
+    storage = new ReopeningDatabase(folder, site, limits, pins, withdrawals::settle);
     reorganiser = new Reorganiser(this, storage, pins);
-    unstoredGaps = new UnstoredGaps(folder.unstoredGaps());
+    unstoredGaps =
+        new UnstoredGaps(
+            folder.unstoredGaps(), () -> writtenAtMillis(withdrawals.sequenceAtOpening()));
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
@@ -142,6 +145,24 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> new Removals(transaction).withdraw(withdrawal));
   }
 
+  /**
+   * Withdraws the records before a time, and returns whether it has. It does not if others have
+   * been taken since their room was measured.
+   */
+  boolean dropForRoom(long beforeMillis, Head.Cuts measured) throws StoreException {
+    AtomicBoolean isDropped = new AtomicBoolean();
+    commit(
+        null,
+        false,
+        transaction -> {
+          isDropped.set(transaction.head().cuts().equals(measured));
+          if (isDropped.get()) {
+            new Removals(transaction).withdraw(new Withdrawal.Before(beforeMillis));
+          }
+        });
+    return isDropped.get();
+  }
+
   Receipt repeat(SavedWithdrawal saved) throws StoreException {
     return commit(null, false, transaction -> new Removals(transaction).repeat(saved));
   }
@@ -159,7 +180,7 @@ public final class SiteStore implements Closeable {
   }
 
   public RecentErasures recentErasures() {
-    return recentErasures;
+    return withdrawals.erasures();
   }
 
   public WithdrawalJournal withdrawals() {
@@ -184,13 +205,17 @@ public final class SiteStore implements Closeable {
 
   /** Drops the held records and the gaps that have passed the age of retention. */
   void dropDoubtsBefore(long millis) throws StoreException {
-    unstoredGaps.dropLastingBefore(millis);
+    losses.expireBefore(millis);
     if (head().heldRecords() > 0 || head().doubts().lastGapMillis() != Head.NEVER) {
       commit(
           null,
           false,
           transaction -> {
-            transaction.settleHeld(HeldArea.Filter.where("dated < " + millis), false);
+            // A list does not expire, and a date that is in doubt proves no age.
+            String expired =
+                "NOT of_blocklist AND dated < %d AND (held_at < %<d OR cause <> '%s')"
+                    .formatted(millis, HoldCause.UNKNOWN_TIME);
+            transaction.settleHeld(HeldArea.Filter.where(expired), false);
             transaction.dropGapsBefore(millis);
           });
     }
@@ -254,7 +279,7 @@ public final class SiteStore implements Closeable {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
-          transaction.erasures().forEach(recentErasures::note);
+
           try {
             withdrawals.settle(open.database().writer());
           } finally {
@@ -310,6 +335,12 @@ public final class SiteStore implements Closeable {
   public long writtenAtMillis(long sequence) throws StoreException {
     List<BatchEntry> last = batches(sequence + 1, 1, null);
     return last.isEmpty() ? createdAtMillis() : last.getFirst().committedAtMillis();
+  }
+
+  /** The last batch that is known to have been committed by a time, or 0. */
+  public long lastBatchBy(long millis) throws StoreException {
+    String sql = "SELECT max(sequence) FROM ledger WHERE committed_at <= " + millis;
+    return onWriter(connection -> Database.number(connection, sql).orElse(0));
   }
 
   /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */
@@ -393,7 +424,8 @@ public final class SiteStore implements Closeable {
     return new Snapshot(
         site,
         head,
-        ImmutableList.copyOf(Iterables.concat(unstored, unstoredGaps.lasting())),
+        unstored,
+        losses,
         current,
         connection,
         () -> snapshot(_ -> pins.pin(head)),
@@ -401,6 +433,10 @@ public final class SiteStore implements Closeable {
           database.readers().giveBack(connection);
           pins.release(head);
         });
+  }
+
+  public Losses losses() {
+    return losses;
   }
 
   public UnstoredGaps unstoredGaps() {

@@ -46,6 +46,7 @@ public final class Snapshot implements AutoCloseable {
   private final String site;
   private final Head head;
   private final List<Gap> unstored;
+  private final Losses losses;
   private final Connection connection;
   private final BatchLog log;
   private final LatestBatches latest;
@@ -65,6 +66,7 @@ public final class Snapshot implements AutoCloseable {
       String site,
       Head head,
       List<Gap> unstored,
+      Losses losses,
       ReopeningDatabase.Open open,
       Connection connection,
       Twin twin,
@@ -80,6 +82,7 @@ public final class Snapshot implements AutoCloseable {
     this.site = site;
     this.head = head;
     this.unstored = unstored;
+    this.losses = losses;
     this.connection = connection;
     this.release = release;
   }
@@ -97,7 +100,9 @@ public final class Snapshot implements AutoCloseable {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
     List<Gap> others = new ArrayList<>(unstored);
-    others.addAll(incompleteLists.gapsOf(head.blocklistSequence(), this));
+    IncompleteLists.Delivery list = incompleteLists.deliveryOf(head.blocklistSequence(), this);
+    others.addAll(list.gaps());
+    others.addAll(losses.gapsOf(head, list.batch()));
     long lastGapMillis =
         head.heldRecords() > 0
             ? Long.MAX_VALUE

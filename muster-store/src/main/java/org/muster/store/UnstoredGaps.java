@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.Outage;
-import org.muster.store.reading.Head;
 
 /**
  * What a site's listeners know to be missing, and no batch says yet. It cannot depend on a commit,
@@ -32,12 +31,18 @@ public final class UnstoredGaps {
   private static final int WHOLE_BYTES = NOTE_BYTES + 2 * Integer.BYTES;
 
   private final Path file;
+  private final LastWrite lastWrite;
   private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
-  private final List<Supplier<List<Gap>>> lasting = new CopyOnWriteArrayList<>();
-  private volatile long lastingFromMillis = Head.NEVER;
+
   private @Nullable Gap noted;
 
-  UnstoredGaps(Path file) {
+  /** Gives a time from before the last stop. */
+  interface LastWrite {
+    long millis() throws IOException;
+  }
+
+  UnstoredGaps(Path file, LastWrite lastWrite) {
+    this.lastWrite = lastWrite;
     this.file = file;
   }
 
@@ -52,26 +57,7 @@ public final class UnstoredGaps {
     return () -> sources.remove(source);
   }
 
-  /** The same for gaps that no batch will ever have. Those do not keep a head from being reused. */
-  public Runnable showLasting(Supplier<List<Gap>> source) {
-    lasting.add(source);
-    return () -> lasting.remove(source);
-  }
-
   List<Gap> shown() {
-    return gapsOf(sources);
-  }
-
-  List<Gap> lasting() {
-    return gapsOf(lasting).stream().filter(gap -> gap.toMillis() >= lastingFromMillis).toList();
-  }
-
-  /** A site without logs has no mark of retention, which would otherwise end these gaps. */
-  void dropLastingBefore(long millis) {
-    lastingFromMillis = millis;
-  }
-
-  private static List<Gap> gapsOf(List<Supplier<List<Gap>>> sources) {
     List<Gap> gaps = new ArrayList<>();
     for (Supplier<List<Gap>> source : sources) {
       gaps.addAll(source.get());
@@ -86,9 +72,9 @@ public final class UnstoredGaps {
     }
     ByteBuffer note = ByteBuffer.wrap(Files.readAllBytes(file));
     if (note.remaining() < NOTE_BYTES || note.getInt(TIMES_BYTES) != checksum(note)) {
-      // It is damaged, or a full disk has taken only its name.
+      // It is damaged, or a full disk has taken only its name. A restore makes the file anew.
       long made = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
-      return Optional.of(Outage.since(made, 0));
+      return Optional.of(Outage.since(Math.min(made, lastWrite.millis()), 0));
     }
     // Release 0.2.0 noted no lead or lag.
     note = ByteBuffer.wrap(Arrays.copyOf(note.array(), WHOLE_BYTES));

@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,13 +9,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.schema.Row;
+import org.muster.store.erasures.RecentErasures;
 import org.muster.store.errors.StoreException;
 import org.muster.store.reading.Head;
 import org.muster.store.removals.JournalFile;
@@ -30,6 +35,10 @@ import org.slf4j.LoggerFactory;
  * Keeps a store's withdrawals in a file that is not restored with it, so that an older copy of the
  * store can repeat those that it lacks. An entry is appended before its withdrawal is committed,
  * and is confirmed before anyone sees the result. Both happen in the store's turn.
+ *
+ * <p>All that removals leave in memory is kept here, and follows from their entries in {@link
+ * #takeEffect}: after a commit, after a failure that hid its outcome, and at a start. What they
+ * leave in the database follows from them in {@code Transaction.uphold}.
  */
 public final class WithdrawalJournal {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalJournal.class);
@@ -43,11 +52,18 @@ public final class WithdrawalJournal {
   /** Each value that the {@link #digest} has had. */
   private final Set<Long> digests = ConcurrentHashMap.newKeySet();
 
+  private final RecentErasures erasures = new RecentErasures();
+  private final List<Stretch> formerStretches = new CopyOnWriteArrayList<>();
+
+  /** The {@linkplain #outlineOf outlines} of the entries whose commit is not settled yet. */
+  private final List<SavedWithdrawal> pending = new ArrayList<>();
+
+  private volatile long erasedUntilMillis = Head.NEVER;
   private volatile long digest;
   private volatile @Nullable JournalFile file;
-  private volatile boolean isSettled = true;
+  private volatile boolean isSettled;
   private volatile long sequenceAtOpening;
-  private volatile List<Stretch> formerStretches = List.of();
+
   private volatile List<String> uncarried = List.of();
 
   /** No entry expires before retention has passed this time. */
@@ -66,23 +82,72 @@ public final class WithdrawalJournal {
     sequenceAtOpening = store.head().sequence();
     isSettled = false;
     store.settleWithdrawals();
-    FormerJournal.complete(journal, store);
-    FormerJournal.addMissingBars(journal, store, carriedOut::contains);
-    List<Stretch> stretches = new ArrayList<>();
+    List<SavedWithdrawal> outlines = new ArrayList<>();
+    FormerJournal former = survey(journal, outlines);
+    if (former.complete()) {
+      former = survey(journal, outlines);
+    }
+    former.addMissingBars(carriedOut::contains);
+    if (!outlines.stream().map(SavedWithdrawal::getId).allMatch(carriedOut::contains)) {
+      journal.forEach(this::repeatIfLacking);
+      isSettled = false;
+      store.settleWithdrawals();
+    }
+    outlines.forEach(this::takeEffect);
+    uncarried = Files.exists(journal.sibling(WAIVED)) ? List.of() : former.uncarried();
+    if (journal.lacksChecksums()) {
+      tryToRewrite(journal, entry -> entry);
+    }
+  }
+
+  /** Checks the whole file before any of it is acted on. An ordinary start reads it only here. */
+  private FormerJournal survey(JournalFile journal, List<SavedWithdrawal> outlines)
+      throws IOException {
+    FormerJournal former = new FormerJournal(journal, store);
+    outlines.clear();
     journal.forEach(
         entry -> {
-          stretches.addAll(entry.getStretchesList());
-          noteExpiry(entry);
-          store.recentErasures().note(entry);
-          if (!carriedOut.contains(entry.getId())) {
-            long rows = store.repeat(entry).withdrawnRows();
-            noteCarriedOut(entry.getId());
-            LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
-          }
+          former.survey(entry);
+          outlines.add(outlineOf(entry));
         });
-    formerStretches = List.copyOf(stretches);
-    uncarried =
-        Files.exists(journal.sibling(WAIVED)) ? List.of() : FormerJournal.uncarried(journal, store);
+    return former;
+  }
+
+  private void repeatIfLacking(SavedWithdrawal entry) throws StoreException {
+    if (!carriedOut.contains(entry.getId())) {
+      long rows = store.repeat(entry).withdrawnRows();
+      noteCarriedOut(entry.getId());
+      LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
+    }
+  }
+
+  /** What {@link #takeEffect} needs of an entry, which may have megabytes of hashes. */
+  private static SavedWithdrawal outlineOf(SavedWithdrawal entry) {
+    return SavedWithdrawal.newBuilder()
+        .setId(entry.getId())
+        .setAddress(entry.getAddress())
+        .setClockMillis(entry.getClockMillis())
+        .addAllStretches(entry.getStretchesList())
+        .addAllDropped(Iterables.limit(entry.getDroppedList(), 1))
+        .addAllBars(
+            Lists.transform(entry.getBarsList(), bar -> Bars.of(List.of(), bar.getUntilMillis())))
+        .build();
+  }
+
+  private void takeEffect(SavedWithdrawal committed) {
+    noteCarriedOut(committed.getId());
+    noteExpiry(committed);
+    formerStretches.addAll(committed.getStretchesList());
+    erasures.note(committed);
+  }
+
+  RecentErasures erasures() {
+    return erasures;
+  }
+
+  /** No record that is dated later is barred by an erasure. Returns at once. */
+  public long erasedUntilMillis() {
+    return erasedUntilMillis;
   }
 
   /** The removals of release 0.2.0 that may come undone, in words, until they are waived. */
@@ -101,7 +166,7 @@ public final class WithdrawalJournal {
 
   /** What release 0.2.0 withdrew of followed files. */
   public List<Stretch> formerStretches() {
-    return formerStretches;
+    return Collections.unmodifiableList(formerStretches);
   }
 
   /** Whether a source's last blocklist was withdrawn without a bar, as release 0.2.0 did. */
@@ -141,6 +206,7 @@ public final class WithdrawalJournal {
   /** Writes a withdrawal that is about to be committed. */
   void append(SavedWithdrawal entry) throws StoreException {
     isSettled = false;
+    pending.add(outlineOf(entry));
     JournalFile journal = file;
     if (journal == null) {
       return;
@@ -153,26 +219,27 @@ public final class WithdrawalJournal {
               .formatted(journal.path(), e.getMessage()),
           e);
     }
-    noteExpiry(entry);
   }
 
-  /** Keeps the pending entries if their withdrawals were committed, or else drops them. */
+  /**
+   * Keeps the pending entries if their withdrawals were committed, or else drops them. It must
+   * precede the publishing of any head, and asks the database, which alone knows after a failure.
+   */
   void settle(Connection connection) throws SQLException, StoreException {
     if (isSettled) {
       return;
     }
     WithdrawalIds.all(connection).forEach(this::noteCarriedOut);
+    // A store that was restored on another machine has bars whose entries are lost.
+    erasedUntilMillis = Bars.lastMillis(connection, true);
+    pending.stream().filter(entry -> carriedOut.contains(entry.getId())).forEach(this::takeEffect);
+    pending.clear();
     JournalFile journal = file;
     if (journal != null) {
       try {
         FormerJournal.settleDraft(journal, entry -> isCommitted(entry, connection));
         if (journal.hasPending()) {
-          Optional<SavedWithdrawal> last = journal.lastPending();
-          if (last.isPresent() && isCommitted(last.get(), connection)) {
-            journal.keepPending();
-          } else {
-            journal.dropPending();
-          }
+          journal.settle(entry -> isCommitted(entry, connection));
         }
       } catch (IOException e) {
         throw new StoreException(
@@ -186,18 +253,25 @@ public final class WithdrawalJournal {
   void expire(Connection connection) throws SQLException, StoreException {
     JournalFile journal = file;
     long retainedFrom = store.head().retainedFromMillis();
+    settle(connection);
     long due = firstExpiryMillis;
     if (journal == null || due >= retainedFrom) {
       return;
     }
-    settle(connection);
     firstExpiryMillis = Long.MAX_VALUE;
-    try {
-      journal.rewrite(entry -> noteExpiry(lessExpired(entry, retainedFrom)));
-    } catch (IOException e) {
-      // Retention is what makes room on a full disk, so it goes on, and tries again next time.
+    if (!tryToRewrite(journal, entry -> noteExpiry(lessExpired(entry, retainedFrom)))) {
       firstExpiryMillis = due;
-      LOG.warn("Cannot shorten {}: {}", journal.path(), e.getMessage());
+    }
+  }
+
+  /** Neither a start nor retention may wait for room on a full disk. */
+  private static boolean tryToRewrite(JournalFile journal, JournalFile.Rewrite rewrite) {
+    try {
+      journal.rewrite(rewrite);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot write {} anew: {}", journal.path(), e.getMessage());
+      return false;
     }
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
 import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.RequestKey;
@@ -309,6 +310,44 @@ class BatchLogTest {
     try (SiteStore store = SiteStore.open(damaged, "site")) {
       store.acceptLoss();
       assertThat(log).isEmptyFile();
+    }
+  }
+
+  @Test
+  void anErasureWhileALossIsMarkedLeavesTheBatchesBeyondIt() throws Exception {
+    Path whole;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      store.emptyBatchLog();
+      store.append(flows(10, 10));
+      whole = crash(folder);
+    }
+    Path damaged = crash(whole);
+    Files.delete(damaged.resolve(StoreFolder.WRITE_AHEAD_LOG));
+    try (SiteStore store = SiteStore.open(damaged, "site")) {
+      store.withdraw(Withdrawal.ofAddress(IpAddress.ipv4(1)));
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
+    }
+    assertThat(damaged.resolve(StoreFolder.BATCH_LOG))
+        .hasSameBinaryContentAs(whole.resolve(StoreFolder.BATCH_LOG));
+  }
+
+  @Test
+  void aStartWithoutTheDatabaseKeepsItsLogUntilTheLossIsAccepted() throws Exception {
+    Path whole;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      store.emptyBatchLog();
+      whole = crash(folder);
+    }
+    Path damaged = crash(whole);
+    Files.delete(damaged.resolve(StoreFolder.DATABASE));
+    Path kept = damaged.resolve(StoreFolder.WRITE_AHEAD_LOG + ".aside-1");
+    SiteStore.open(damaged, "site").close();
+    try (SiteStore store = SiteStore.open(damaged, "site")) {
+      assertThat(kept).hasSameBinaryContentAs(whole.resolve(StoreFolder.WRITE_AHEAD_LOG));
+      store.acceptLoss();
+      assertThat(kept).doesNotExist();
     }
   }
 

@@ -40,6 +40,7 @@ import org.muster.store.database.Database;
 import org.muster.store.errors.HeldAreaFullException;
 import org.muster.store.errors.StoreException;
 import org.muster.store.ledger.Receipt;
+import org.muster.store.quarantine.HeldGroup;
 import org.muster.store.segments.Period;
 
 class RemarksTest {
@@ -123,6 +124,20 @@ class RemarksTest {
         .apply(System.currentTimeMillis() + 8 * DAY);
     assertThat(store.head().heldRecords()).isZero();
     assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+  }
+
+  @Test
+  void retentionSparesAListsHeldEntryAndARecordWhoseDateIsInDoubt() throws Exception {
+    long now = System.currentTimeMillis();
+    remark("a", new HeldRecord(HoldCause.UNKNOWN_TIME, "", "line", held("").rows()));
+    HeldRecord entry =
+        new HeldRecord(TWO_HEADERS, "", "::1", ImmutableList.copyOf(blocklist("::1/128").rows()));
+    store.append(blocklist().withRemarks(List.of(entry)));
+
+    store.dropDoubtsBefore(now - DAY);
+    assertThat(store.head().heldRecords()).isEqualTo(2);
+    store.dropDoubtsBefore(now + DAY);
+    assertThat(store.held()).map(HeldGroup::cause).containsExactly(TWO_HEADERS);
   }
 
   @Test
@@ -221,7 +236,7 @@ class RemarksTest {
 
   @Test
   void aGapThatNoBatchWillHaveIsShownAndLeavesASeriesItsSnapshot() throws Exception {
-    store.unstoredGaps().showLasting(() -> List.of(gap(5, 9, null)));
+    store.losses().show(() -> List.of(new Losses.Loss(gap(5, 9, null), 0, true)));
     store.append(flows(0, 1));
     store.pinAtLeast(1, "series").close();
     store.append(flows(1, 1));
@@ -235,7 +250,7 @@ class RemarksTest {
   @Test
   void aGapThatNoBatchWillHaveGoesWithRetentionAtASiteWithoutLogs() throws Exception {
     long now = System.currentTimeMillis();
-    store.unstoredGaps().showLasting(() -> List.of(gap(5, now, null)));
+    store.losses().show(() -> List.of(new Losses.Loss(gap(5, now, null), 0, true)));
     Retention retention = new Retention(store, Duration.ofDays(7), OptionalLong.empty());
 
     retention.apply(now + 7 * DAY - 1);
@@ -288,5 +303,22 @@ class RemarksTest {
 
   private static Gap gap(long from, long to, @Nullable Long records) {
     return new Gap(Table.FLOWS, from, to, GapCause.QUEUE_FULL, records);
+  }
+
+  @Test
+  void aLossIsAGapOfTheBlocklistWhileAnEarlierListIsInForce() throws Exception {
+    long now = System.currentTimeMillis();
+    Gap lost = new Gap(null, 5, now, GapCause.LOST_LOGS, null);
+    store.append(SampleRows.blocklist("192.0.2.0/24"));
+    store.losses().show(() -> List.of(new Losses.Loss(lost, 1, true)));
+    new Retention(store, Duration.ofDays(7), OptionalLong.empty()).apply(now + 8 * DAY);
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+    assertThat(gaps(Table.BLOCKLIST, Period.ALWAYS)).hasSize(1);
+
+    long later = store.append(SampleRows.blocklist("198.51.100.0/24")).sequence();
+    assertThat(gaps(Table.BLOCKLIST, Period.ALWAYS)).isEmpty();
+
+    store.withdraw(Withdrawal.ofBatches(List.of(later)));
+    assertThat(gaps(Table.BLOCKLIST, Period.ALWAYS)).hasSize(1);
   }
 }

@@ -1,17 +1,20 @@
 package org.muster.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.muster.store.SampleRows.blocklist;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
+import com.google.common.io.ByteSource;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -29,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Table;
 import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
 import org.muster.store.database.Database;
 import org.muster.store.database.StoreLimits;
 import org.muster.store.errors.StoreException;
@@ -179,7 +184,8 @@ class RetentionTest {
   void itNeedsNoClockAndHidesNoRecordThatComesLater(int recordDays) throws Exception {
     long first = System.currentTimeMillis() + recordDays * DAY;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(first, 250_000));
+      // Two full row groups, so that all rows weigh alike.
+      store.append(flows(first, 245_760));
       long limit = 1 << 20;
       // DuckDB's own blocks take half of so small a limit, and more with each table of the store.
       TableSize flows = store.onWriter(connection -> TableSize.of(connection, "flows"));
@@ -190,7 +196,7 @@ class RetentionTest {
                       Database.number(
                           connection, "SELECT count(*) << 16 FROM pragma_metadata_info()"))
               .orElseThrow();
-      long fitting = (long) ((0.8 * limit - ownBytes) / flows.bytesPerRow());
+      long fitting = (long) ((0.8 * limit - ownBytes) * flows.rows() / flows.bytes());
       assertThat(fitting).isBetween(20_000L, 60_000L);
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
       retention.applySizeLimit();
@@ -420,6 +426,59 @@ class RetentionTest {
             .isGreaterThan(300_000)
             .isEqualTo(1_500_000 - after.covered().getRetainedFromMillis());
       }
+    }
+  }
+
+  @Test
+  void aBurstInANearlyEmptyTableCostsNoOtherRecords() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(denials(3));
+      store.append(flows(0, 1_000_000));
+      store.reorganiser().reorganise(0, _ -> {});
+      long limit = store.onWriter(LogSizes::inFile) * 95 / 100;
+      store.append(denials(20_000));
+
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit)).applySizeLimit();
+
+      assertThat(count(store, Table.FLOWS)).isBetween(650_000L, 800_000L);
+    }
+  }
+
+  private static LogBatch denials(int count) {
+    String csv =
+        "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n"
+            + "1970-01-02T00:00:00Z,192.0.2.1,192.0.2.2,1,22,6,deny,ssh\n".repeat(count);
+    return LogBatch.ofCsv(Table.FIREWALL, ByteSource.wrap(csv.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aFloodThatCompressesWellCostsFewOlderRecords() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 600_000));
+      store.append(
+          LogBatch.of(
+              Table.FLOWS, Collections.nCopies(2_000_000, flows(DAY, 1).rows().iterator().next())));
+      store.reorganiser().reorganise(0, _ -> {});
+      long limit = store.onWriter(LogSizes::inFile) * 95 / 100;
+
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit)).applySizeLimit();
+
+      assertThat(count(store, Table.FLOWS) - 2_000_000).isBetween(380_000L, 480_000L);
+    }
+  }
+
+  @Test
+  void aWithdrawalAfterTheMeasurementCancelsTheStep() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      store.append(flows(10, 10));
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
+      Head measured = store.head();
+      store.withdraw(Withdrawal.ofBatches(List.of(2L)));
+
+      assertThat(store.reorganiser().hasDeletedAllThatIsHiddenBy(store.head())).isFalse();
+      assertThat(store.dropForRoom(5, measured.cuts())).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(10);
     }
   }
 }

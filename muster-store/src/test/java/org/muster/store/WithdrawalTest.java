@@ -283,7 +283,7 @@ class WithdrawalTest {
       store.withdraw(Withdrawal.ofAddress(address));
       if (isOld) {
         var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-        saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+        saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearChecksum();
         Files.write(journal, saved.build().toByteArray());
       }
       Thread.sleep(20);
@@ -446,7 +446,7 @@ class WithdrawalTest {
     store.append(LogBatch.of(Table.FLOWS, rows.subList(0, 1)));
     store.withdraw(Withdrawal.ofAddress(erased));
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearChecksum();
     Files.write(journal, saved.build().toByteArray());
     Files.setLastModifiedTime(journal, FileTime.fromMillis(later + 1_000));
     store.transact(null, old -> Database.execute(old.connection(), "DELETE FROM bars"));
@@ -475,7 +475,7 @@ class WithdrawalTest {
     store.transact(null, old -> Database.execute(old.connection(), earlier));
     store.append(flow);
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearChecksum();
     Files.write(journal, saved.build().toByteArray());
     long digest = store.withdrawals().digest();
 
@@ -520,7 +520,7 @@ class WithdrawalTest {
         LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, mapped, mapped, 1, 2, 6, 1, 1, null)))
             .from(new Origin("a.log", "later")));
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+    saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars().clearChecksum();
     Files.write(journal, saved.build().toByteArray());
 
     store.withdrawals().open(journal);
@@ -638,7 +638,7 @@ class WithdrawalTest {
     store.withdraw(Withdrawal.ofAddress(erased));
     long ahead = System.currentTimeMillis() + 86_400_000;
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilder(0).setAtMillis(ahead).setClockMillis(ahead);
+    saved.getWithdrawalsBuilder(0).setAtMillis(ahead).setClockMillis(ahead).clearChecksum();
     Files.write(journal, saved.build().toByteArray());
     store.withdrawals().open(journal);
     long now = System.currentTimeMillis();

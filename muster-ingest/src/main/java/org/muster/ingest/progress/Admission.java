@@ -17,9 +17,9 @@ import org.muster.store.erasures.RecentErasures;
 import org.muster.store.writing.Transaction;
 
 /**
- * The one step that decides whether a record from a file, a shipper or a collector is stored,
- * skipped or held. It alone consults erasures. Each source says what it knows of repeats, since
- * only it can tell its own records apart.
+ * The one step that decides whether a record from a file, a shipper, a collector or a client is
+ * stored, skipped or held. It alone consults erasures. Each source says what it knows of repeats,
+ * since only it can tell its own records apart.
  */
 public final class Admission {
   /** Whether a record has been delivered before, or has been withdrawn. */
@@ -78,9 +78,7 @@ public final class Admission {
             .flatMap(
                 remark ->
                     remark instanceof HeldRecord record ? record.rows().stream() : Stream.empty());
-    ErasedRows erased =
-        ErasedRows.among(transaction, Stream.concat(Streams.stream(batch.rows()), held));
-    return new Admission(erased::includes, erased::mayInclude);
+    return of(Stream.concat(Streams.stream(batch.rows()), held).toList(), transaction);
   }
 
   /**
@@ -90,6 +88,12 @@ public final class Admission {
   public static Admission ofCollector(SiteStore store) {
     RecentErasures erasures = store.recentErasures();
     return new Admission(erasures::include, erasures::mayInclude);
+  }
+
+  /** For rows that are known only by their values. */
+  static Admission of(List<? extends Row> rows, Transaction transaction) throws SQLException {
+    ErasedRows erased = ErasedRows.among(transaction, rows.stream());
+    return new Admission(erased::includes, erased::mayInclude);
   }
 
   /**

@@ -35,6 +35,7 @@ final class BlocklistLoader {
   private final SourceStatus status;
   private final ListVersions versions = new ListVersions();
   private volatile List<Path> files;
+  private volatile List<BlocklistFeed> feeds = List.of();
   private volatile Interruption reading = new Interruption();
   private volatile @Nullable String refused;
 
@@ -53,8 +54,10 @@ final class BlocklistLoader {
   private String loaded = "";
   private String marks = "";
 
-  /** The last batch that was found to hold a list from elsewhere. */
-  private long othersList;
+  /** The last list whose origin was looked up. */
+  private long knownList;
+
+  private boolean isKnownListOwn;
 
   BlocklistLoader(List<Path> files, SiteStore store, SourceStatus status) {
     this.files = files;
@@ -65,6 +68,7 @@ final class BlocklistLoader {
   /** Once this returns, no list of other files is committed. Any thread may call it. */
   synchronized void use(List<Path> wanted, List<BlocklistFeed> feeds) {
     versions.use(feeds);
+    this.feeds = feeds;
     refused = null;
     if (!wanted.equals(files)) {
       interrupt();
@@ -122,6 +126,11 @@ final class BlocklistLoader {
       readBookmark();
     }
     List<Path> ofStep = files;
+    // Read first, since a copy is replaced before its fetch is noted.
+    long currentUntilMillis =
+        feeds.stream()
+            .mapToLong(feed -> feed.fetchedMillis() + feed.refresh().toMillis())
+            .reduce(Long.MAX_VALUE, Math::min);
     String version = versions.of(ofStep);
     boolean stable = version.equals(seen);
     seen = version;
@@ -141,6 +150,9 @@ final class BlocklistLoader {
     }
     if (version.equals(loaded)) {
       catchUpWith(ofStep);
+      if (!ofStep.isEmpty() && !isKeptOut() && isOwnListInForce()) {
+        store.losses().listMatchesItsSources(knownList, currentUntilMillis);
+      }
     }
     return false;
   }
@@ -166,12 +178,13 @@ final class BlocklistLoader {
   /** A list that was imported or posted does not go with the last file. */
   private boolean isOwnListInForce() throws StoreException {
     long inForce = store.head().blocklistSequence();
-    if (inForce != othersList
-        && store.batches(inForce + 1, 1, null).stream()
-            .noneMatch(batch -> batch.sequence() == inForce && origin().equals(batch.origin()))) {
-      othersList = inForce;
+    if (inForce != knownList) {
+      isKnownListOwn =
+          store.batches(inForce + 1, 1, null).stream()
+              .anyMatch(batch -> batch.sequence() == inForce && origin().equals(batch.origin()));
+      knownList = inForce;
     }
-    return inForce != othersList;
+    return isKnownListOwn;
   }
 
   private Origin origin() {

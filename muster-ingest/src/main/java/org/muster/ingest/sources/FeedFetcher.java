@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListWording;
 
@@ -38,9 +39,9 @@ final class FeedFetcher {
     Path copy = feed.copy();
     Path next = copy.resolveSibling(".next");
     MoreFiles.createParentDirectories(copy);
-    adoptFormerCopy(copy, next);
+    adoptFormerCopy(copy);
     if (Files.exists(copy)
-        && Math.abs(System.currentTimeMillis() - Files.getLastModifiedTime(copy).toMillis())
+        && Math.abs(System.currentTimeMillis() - feed.fetchedMillis())
             < feed.refresh().toMillis()) {
       return false;
     }
@@ -50,6 +51,7 @@ final class FeedFetcher {
       return work.call(
           () -> {
             replace(copy, Download.of(feed.url(), next, MOST_BYTES));
+            feed.noteFetch(System.currentTimeMillis());
             return false;
           });
     } finally {
@@ -68,7 +70,7 @@ final class FeedFetcher {
     try (FileChannel written = FileChannel.open(reply.file(), StandardOpenOption.WRITE)) {
       written.force(true);
     }
-    Files.move(reply.file(), copy, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.move(reply.file(), copy);
   }
 
   private static void checkIsAList(ListWording reply, Path copy) throws RefusedListException {
@@ -97,9 +99,9 @@ final class FeedFetcher {
   }
 
   /** Release 0.2.0 named it after the end of its URL. */
-  private static void adoptFormerCopy(Path copy, Path next) throws IOException {
+  private static void adoptFormerCopy(Path copy) throws IOException {
     for (Path former : MoreFiles.listFiles(copy.resolveSibling(""))) {
-      if (!former.equals(next) && !Files.exists(copy)) {
+      if (!String.valueOf(former.getFileName()).startsWith(".") && !Files.exists(copy)) {
         Files.move(former, copy, StandardCopyOption.ATOMIC_MOVE);
       }
     }

@@ -222,7 +222,15 @@ final class RowQueue implements RecordSink, Closeable {
 
   /** Asks before each round of commits for work that must follow all remarks and totals so far. */
   synchronized void followUpWith(Supplier<List<Work>> due) {
-    followUps = due;
+    followUps = () -> due.get().stream().map(this::admitting).toList();
+  }
+
+  private Work admitting(Work work) {
+    return (transaction, origin, appender) ->
+        work.run(
+            transaction,
+            origin,
+            batch -> appender.append(Admission.ofCollector(store).applyTo(batch)));
   }
 
   /** Says that the source is being removed, so that no gap can be left to the next start. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -15,6 +16,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -38,8 +40,11 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.BlocklistParser;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Losses;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Withdrawal;
 import org.muster.store.ledger.BatchEntry;
@@ -455,6 +460,44 @@ class BlocklistsTest {
             "::ffff:1.1.2.0/120",
             "1.1.2.0/24",
             "::ffff:0.0.0.0/96");
+  }
+
+  @Test
+  void aCopyIsAsOldAsItsFetchWhateverItsFileSays() throws Exception {
+    feed = new BlocklistFeed(feed.url(), Duration.ofHours(1), feed.folder());
+    fetch(head(TWO) + TWO);
+    Files.setLastModifiedTime(feed.copy(), FileTime.fromMillis(0));
+    // With nobody to reply, a fetch would fail.
+    assertThat(new FeedFetcher(feed).step()).isFalse();
+
+    restoreCopy();
+    fetch(head("::1\n") + "::1\n");
+    assertThat(feed.copy()).hasContent("::1\n");
+  }
+
+  @Test
+  void afterALossAListHasAGapUntilItsFeedIsFetched() throws Exception {
+    feed = new BlocklistFeed(feed.url(), Duration.ofHours(1), feed.folder());
+    BlocklistLoader loader = new BlocklistLoader(List.of(), store, new SourceStatus("b"));
+    loader.use(List.of(feed.copy(), own), List.of(feed));
+    load(TWO, loader);
+    restoreCopy();
+    Gap lost = new Gap(null, 0, System.currentTimeMillis(), GapCause.LOST_LOGS, null);
+    store.losses().show(() -> List.of(new Losses.Loss(lost, 1, true)));
+
+    save("10.0.0.0/16\n", loader);
+    assertThat(gaps(Table.BLOCKLIST))
+        .as("loaded anew from the old copy")
+        .containsExactly("lost_logs");
+
+    load(TWO, loader);
+    assertThat(gaps(Table.BLOCKLIST)).isEmpty();
+    assertThat(store.head().sequence()).isEqualTo(2);
+  }
+
+  private void restoreCopy() throws IOException {
+    MoreFiles.deleteDirectoryContents(feed.copy().getParent());
+    Files.writeString(feed.copy(), TWO);
   }
 
   private List<String> gaps(Table table) throws Exception {

@@ -254,7 +254,9 @@ class RemovalHistoriesTest {
   private void forgetWhatTheLastReleaseDidNotSave() throws IOException {
     Path journal = top.resolve("marks/withdrawals");
     var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
-    saved.getWithdrawalsBuilderList().forEach(each -> each.clearAtMillis().clearBars().clearRows());
+    saved
+        .getWithdrawalsBuilderList()
+        .forEach(each -> each.clearAtMillis().clearBars().clearChecksum().clearRows());
     Files.write(journal, saved.build().toByteArray());
   }
 
@@ -265,7 +267,7 @@ class RemovalHistoriesTest {
     Path journal = top.resolve("marks/withdrawals");
     byte[] whole = Files.readAllBytes(journal);
     var understood = SavedWithdrawals.parseFrom(whole).toBuilder();
-    understood.getWithdrawalsBuilder(0).clearBars();
+    understood.getWithdrawalsBuilder(0).clearBars().clearChecksum();
     Files.write(journal, understood.build().toByteArray());
     goBackTo(copy(backup), backedUp);
     Files.write(journal, whole);

@@ -755,14 +755,14 @@ class RunningTotalsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aWithdrawnReportIsAsIfItHadBeenLost(long batch) throws IOException {
+  void theNextReportDoesNotBringBackWhatWasWithdrawn(long batch) throws IOException {
     for (int minute = 1; minute <= 3; minute++, exportSeconds += 60) {
       flow(Map.of(TOTAL_BYTES, 1000 * minute));
     }
     store.withdraw(Withdrawal.ofBatches(List.of(batch)));
     assertExact(2000);
     flow(Map.of(TOTAL_BYTES, 4000));
-    assertExact(4000);
+    assertExact(3000);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.muster.protocol.recovery;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.lab.testpact.Launcher.run;
 
@@ -45,6 +46,22 @@ class LostDiskIT {
     assertThat(ask(site).warnings())
         .anyMatch(
             warning -> warning.code().equals("gaps") && warning.message().contains("lost_logs"));
+
+    assertThat(gapsOfList(site)).containsExactly("lost_logs");
+    site.client().ingest("blocklist", BodyPublishers.ofString("network\n192.0.2.0/24\n"), "list");
+    restart(site);
+    assertThat(gapsOfList(site)).isEmpty();
+  }
+
+  static List<String> gapsOfList(PactSite site) throws IOException {
+    Question question = Question.of("SELECT count(*) FROM blocklist").withMinCoverage(0.1);
+    return site.client().ask(question).manifest().covered().stream()
+        .filter(covered -> covered.site().equals(site.site()))
+        .collect(onlyElement())
+        .gaps()
+        .stream()
+        .map(Answer.Gap::cause)
+        .toList();
   }
 
   @Test

@@ -53,7 +53,9 @@ class RebootsIT {
         reboot(each, "cp -al $0 $0.image && cp -a $1 $1.image");
       }
       pact.start(pact.sites());
+      assertThat(LostDiskIT.gapsOfList(site)).containsExactly("rebooted");
       site.client().acceptLoss(false);
+      assertThat(LostDiskIT.gapsOfList(site)).isEmpty();
       ingest(site, 10);
       assertThat(gaps(site, OLD)).isEmpty();
       for (PactSite each : pact.sites()) {
@@ -61,6 +63,7 @@ class RebootsIT {
       }
       pact.start(pact.sites());
       assertThat(gaps(site, OLD)).containsExactly("rebooted");
+      assertThat(LostDiskIT.gapsOfList(site)).containsExactly("rebooted");
     }
   }
 

@@ -129,8 +129,7 @@ final class Peer implements Closeable {
         return;
       }
       closer.register(
-          store.unstoredGaps().showLasting(() -> RecoveryGaps.of(stack.recovery(), store.head()))
-              ::run);
+          store.losses().show(() -> RecoveryGaps.of(stack.recovery(), store.head()))::run);
       stack.keepReceiptsWith(ledger::sealed);
       Path state = configuration.stateDir();
       stack.keepDisputesWith(

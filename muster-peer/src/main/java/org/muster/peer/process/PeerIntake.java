@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.ImportedRecords;
+import org.muster.ingest.progress.PostedRows;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.peer.api.BatchCalls;
 import org.muster.peer.api.TableCalls;
@@ -82,7 +83,7 @@ final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
   private synchronized Outcome write(LogBatch batch) {
     try {
       long before = store.head().sequence();
-      Receipt receipt = store.append(batch);
+      Receipt receipt = PostedRows.append(batch, store);
       return new Outcome(receipt, receipt.sequence() <= before);
     } catch (IOException failure) {
       throw new CompletionException(failure);

@@ -4,34 +4,39 @@ import java.util.ArrayList;
 import java.util.List;
 import org.muster.protocol.recovery.Reboot;
 import org.muster.protocol.recovery.Recovery;
+import org.muster.store.Losses;
+import org.muster.store.Losses.Loss;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 import org.muster.store.reading.Head;
 
-/**
- * The gaps that follow from a site's lost disks and reboots. They are in no batch, since the
- * sequence goes on from what the disk holds.
- */
+/** Turns a site's lost disks and reboots into the store's {@link Losses}. */
 final class RecoveryGaps {
   private RecoveryGaps() {}
 
-  static List<Gap> of(Recovery recovery, Head head) {
+  static List<Loss> of(Recovery recovery, Head head) {
     long oldest = Math.max(0, head.retainedFromMillis());
-    List<Gap> gaps = new ArrayList<>();
-    add(gaps, oldest, recovery.lostUntilMillis(), GapCause.LOST_LOGS);
+    List<Loss> losses = new ArrayList<>();
+    long lostUntil = recovery.lostUntilMillis();
+    if (lostUntil > 0) {
+      Gap span = span(oldest, lostUntil, GapCause.LOST_LOGS);
+      losses.add(new Loss(span, recovery.lastBatchBeforeLoss(), true));
+    }
     for (Reboot reboot : recovery.reboots()) {
       long from =
           reboot.getUnconfirmed()
               ? oldest
               : Math.max(oldest, reboot.getLastWriteMillis() - Gap.LONGEST_LAG.toMillis());
-      add(gaps, from, reboot.getStartMillis(), GapCause.REBOOTED);
+      losses.add(
+          new Loss(
+              span(from, reboot.getStartMillis(), GapCause.REBOOTED),
+              reboot.hasLastBatch() ? reboot.getLastBatch() : Losses.NO_BATCH,
+              reboot.getUnconfirmed()));
     }
-    return gaps;
+    return losses;
   }
 
-  private static void add(List<Gap> gaps, long fromMillis, long toMillis, GapCause cause) {
-    if (fromMillis < toMillis) {
-      gaps.add(new Gap(null, fromMillis, toMillis, cause, null));
-    }
+  private static Gap span(long fromMillis, long toMillis, GapCause cause) {
+    return new Gap(null, Math.min(fromMillis, toMillis), toMillis, cause, null);
   }
 }

@@ -28,6 +28,11 @@ public record StoreHistory(SiteStore store) implements OwnBatches {
   }
 
   @Override
+  public long lastBatchBy(long millis) throws StoreException {
+    return store.lastBatchBy(millis);
+  }
+
+  @Override
   public boolean contradicts(Mark earlier) throws StoreException {
     return store
         .chainAt(earlier.sequence())

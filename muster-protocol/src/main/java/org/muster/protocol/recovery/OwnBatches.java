@@ -24,6 +24,11 @@ public interface OwnBatches {
     return 0;
   }
 
+  /** The last batch that was committed by a time. It may block. */
+  default long lastBatchBy(long millis) throws IOException {
+    return sequenceAtOpening();
+  }
+
   /**
    * Returns whether this earlier mark describes batches other than those on the disk. It may block.
    */

@@ -70,15 +70,27 @@ final class OwnIncarnation {
     save(_ -> {});
   }
 
-  /** Notes that logs from before now are lost. The next save keeps that. */
-  void dateLoss() {
-    long until = Math.max(incarnation.getLostUntilMillis(), overlay.loop().wallClock());
-    incarnation = incarnation.toBuilder().setLostUntilMillis(until).build();
+  /** Notes that batches which followed this one are lost. The next save keeps that. */
+  void dateLoss(long lastBatch) {
+    incarnation = withLoss(overlay.loop().wallClock(), lastBatch).build();
+  }
+
+  /** Takes over a loss that another disk of this site has found. */
+  void learnOfLoss(long untilMillis, long lastBatch) {
+    update(_ -> withLoss(untilMillis, lastBatch));
+  }
+
+  private Incarnation.Builder withLoss(long untilMillis, long lastBatch) {
+    // A store that went back without this file gives the later numbers to new batches.
+    long earlier = Math.min(incarnation.getLastBatchBeforeLoss(), present.get().getSequence());
+    return incarnation.toBuilder()
+        .setLostUntilMillis(Math.max(incarnation.getLostUntilMillis(), untilMillis))
+        .setLastBatchBeforeLoss(Math.max(earlier, lastBatch));
   }
 
   /** Rises above a note whose batches the disk lacks. */
-  void riseAbove(Note lost, boolean recovering) {
-    dateLoss();
+  void riseAbove(Note lost, long lastBatch, boolean recovering) {
+    dateLoss(lastBatch);
     incarnation = incarnation.toBuilder().setUnheardRise(lost).build();
     become(highestWith(lost) + 1, recovering);
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
 
@@ -53,9 +54,9 @@ final class Reboots {
    *
    * @param lastWriteMillis the disk is known to be no older than this
    */
-  void start(boolean hasRunBefore, long lastWriteMillis) {
+  void start(boolean hasRunBefore, long lastWriteMillis, long lastBatch) {
     if (hasRunBefore && incarnation.get().getBoot() != boot) {
-      add(boot, lastWriteMillis);
+      add(boot, lastWriteMillis, lastBatch);
       incarnation.update(next -> next.setRosterPredatesReboot(true));
     }
     incarnation.update(next -> next.setBoot(boot));
@@ -65,7 +66,7 @@ final class Reboots {
    * Records a reboot if the clock has jumped ahead since the last call, as it does on a machine
    * that was set back together with its memory. Returns whether it has.
    */
-  boolean noticeClockJump() {
+  boolean noticeClockJump(LongSupplier lastBatch) {
     long before = wallClockSeen;
     long elapsed = loop.now() - seenAt;
     wallClockSeen = loop.wallClock();
@@ -73,12 +74,12 @@ final class Reboots {
     boolean hasJumped = wallClockSeen - before - elapsed > CLOCK_JUMP_MILLIS;
     if (hasJumped) {
       replies.clear();
-      add(loop.random().nextLong(), before);
+      add(loop.random().nextLong(), before, lastBatch.getAsLong());
     }
     return hasJumped;
   }
 
-  private void add(long id, long lastWriteMillis) {
+  private void add(long id, long lastWriteMillis, long lastBatch) {
     long now = loop.wallClock();
     List<Reboot> all = new ArrayList<>(recorded);
     all.add(
@@ -87,6 +88,7 @@ final class Reboots {
             .setPreviousId(lastId())
             .setLastWriteMillis(Math.min(lastWriteMillis, now))
             .setStartMillis(now)
+            .setLastBatch(lastBatch)
             .setUnconfirmed(true)
             .build());
     if (all.size() > MOST_KEPT) {
@@ -158,7 +160,10 @@ final class Reboots {
 
   /** Takes the operator's word in place of the witnesses'. */
   void confirmByOperator() {
-    keep(recorded.stream().map(Reboots::confirmed).toList());
+    keep(
+        recorded.stream()
+            .map(each -> confirmed(each).toBuilder().clearLastBatch().build())
+            .toList());
   }
 
   private static Reboot confirmed(Reboot reboot) {

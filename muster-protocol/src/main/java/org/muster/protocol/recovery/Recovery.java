@@ -60,6 +60,7 @@ public final class Recovery {
   private LongSupplier copies = () -> 0;
   private volatile Standing standing;
   private volatile long lostUntilMillis;
+  private volatile long lastBatchBeforeLoss;
 
   /** Null until the check is over. */
   private volatile @Nullable Announcer announcer;
@@ -130,7 +131,13 @@ public final class Recovery {
     numberAtStart = incarnation.number();
     placement = overlay.roster().placementOf(overlay.self());
     markedNote.atStart().ifPresent(inherited::add);
-    lostUntilMillis = incarnation.get().getLostUntilMillis();
+    Incarnation saved = incarnation.get();
+    // Releases up to 0.4.0 saved only the time.
+    lastBatchBeforeLoss =
+        saved.getLostUntilMillis() > 0 && !saved.hasLastBatchBeforeLoss()
+            ? history.lastBatchBy(saved.getLostUntilMillis())
+            : saved.getLastBatchBeforeLoss();
+    lostUntilMillis = saved.getLostUntilMillis();
     run = loop.random().nextLong();
     atStart = history.newest();
     provisionalSequence = atStart.sequence();
@@ -147,7 +154,10 @@ public final class Recovery {
     boolean hasRunBefore =
         !witness.beganWithoutNotebook()
             || !incarnation.get().equals(Incarnation.getDefaultInstance());
-    reboots.start(hasRunBefore, lastWriteMillis);
+    if (lostUntilMillis > 0) {
+      incarnation.update(next -> next.setLastBatchBeforeLoss(lastBatchBeforeLoss));
+    }
+    reboots.start(hasRunBefore, lastWriteMillis, history.sequenceAtOpening());
     if (witness.beganWithoutNotebook()) {
       incarnation.update(next -> next.setUnfilled(true));
     }
@@ -215,7 +225,7 @@ public final class Recovery {
   }
 
   private void watchClock() {
-    if (reboots.noticeClockJump()) {
+    if (reboots.noticeClockJump(() -> history.newest().sequence())) {
       witness.clockJumped();
       if (announcer != null) {
         announcer.suspectOvertaking();
@@ -249,9 +259,14 @@ public final class Recovery {
     return lostUntilMillis;
   }
 
+  /** The last batch that may be older than a lost one. It may be called from any thread. */
+  public long lastBatchBeforeLoss() {
+    return lastBatchBeforeLoss;
+  }
+
   /** Records a loss that the store has found by itself, and says whether that could be saved. */
   public void storeHasLostRows(Consumer<Boolean> saved) {
-    incarnation.dateLoss();
+    incarnation.dateLoss(history.sequenceAtOpening());
     updateStanding();
     incarnation.save(saved);
   }
@@ -512,7 +527,7 @@ public final class Recovery {
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
             overlay.self());
-        incarnation.dateLoss();
+        incarnation.dateLoss(history.sequenceAtOpening());
         become(incarnation.number() + 1, true);
       }
       endCheck();
@@ -722,9 +737,21 @@ public final class Recovery {
   private void learnOfEarlierLoss(Note note) {
     if (note.getLostUntilMillis() > incarnation.get().getLostUntilMillis()
         && incarnation.isCredible(note)) {
-      lostUntilMillis = note.getLostUntilMillis();
-      incarnation.update(next -> next.setLostUntilMillis(note.getLostUntilMillis()));
+      incarnation.learnOfLoss(note.getLostUntilMillis(), lastBatchOlderThan(note));
+      showLoss();
     }
+  }
+
+  /** This run's batches are newer than an earlier run's, but not than a twin's or an image's. */
+  private long lastBatchOlderThan(Note note) {
+    return inherited.contains(note) && note.getRun() != run
+        ? history.sequenceAtOpening()
+        : history.newest().sequence();
+  }
+
+  private void showLoss() {
+    lastBatchBeforeLoss = incarnation.get().getLastBatchBeforeLoss();
+    lostUntilMillis = incarnation.get().getLostUntilMillis();
   }
 
   private void lookUp(Mark noted) {
@@ -763,7 +790,7 @@ public final class Recovery {
             note.getSequence());
         diskWentBack();
       }
-      incarnation.riseAbove(note, !isAccepted);
+      incarnation.riseAbove(note, lastBatchOlderThan(note), !isAccepted);
       lookForLostWithdrawals(note);
       updateStanding();
     } else {
@@ -830,7 +857,7 @@ public final class Recovery {
   }
 
   private void updateStanding() {
-    lostUntilMillis = incarnation.get().getLostUntilMillis();
+    showLoss();
     Standing withoutLoss = announcer != null ? Standing.INTACT : Standing.CHECKING;
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : withoutLoss;
     rosterChanged();

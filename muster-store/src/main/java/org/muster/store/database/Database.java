@@ -152,6 +152,7 @@ public final class Database {
       if (TornLog.hasLaterTransaction(folder.writeAheadLog(), unsound.getAsLong())) {
         // This is no tear. A log that DuckDB refuses is left as it is, for the operator.
         replay(folder, limits, _ -> {}).abandon();
+        folder.setLogAside();
       }
       TornLog.cutAt(folder.writeAheadLog(), unsound.getAsLong());
     }
@@ -191,6 +192,11 @@ public final class Database {
     Path draft = folder.database().resolveSibling("draft.duckdb");
     Files.deleteIfExists(draft);
     Files.deleteIfExists(draft.resolveSibling("draft.duckdb.wal"));
+    if (folder.writeAheadLog().toFile().length() > 0) {
+      // Its batches count again if their database is put back.
+      folder.markLoss();
+      folder.setLogAside();
+    }
     Files.deleteIfExists(folder.writeAheadLog());
     Database database = new Database(folder, draft, limits, _ -> {});
     try {

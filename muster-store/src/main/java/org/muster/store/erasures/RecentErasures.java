@@ -31,9 +31,11 @@ public final class RecentErasures {
 
   public void note(SavedWithdrawal committed) {
     if (!committed.getAddress().isEmpty()) {
-      erasures.put(
-          IpAddress.of(committed.getAddress().toByteArray()),
-          new Erasure(committed.getClockMillis(), System.nanoTime()));
+      IpAddress address = IpAddress.of(committed.getAddress().toByteArray());
+      Erasure erasure = new Erasure(committed.getClockMillis(), System.nanoTime());
+      erasures.put(address, erasure);
+      // The other form has no erasure of its own unless a stored row had it.
+      address.otherForm().ifPresent(other -> erasures.put(other, erasure));
     }
   }
 

@@ -1,8 +1,10 @@
 package org.muster.store.files;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +13,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +39,7 @@ public final class StoreFolder implements Closeable {
   public static final String CHECKPOINT_LOCK = "checkpoint.lock";
 
   private static final String LOCK = "lock";
+  private static final String SET_ASIDE = WRITE_AHEAD_LOG + ".aside-";
 
   /** Exists from when rows are found to be missing until the operator accepts that. */
   static final String LOSS_MARK = "rows-lost";
@@ -138,6 +142,38 @@ public final class StoreFolder implements Closeable {
   public void unmarkLoss() throws IOException {
     Files.deleteIfExists(path.resolve(LOSS_MARK));
     syncNames();
+  }
+
+  /**
+   * Keeps a copy of a write-ahead log that is about to lose sound transactions. It stays for as
+   * long as a loss is marked.
+   */
+  public void setLogAside() throws IOException {
+    Path copy = path.resolve(SET_ASIDE + (logsSetAside().size() + 1));
+    try {
+      Files.copy(writeAheadLog(), copy, REPLACE_EXISTING);
+      DurableFiles.sync(copy);
+    } catch (IOException e) {
+      Files.deleteIfExists(copy);
+      throw e;
+    }
+    syncNames();
+    LOG.warn(
+        "{} cannot be used whole. It is kept as {} until a loss is accepted.",
+        writeAheadLog(),
+        copy);
+  }
+
+  public void deleteLogsSetAside() throws IOException {
+    for (Path copy : logsSetAside()) {
+      DurableFiles.delete(copy);
+    }
+  }
+
+  private List<Path> logsSetAside() throws IOException {
+    return MoreFiles.listFiles(path).stream()
+        .filter(file -> String.valueOf(file.getFileName()).startsWith(SET_ASIDE))
+        .toList();
   }
 
   public ConfirmedBatches confirmed() {

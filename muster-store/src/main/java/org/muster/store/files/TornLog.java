@@ -52,7 +52,6 @@ public final class TornLog {
     return true;
   }
 
-  /** No copy is kept, since neither an erasure nor retention would reach its rows. */
   public static void cutAt(Path log, long start) throws IOException {
     try (FileChannel file = FileChannel.open(log, WRITE)) {
       file.truncate(start);

@@ -37,7 +37,8 @@ import org.muster.store.writing.Transaction;
 
 /**
  * What each report of a running total has added to its flow. An entry is written with the rows that
- * it gave, and is withdrawn with them, so a flow's entries always add up to what is counted of it.
+ * it gave. An import's is withdrawn with them, so that its file can be imported again. A
+ * collector's stays, or the flow's next report would bring the withdrawn bytes back.
  */
 public final class TotalsTable {
   public static final String NAME = "running_totals";
@@ -361,6 +362,11 @@ public final class TotalsTable {
           first_moment BIGINT, last_moment BIGINT, dated BIGINT, fold_at BIGINT, forget_at BIGINT, state BLOB,
           packets BIGINT, bytes BIGINT, packets_back BIGINT, bytes_back BIGINT,"""
           + String.join(", ", LATER_COLUMNS);
+    }
+
+    @Override
+    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
+      SideTable.super.withdrawBatches(connection, "fold_at IS NULL AND " + batchCondition);
     }
 
     @Override

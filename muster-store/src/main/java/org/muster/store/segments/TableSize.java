@@ -23,8 +23,4 @@ public record TableSize(long bytes, long rows) {
     return Sql.list(connection, sql, row -> new TableSize(row.getLong(1), row.getLong(2)))
         .getFirst();
   }
-
-  public double bytesPerRow() {
-    return rows == 0 ? 0 : (double) bytes / rows;
-  }
 }

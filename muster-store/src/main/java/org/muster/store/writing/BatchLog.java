@@ -202,7 +202,7 @@ public final class BatchLog implements Closeable {
     }
   }
 
-  /** The same, and empties the file unless a loss is marked. */
+  /** The same, and empties the file. While a loss is marked, that is left to its acceptance. */
   public void trim() throws SQLException, IOException {
     moveToDatabase();
     if (!folder.isLossMarked()) {
@@ -210,8 +210,8 @@ public final class BatchLog implements Closeable {
     }
   }
 
-  /** The same, and leaves no bytes in the file, even of batches that follow lost ones. */
-  public void wipe() throws SQLException, IOException {
+  /** Gives up the batches that follow lost ones. Only the operator's acceptance may do that. */
+  public void giveUpTheRest() throws SQLException, IOException {
     moveToDatabase();
     file.cutAtEnd();
   }

@@ -83,7 +83,7 @@ public final class Transaction {
   private final SiteNetworks networks;
   private final long nowMillis = System.currentTimeMillis();
   private final List<Ledger.Line> lines = new ArrayList<>();
-  private final List<SavedWithdrawal> erasures = new ArrayList<>();
+
   private final LatestBatches written = new LatestBatches();
 
   /** Those of the held records whose rows the next batch has. */
@@ -157,18 +157,11 @@ public final class Transaction {
   public void journal(SavedWithdrawal saved) throws SQLException, StoreException {
     journal.append(saved);
     uphold(saved);
-    if (!saved.getAddress().isEmpty()) {
-      erasures.add(saved);
-    }
   }
 
   public void uphold(SavedWithdrawal saved) throws SQLException {
     WithdrawalIds.add(connection(), saved.getId());
     Bars.add(connection(), saved.getBarsList(), !saved.getAddress().isEmpty());
-  }
-
-  public List<SavedWithdrawal> erasures() {
-    return erasures;
   }
 
   /** Returns the sources that hold records which this would settle. */
