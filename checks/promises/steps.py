@@ -1,12 +1,5 @@
 """The judge's part for the steps that other members do again, by docs/security.md."""
 
-from typing import Any
-
-from scopes import warnings
-
-# No site has a thousand rows to send for these.
-SMALL = ("look-up", "census", "whole census", "firewall census", "blocklists", "series", "sites", "old ports")
-
 
 class Steps:
     def checked(self, query):
@@ -21,39 +14,18 @@ class Steps:
             f"it says {said}, and others have signed {confirmed} of its {len(steps)} steps",
         )
         exempt = len(covered) == 2 and asker in covered and "checks" not in query["body"]
-        if warnings(answer, "sampled"):
-            self.sampled(query, steps)
-        else:
-            self.expect(
-                "all checked",
-                confirmed == len(steps) or exempt,
-                query,
-                f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
-            )
-            if confirmed < len(steps):
-                self.expect("warning of unchecked steps", warnings(answer, "unchecked"), query, "it has no warning")
+        self.expect(
+            "all checked",
+            confirmed == len(steps) or exempt,
+            query,
+            f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
+        )
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(
             "who checks",
             asker not in checkers and checkers <= self.addressed(query),
             query,
             f"its checkers are {sorted(checkers)}",
-        )
-
-    def sampled(self, query: dict[str, Any], steps: list[tuple[str, list[str]]]) -> None:
-        answer = query["reply"]
-        unchecked = [holder for holder, checkers in steps if not set(checkers) - {holder}]
-        self.expect(
-            "sampled only if large",
-            "checks" not in query["body"] and query["name"] not in SMALL and len(set(answer["reducers"])) > 1,
-            query,
-            f"{query['name']} was sampled, with the reducers {answer['reducers']}",
-        )
-        self.expect(
-            "the sample",
-            answer["root"] not in unchecked and 16 * (len(steps) - len(unchecked)) >= len(steps),
-            query,
-            f"its root is {answer['root']}, and of {len(steps)} steps those of {unchecked} were not checked",
         )
 
     def nobody_accused(self):

@@ -14,7 +14,7 @@ import org.muster.client.lists.ListTable;
  * SQL, the lists that it may read as tables, and the terms on which an answer is wanted.
  *
  * @param untilAsOf whether it reads no record that is dated after {@code asOf}
- * @param allChecked whether every step is checked, even if the question is large
+ * @param allChecked whether it refuses to read an earlier answer with unchecked steps
  */
 public record Question(
     String sql,

@@ -55,11 +55,11 @@ final class TermsOptions {
       description = "Leave out, as stale, a site whose newest record is older.")
   private @Nullable Duration maxLag;
 
-  // No one member can then change an answer. It is off because a pact gives fewer large answers a
-  // second that way. Turn it on if a member may be compromised. See journal/sampling-checks.md.
+  // Every new answer is checked whole, so this gains only where a question reads an answer of
+  // release 0.4.0. It is off so that those can still be read. See journal/checking-every-step.md.
   @Option(
       names = "--check-all",
-      description = "Have every step checked by a second member, even of a large question.")
+      description = "Refuse to read an earlier answer with unchecked steps.")
   private boolean allChecked;
 
   // Gives real addresses with no budget, also while the site is cut off. It is off because the rows

@@ -9,9 +9,6 @@ import org.muster.core.query.Warnings;
 
 /** How many of an answer's seals and steps another member has confirmed, and of how many. */
 public record CheckedSteps(int steps, int of) {
-  /** The code of the warning that only a sample was checked. */
-  public static final String SAMPLED = "sampled";
-
   public static CheckedSteps of(Manifest manifest) {
     int checked = 0;
     int all = 0;
@@ -32,11 +29,6 @@ public record CheckedSteps(int steps, int of) {
     return manifest.getCoveredList().stream().anyMatch(site -> !site.getSite().equals(holder));
   }
 
-  /** Among two sites, a step is unchecked only where nobody could check it. */
-  public static boolean mayBeSampled(Manifest manifest) {
-    return manifest.getCoveredCount() > 2;
-  }
-
   public boolean areAll() {
     return steps == of;
   }
@@ -50,9 +42,9 @@ public record CheckedSteps(int steps, int of) {
       return List.of();
     }
     return List.of(
-        mayBeSampled(manifest)
+        manifest.getCoveredCount() > 2
             ? Warnings.of(
-                SAMPLED,
+                "sampled",
                 "This question is large, so only "
                     + steps
                     + " of its "

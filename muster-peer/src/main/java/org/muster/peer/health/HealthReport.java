@@ -177,7 +177,7 @@ record HealthReport(
       problems.add(
           new Problem(
               Kind.STEP_FALSIFIED,
-              "These members have signed false results in the last seven days: %s. No answer has those, but one with the warning `sampled` may have others of theirs. Give the files in the state folder's `disputes` to the stewards, who can check them with `muster verify --evidence`, and then delete them."
+              "These members have signed false results in the last seven days: %s. No answer has those. Give the files in the state folder's `disputes` to the stewards, who can check them with `muster verify --evidence`, and then delete them."
                   .formatted(String.join(", ", falsifiers))));
     }
     addStorageProblems(problems);

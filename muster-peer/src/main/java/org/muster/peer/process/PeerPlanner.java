@@ -29,7 +29,6 @@ import org.muster.peer.policy.AnnouncedBytes;
 import org.muster.peer.policy.AnnouncedRows;
 import org.muster.protocol.query.question.AnnouncedSize;
 import org.muster.protocol.query.question.QuestionPlanner;
-import org.muster.protocol.query.question.Sampling;
 import org.muster.protocol.query.role.HeldQueries;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 import org.muster.protocol.scheduling.AskerTimetable;
@@ -207,16 +206,10 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
               ? new AnnouncedSize(
                   AnnouncedRows.guess(plan, estimator, asOf), AnnouncedBytes.guess(plan))
               : AnnouncedSize.NONE;
-      boolean isSampled =
-          Sampling.suits(
-              pass,
-              question.terms(),
-              members,
-              () -> estimator.estimate(plan, asOf).perSite().rows());
-      loop.execute(() -> handOn(pass, size, isSampled));
+      loop.execute(() -> handOn(pass, size));
     }
 
-    private void handOn(Pass pass, AnnouncedSize size, boolean isSampled) {
+    private void handOn(Pass pass, AnnouncedSize size) {
       if (verdict.isDone()) {
         return;
       }
@@ -224,7 +217,7 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
         hasPlanned = true;
         Cautions ofPlan = cautioner.about(pass.plan(), question.asOfMillis());
         done.accept(
-            new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan), isSampled));
+            new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan)));
       } else {
         overloaded("Too many long lists are in use at this peer. Ask again soon, or ask another.");
       }

@@ -1184,7 +1184,7 @@ components:
         parameters: {type: array, items: {type: [string, integer, boolean, "null"]}, description: "The values of $1, $2 and so on."}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
-        checks: {type: string, enum: [all], description: Have every step checked by another member or refuse. Without it a large question has only a sample checked.}
+        checks: {type: string, enum: [all], description: Refuse to read an earlier answer with unchecked steps. Those of a new answer are always checked.}
         tables:
           type: object
           description: The analyst's own lists by name, with up to 100,000 rows in all. Every site that is asked can see them.

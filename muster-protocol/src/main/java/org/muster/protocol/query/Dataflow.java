@@ -18,7 +18,6 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 import org.muster.protocol.query.aggregator.Aggregator;
 import org.muster.protocol.query.asking.Asking;
-import org.muster.protocol.query.asking.Draws;
 import org.muster.protocol.query.asking.IssueDates;
 import org.muster.protocol.query.asking.PlannedQuestion;
 import org.muster.protocol.query.checker.Checkers;
@@ -65,7 +64,6 @@ public final class Dataflow {
   private final Checkers checkers;
   private final Contributor contributor;
   private final IssueDates dates;
-  private final Draws draws;
 
   public Dataflow(
       Overlay overlay,
@@ -118,7 +116,6 @@ public final class Dataflow {
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.dates = new IssueDates(overlay.loop());
-    this.draws = new Draws(overlay.loop().random());
     this.roots = new Roots(context, archive, knowsItsCell);
     this.aggregators = new HeldRoles(context, knowsItsCell);
     this.reducers = new HeldRoles(context, knowsItsCell);
@@ -136,7 +133,6 @@ public final class Dataflow {
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
     dht.subscribe(Procedures.GATEWAY, new Gateway(context, parts.codec())::carry);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
-    dht.subscribe(Procedures.DRAW, (steps, root) -> root.reply(draws.draw(root.caller(), steps)));
     dht.subscribe(Procedures.CHECK, checkers::take);
     dht.subscribe(Procedures.EXHIBIT, checkers::exhibit);
     dht.subscribe(Procedures.PROGRESS, roots::progress);
@@ -193,7 +189,7 @@ public final class Dataflow {
    */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<QueryResult> done) {
     Asking asking =
-        new Asking(context, answerCheck, archive, question, dates, draws, remainingMillis, done);
+        new Asking(context, answerCheck, archive, question, dates, remainingMillis, done);
     asking.start();
     return asking;
   }

@@ -33,7 +33,7 @@ import org.muster.protocol.query.trust.Confirmations;
  * The asking peer's check of an answer, before it gives out the ID. Besides the {@link
  * ManifestRules}, the answer must be to this very query, be signed by the root that was asked, name
  * the roster, and meet the client's terms. Its steps must lead from its seals to its rows, and
- * other members must have confirmed each of them that this peer's own draw has not spared.
+ * other members must have confirmed each of them.
  */
 public final class AnswerInspector {
   private final Overlay overlay;
@@ -113,12 +113,7 @@ public final class AnswerInspector {
           "Its steps did not read exactly what was written, from its seals to its rows.");
     }
     if (!query.getScout()
-        && !answer
-            .allSteps()
-            .allMatch(
-                step ->
-                    isSpared(step, answer, parties)
-                        || isConfirmed(step, answer.manifest(), parties))) {
+        && !answer.allSteps().allMatch(step -> isConfirmed(step, answer.manifest(), parties))) {
       return List.of("A step has not been confirmed by another member.");
     }
     return ManifestRules.problems(
@@ -129,15 +124,6 @@ public final class AnswerInspector {
         audience.among(asked.members()).stream()
             .map(Member::site)
             .filter(site -> !roster.hasDeparted(site)));
-  }
-
-  private static boolean isSpared(Attestation step, SignedAnswer answer, Confirmations parties) {
-    return parties.spared().containsKey(step.getSite())
-        && parties
-            .spared()
-            .containsEntry(
-                step.getSite(),
-                Claim.ofEither(answer.subject(), answer.coveredBy(step), step).digest());
   }
 
   /**

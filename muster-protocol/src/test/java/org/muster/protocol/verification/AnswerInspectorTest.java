@@ -70,7 +70,6 @@ class AnswerInspectorTest {
   private String coveredSites = SITES;
   private Layout sealsLayout = ONE_PARTITION;
   private ByteString checkedInput = BLOCK;
-  private UnaryOperator<ByteString> sparedForTheSeal = _ -> ByteString.EMPTY;
   private Finding finding = Finding.CONFIRMED;
   private UnaryOperator<Manifest> rootsEdit = UnaryOperator.identity();
   private PackedAnswer answer = PackedAnswer.getDefaultInstance();
@@ -114,18 +113,6 @@ class AnswerInspectorTest {
         SignedAnswer.parse(ByteString.copyFromUtf8(text.replace("could check", "had to check")));
     assertThat(ManifestRules.problems(silent, (_, _) -> true, (_, _, _) -> true, 0, Stream.empty()))
         .containsExactly("It does not warn that some of its steps were not checked.");
-  }
-
-  @Test
-  void onlyTheVeryStepThatTheDrawSparedMayGoUnchecked() {
-    sparedForTheSeal = claim -> claim;
-    assertThat(problems("", "e")).isEmpty();
-    assertThat(AnswerCodec.open(answer).toStringUtf8())
-        .contains("\"code\":\"sampled\"", "only 1 of its 2 steps");
-    assertThat(problems("", "")).containsExactly(UNCONFIRMED);
-
-    sparedForTheSeal = Digests::ofResult;
-    assertThat(problems("", "e")).containsExactly(UNCONFIRMED);
   }
 
   @Test
@@ -197,13 +184,11 @@ class AnswerInspectorTest {
     answer = AnswerCodec.draft(query, rootsEdit.apply(manifest), ROWS);
     Chain chain = Chains.of(ONE_PARTITION, List.of(sealed, last));
     AnswerInspector inspector = new AnswerInspector(overlay("c"), new SharedRoster());
-    Claim ofSeal = Claim.ofSeal(Subject.of(query), covered, sealed.getAttestation());
-    var spared = ImmutableSetMultimap.of("a", sparedForTheSeal.apply(ofSeal.digest()));
     return world.await(
         1_000,
         done ->
             inspector.check(
-                new Confirmations(query, "h", "e", spared), roster, chain, answer, done));
+                new Confirmations(query, "h", "e"), roster, chain, answer, done));
   }
 
   private Step checked(Step step, List<CoveredSite> covered, String checkers) {

@@ -38,14 +38,6 @@ public final class Passes {
     return of(pass.plan()).costs().planMillis();
   }
 
-  /** A real planner, too, takes its own site for a typical one. */
-  public long rowsSentBy(ModelSite site, Pass pass) {
-    return of(pass.plan()).flows().stream()
-        .filter(flow -> flow.stage() == 0)
-        .mapToLong(flow -> flow.sentBy(site).rows())
-        .sum();
-  }
-
   /** The exact rows over these snapshots, of each pass whose rows a client may be given. */
   public Stream<Provenance> exactAnswers(String sql, List<CoveredSite> covered) {
     return plans.stream().filter(ModelPlan::mayAnswer).map(plan -> plan.exactAnswer(sql, covered));

@@ -19,7 +19,6 @@ public final class FramePurposes implements Network.Observer {
           "seat",
           "run",
           "aggregate",
-          "draw",
           "contribute",
           "reduce",
           "check",

@@ -14,7 +14,7 @@ import org.muster.protocol.query.question.QuestionPlanner;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /** Gives a model question's passes. Only on a timed machine does that take any time. */
-record ModelPlanner(Site asker, Passes passes, Predicate<Pass> isSampled)
+record ModelPlanner(Site asker, Passes passes)
     implements QuestionPlanner {
   @Override
   public Cancellable planFirst(Consumer<Planned> done) {
@@ -35,7 +35,7 @@ record ModelPlanner(Site asker, Passes passes, Predicate<Pass> isSampled)
           if (!planning.isCancelled()) {
             done.accept(
                 new Planned(
-                    pass, AnnouncedSize.NONE, Cautions.getDefaultInstance(), isSampled.test(pass)));
+                    pass, AnnouncedSize.NONE, Cautions.getDefaultInstance()));
           }
         });
     return planning;

@@ -15,7 +15,6 @@ import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Passes;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.query.question.ClientQuestion;
-import org.muster.protocol.query.question.Sampling;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.testkit.world.SimulatedLoop;
 import org.muster.testkit.world.TimedProcess;
@@ -32,7 +31,6 @@ public final class SimulatedClients {
   private final Set<AskedQuestion> waiting = new LinkedHashSet<>();
   private BiConsumer<AskedQuestion, Trail> trails = (_, _) -> {};
   private int asked;
-  private boolean samplesChecks;
 
   public SimulatedClients(World world) {
     this.world = world;
@@ -63,21 +61,6 @@ public final class SimulatedClients {
     trails = listener;
   }
 
-  /** From now on, large passes have only a sample of their steps checked, as at real peers. */
-  public void sampleChecks() {
-    samplesChecks = true;
-  }
-
-  private boolean isSampled(AskedQuestion question, Pass pass) {
-    Site asker = question.asker();
-    return samplesChecks
-        && Sampling.suits(
-            pass,
-            question.terms(),
-            asker.stack().overlay().roster().members().size(),
-            () -> question.shape().passes().rowsSentBy(asker.model(), pass));
-  }
-
   /** Runs on the asking peer's loop. */
   private void inquire(AskedQuestion question, Consumer<Reply> ending) {
     Site asker = question.asker();
@@ -93,7 +76,7 @@ public final class SimulatedClients {
         .stack()
         .inquiry(
             new ClientQuestion(question.sql(), loop.wallClock(), question.terms(), "analyst", 0),
-            new ModelPlanner(asker, passes, pass -> isSampled(question, pass)),
+            new ModelPlanner(asker, passes),
             loop.now() + millis,
             result -> asker.compute(PeerCosts::serving, () -> serve(question, result, ending)))
         .start();

@@ -45,7 +45,6 @@ final class Hunt {
         run.prepare(
             new PactSize(
                 Enrolment.withFewFounders(sites), 1, 1 / costs.engineFactor(), network::isThin));
-    trial.clients.sampleChecks();
     trial.world.setThreads(conditions.threads());
     deployment =
         new Deployment(

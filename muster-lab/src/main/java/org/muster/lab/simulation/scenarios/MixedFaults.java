@@ -34,9 +34,6 @@ final class MixedFaults {
             SCALES[random.nextInt(SCALES.length)],
             1 / 3.0,
             run.setup().seed() % 3 == 0 ? Pact::shrinkLimits : _ -> {});
-    if (run.setup().seed() % 2 == 0) {
-      trial.clients.sampleChecks();
-    }
     drawFateOfFounders(trial, random);
     storm(trial, run.millis(30));
     return trial.healAndFinish();

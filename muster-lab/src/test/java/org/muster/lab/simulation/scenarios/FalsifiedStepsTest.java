@@ -28,7 +28,7 @@ class FalsifiedStepsTest {
     Site liar = trial.pact.sites().getLast();
     trial.faults.compromise(liar, Set.of(Misconduct.FALSIFIED_STEPS));
     trial.world.runFor(30_000);
-    Terms terms = Trial.TERMS.toBuilder().setMinCoverage(0.3).setAllChecked(true).build();
+    Terms terms = Trial.TERMS.toBuilder().setMinCoverage(0.3).build();
     List<Reply> replies = new ArrayList<>();
     for (int question = 0; question < QUESTIONS; question++) {
       trial.clients.ask(

@@ -49,7 +49,6 @@ export function startAsking() {
   };
   byId("coverage").oninput = () => (typed.min_coverage = readForm().min_coverage);
   byId("deadline").oninput = () => (typed.deadline_ms = readForm().deadline_ms);
-  byId("check-all").oninput = () => (typed.checks = readForm().checks);
   byId("question").oninput = byId("question").onchange = keepDraft;
   byId("cancel").onclick = cancel;
   byId("explain").onclick = explain;

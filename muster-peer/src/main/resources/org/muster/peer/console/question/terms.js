@@ -1,4 +1,4 @@
-// A question's terms: the form's coverage, deadline and checks, and those for which it has no field, such as `as_of`.
+// A question's terms: the form's coverage and deadline, and those for which it has no field, such as `as_of`.
 
 import { byId, emit } from "../dom.js";
 import { chip } from "../widgets.js";
@@ -20,7 +20,6 @@ export const currentTerms = () => ({
   ...currentAddressees(),
   min_coverage: input("coverage").valueAsNumber / 100,
   deadline_ms: Math.round(input("deadline").valueAsNumber * 1000),
-  ...(input("check-all").checked ? { checks: "all" } : {}),
 });
 
 /**
@@ -28,11 +27,10 @@ export const currentTerms = () => ({
  *
  * @param {Terms} terms
  */
-export function setTerms({ min_coverage, deadline_ms, checks, local, sites, ...rest }) {
+export function setTerms({ min_coverage, deadline_ms, local, sites, ...rest }) {
   setAddressees({ local, sites });
   input("coverage").valueAsNumber = Number((100 * (min_coverage ?? 0.9)).toPrecision(12));
   input("deadline").valueAsNumber = (deadline_ms ?? 20_000) / 1000;
-  input("check-all").checked = checks === "all";
   setOthers(rest);
 }
 

@@ -81,7 +81,6 @@ public final class Asking implements Cancellable {
       Archive archive,
       PlannedQuestion question,
       IssueDates dates,
-      Draws draws,
       long remainingMillis,
       Consumer<QueryResult> done) {
     this.context = context;
@@ -91,7 +90,7 @@ public final class Asking implements Cancellable {
     this.timetable = AskerTimetable.of(context.loop().now(), remainingMillis);
     this.query = queryFor(question);
     this.job = new Job(context, query, this::review, bug -> finish(new Failed(bug.getFailure())));
-    this.roots = new RootSearch(job, timetable, draws, this::reported, this::replied);
+    this.roots = new RootSearch(job, timetable, this::reported, this::replied);
     this.reception = new AnswerReception(job, archive, answerCheck, roots, fallbacks, this::finish);
   }
 

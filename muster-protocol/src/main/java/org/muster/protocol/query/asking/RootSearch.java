@@ -44,7 +44,6 @@ final class RootSearch {
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
   private final Map<Holder, String> firstCheckers = new HashMap<>();
-  private final Draws.OfQuery draws;
 
   /**
    * This peer, in a pact that is large enough for the others to refuse to follow it. It leads its
@@ -60,7 +59,6 @@ final class RootSearch {
   RootSearch(
       Job job,
       AskerTimetable timetable,
-      Draws draws,
       BiConsumer<Holder, RootReport> reported,
       BiConsumer<Holder, RootReport> replied) {
     this.job = job;
@@ -71,7 +69,6 @@ final class RootSearch {
     this.reported = reported;
     this.replied = replied;
     adoptRoster();
-    this.draws = job.own(draws.open(query.getKey(), this::mayHaveADraw));
     job.own(() -> progressCall.cancel());
   }
 
@@ -99,7 +96,7 @@ final class RootSearch {
   /** Whose confirmations that root's answer needs. */
   Confirmations confirmationsOf(Holder root) {
     return new Confirmations(
-        query, root.site(), firstCheckerOf(root), draws.sparedFor(root.site()));
+        query, root.site(), firstCheckerOf(root));
   }
 
   /** It is fixed when the root is appointed. */
@@ -110,11 +107,6 @@ final class RootSearch {
             new CheckerPool(context, query, root.site())
                 .next(query.getKey(), root.site(), _ -> true)
                 .orElse(""));
-  }
-
-  private boolean mayHaveADraw(String site) {
-    return query.getTerms().getSampled()
-        && put.holders().stream().anyMatch(root -> root.site().equals(site));
   }
 
   void review() {

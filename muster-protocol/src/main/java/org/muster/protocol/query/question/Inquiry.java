@@ -60,12 +60,6 @@ public final class Inquiry implements Cancellable {
   private int corrections;
   private boolean isRedated;
 
-  /**
-   * A member that spoils a pass must not thereby turn a question that is checked whole into one
-   * that is not.
-   */
-  private boolean isSampled = true;
-
   public Inquiry(
       Loop loop,
       Dataflow dataflow,
@@ -148,7 +142,6 @@ public final class Inquiry implements Cancellable {
 
   private void ask(Planned planned, AnnouncedSize size) {
     Pass pass = planned.pass();
-    isSampled &= planned.isSampled();
     if (series == 0 && pass instanceof Pass.Scout) {
       series = loop.random().nextLong();
     }
@@ -157,9 +150,7 @@ public final class Inquiry implements Cancellable {
             question.sql(),
             pass.plan(),
             question.asOfMillis(),
-            size.addTo(PassRules.termsFor(pass, question.terms())).toBuilder()
-                .setSampled(isSampled)
-                .build(),
+            size.addTo(PassRules.termsFor(pass, question.terms())),
             question.analyst(),
             pass instanceof Pass.Scout,
             series,

@@ -15,12 +15,8 @@ import org.muster.protocol.query.wire.QueryResult.Refused;
  * <p>If a pass cannot be planned, the planner tells the client why and cancels the {@link Inquiry}.
  */
 public interface QuestionPlanner {
-  /**
-   * A pass, with what the sites and the answer are to be told about it.
-   *
-   * @param isSampled see {@link Sampling}
-   */
-  record Planned(Pass pass, AnnouncedSize size, Cautions cautions, boolean isSampled) {}
+  /** A pass, with what the sites and the answer are to be told about it. */
+  record Planned(Pass pass, AnnouncedSize size, Cautions cautions) {}
 
   Cancellable planFirst(Consumer<Planned> done);
 

@@ -48,9 +48,6 @@ import org.muster.protocol.query.wire.Step;
  * disagrees, or is alive and gives no verdict, the root cannot tell whether it or the holder is at
  * fault. It then counts against the step, and two more are asked. So a checker cannot stop an
  * honest holder, and a holder gains nothing by keeping its rows from an honest checker.
- *
- * <p>In a sampled pass nobody is appointed until a round needs a step that the {@link Sample} has
- * not spared. From then on, all of the holder's steps are checked.
  */
 final class CheckTracker implements Cancellable {
   /** So many members cannot all be lying. */
@@ -106,7 +103,6 @@ final class CheckTracker implements Cancellable {
   private final Map<ByteString, Signed> steps = new LinkedHashMap<>();
 
   private final String firstChecker;
-  private boolean isChecking;
   private boolean hasCandidates = true;
   private boolean hasBackup;
   private boolean isCancelled;
@@ -123,12 +119,10 @@ final class CheckTracker implements Cancellable {
     this.slot = holder.equals(job.context().self()) ? job.query().getKey() : slot;
     this.listener = listener;
     job.own(this);
-    isChecking = isWanted() && !rootContext.sample().maySpare(holder);
-    firstChecker =
-        (isChecking ? appoint() : isWanted() ? nextInLine() : Optional.<String>empty()).orElse("");
+    firstChecker = isWanted() ? appoint().orElse("") : "";
   }
 
-  /** Who is first in line, even if it has not been appointed. Empty if nobody is. */
+  /** Who was appointed first. Empty if nobody was. */
   String firstChecker() {
     return firstChecker;
   }
@@ -153,16 +147,7 @@ final class CheckTracker implements Cancellable {
   /** Whether the holder is no longer needed for the check of this step. */
   boolean hasPassed(Step step) {
     Signed signed = steps.get(step.getAttestation().getSignature());
-    return !isWanted() || (signed != null && (signed.hasPassed || isLeftAlone()));
-  }
-
-  /** The digest of what the holder has signed for a step that is expected. */
-  ByteString claimOf(Step step) {
-    return requireNonNull(steps.get(step.getAttestation().getSignature())).claim.digest();
-  }
-
-  private boolean isLeftAlone() {
-    return !isChecking && !isCancelled;
+    return !isWanted() || (signed != null && signed.hasPassed);
   }
 
   /** The step with its confirmations, once it may be part of an answer with this manifest. */
@@ -170,13 +155,6 @@ final class CheckTracker implements Cancellable {
     Signed signed = steps.get(step.getAttestation().getSignature());
     if (!isWanted() || !CheckedSteps.needsCheck(holder, manifest)) {
       return Optional.of(step);
-    }
-    if (signed != null && isLeftAlone() && rootContext.sample().isDrawn()) {
-      if (rootContext.sample().spares(holder, signed.claim.digest())) {
-        return Optional.of(step);
-      }
-      isChecking = true;
-      job.reviewSoon();
     }
     if (signed == null || !(signed.hasPassed || isBeyondChecking(signed, manifest))) {
       return Optional.empty();
@@ -193,8 +171,7 @@ final class CheckTracker implements Cancellable {
     if (held.state() == Holder.State.ENDED && steps.isEmpty()) {
       cancel();
     }
-    isChecking |= isWanted() && !rootContext.sample().maySpare(holder);
-    if (isCancelled || !isChecking) {
+    if (isCancelled || !isWanted()) {
       return;
     }
     List<Destination> before = checkers();

@@ -352,10 +352,6 @@ final class Root implements Cancellable {
     if (shuffle != null) {
       shuffle.close();
     }
-    if (layout.getPartitions() == 1) {
-      // The pass is smaller than the asking peer expected.
-      rootContext.sample().forgo();
-    }
     rootContext.leaveTimeFor(layout.getPartitions());
     shuffle = new Shuffle(rootContext, forReducers, layout, assignment);
     state = State.COLLECTING;

@@ -48,7 +48,6 @@ final class RootContext {
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
   private final Confirmations confirmations;
-  private final Sample sample;
   private final Consumer<Ending> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
   private final Set<String> stuck = new HashSet<>();
@@ -71,7 +70,6 @@ final class RootContext {
     this.rosterSummary = job.context().overlay().roster().summary();
     this.failures = job.context().failures().tally(job.query());
     this.confirmations = new Confirmations(job.query(), job.context().self(), request.getChecker());
-    this.sample = new Sample(job);
     this.onFailure = onFailure;
   }
 
@@ -156,10 +154,6 @@ final class RootContext {
   /** These peers have needed a backup in this query, so their verdicts are not waited for. */
   void noteStuck(List<String> sites) {
     stuck.addAll(sites);
-  }
-
-  Sample sample() {
-    return sample;
   }
 
   Confirmations confirmations() {

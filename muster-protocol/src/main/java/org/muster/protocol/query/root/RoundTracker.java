@@ -150,7 +150,7 @@ final class RoundTracker {
    * dismisses the reducer, and the producer too unless that is an aggregator: see {@link
    * #producerOf}.
    */
-  Optional<Result> result(Sample sample) {
+  Optional<Result> result() {
     ByteString rows =
         partitions.getFirst().reportOf(reducers.getFirst()).getRowsMap().get(round.getNumber());
     if (rows == null || broken) {
@@ -190,7 +190,6 @@ final class RoundTracker {
       blame(dismissalOf(0), "its rows are not those that it has signed for");
       return Optional.empty();
     }
-    sample.drawAmong(choice.manifest(), () -> claimsOf(signed));
     List<Step> steps =
         signed.stream()
             .flatMap(held -> held.checks().confirmed(held.step(), choice.manifest()).stream())
@@ -211,14 +210,6 @@ final class RoundTracker {
             confirmed,
             steps.subList(seals.size(), steps.size()),
             rows));
-  }
-
-  private static SetMultimap<String, ByteString> claimsOf(List<Held> steps) {
-    return steps.stream()
-        .collect(
-            ImmutableSetMultimap.toImmutableSetMultimap(
-                held -> held.step().getAttestation().getSite(),
-                held -> held.checks().claimOf(held.step())));
   }
 
   /**

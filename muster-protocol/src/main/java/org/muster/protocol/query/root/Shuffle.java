@@ -21,7 +21,6 @@ import org.muster.protocol.query.wire.Topology;
  */
 final class Shuffle {
   private final Job job;
-  private final Sample sample;
   private final Layout layout;
   private final List<PartitionTracker> partitions;
   private final Speculation speculation;
@@ -34,7 +33,6 @@ final class Shuffle {
    */
   Shuffle(RootContext rootContext, Speculation speculation, Layout layout, Assignment before) {
     this.job = rootContext.job();
-    this.sample = rootContext.sample();
     this.speculation = speculation;
     this.layout = layout;
     this.assignment = before;
@@ -112,7 +110,7 @@ final class Shuffle {
   }
 
   Optional<RoundTracker.Result> result() {
-    return rounds.stream().flatMap(round -> round.result(sample).stream()).findFirst();
+    return rounds.stream().flatMap(round -> round.result().stream()).findFirst();
   }
 
   private boolean isReducer(String site) {

@@ -17,15 +17,9 @@ import org.muster.core.query.Query;
  * appoint itself to check an accomplice. Otherwise two are needed.
  *
  * @param expected the asking peer's own view of who is first in line to check the root's steps
- * @param spared by holder, the claims of the steps that the asking peer's draw has left unchecked
  */
-public record Confirmations(
-    Query query, String root, String expected, ImmutableSetMultimap<String, ByteString> spared) {
+public record Confirmations(Query query, String root, String expected) {
   private static final int WITHOUT_A_DECISIVE_ONE = 2;
-
-  public Confirmations(Query query, String root, String expected) {
-    this(query, root, expected, ImmutableSetMultimap.of());
-  }
 
   /** Whether this checker's confirmation of that holder's step is enough by itself. */
   private boolean isDecisive(String checker, String holder) {

@@ -31,7 +31,7 @@ public final class QuerySignatures {
    * The version of what a query's roles say to each other. Raise it when a peer of the last release
    * could not hold a role beside one of this build. The two are then outdated for each other.
    */
-  private static final int PROTOCOL = 1;
+  private static final int PROTOCOL = 2;
 
   private static final long MOST_REMEMBERED_BYTES = 1 << 20;
 

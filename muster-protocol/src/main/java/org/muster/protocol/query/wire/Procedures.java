@@ -37,9 +37,6 @@ public final class Procedures {
   public static final Procedure<ReduceRequest, ReduceReport> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
 
-  public static final Procedure<StepSet, StepSet> DRAW =
-      new Procedure<>("draw", StepSet.parser(), StepSet.parser(), RenewalPolicy.CLOSE);
-
   public static final Procedure<CheckRequest, CheckReport> CHECK =
       new Procedure<>("check", CheckRequest.parser(), CheckReport.parser(), RenewalPolicy.CLOSE);
 

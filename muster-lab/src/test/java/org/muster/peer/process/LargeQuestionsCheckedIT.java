@@ -1,5 +1,10 @@
 package org.muster.peer.process;
 
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.attestation.CheckedSteps;
+import org.muster.protocol.verification.SignedAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -16,13 +21,12 @@ import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
 import org.muster.testkit.synthetic.LogDesign;
 
-/** A large question has a sample of its steps checked, unless it asks for all, on any port. */
-class SampledChecksIT {
+/** A large question has every step checked, on any port, whether or not it asks for that. */
+class LargeQuestionsCheckedIT {
   private static final LogDesign LOGS = new LogDesign(1, 0.2, System.currentTimeMillis(), 15);
   private static final Instant AS_OF = Instant.ofEpochMilli(LOGS.originMillis());
   private static final String LARGE =
       "SELECT count(*) FROM (SELECT DISTINCT src_ip, src_port FROM flows WHERE ts < now()) t";
-  private static final String WARNING = "steps were checked";
 
   @RegisterExtension
   static final RunningPact pact =
@@ -30,37 +34,37 @@ class SampledChecksIT {
 
   private final PactSite site = pact.site(0);
 
-  @Test
-  void overHttp() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overHttp(boolean asksForAll) throws Exception {
     Question large = Question.of(LARGE).withAsOf(AS_OF).withMinCoverage(1);
 
-    Answer sampled = site.client().ask(large);
-    Answer whole = site.client().ask(large.withAllChecked(true));
-    Answer small = site.client().ask(large.withSql("SELECT count(*) FROM flows"));
+    Answer answer = site.client().ask(large.withAllChecked(asksForAll));
 
-    assertThat(sampled.rows()).isEqualTo(whole.rows());
-    assertThat(sampled.warnings()).extracting(Answer.Warning::code).contains("sampled");
-    assertThat(whole.json()).doesNotContain(WARNING);
-    assertThat(small.json()).doesNotContain(WARNING);
-    assertThat(muster("verify", sampled.id()).exit()).isZero();
+    assertCheckedWhole(answer.json());
+    assertThat(muster("verify", answer.id()).exit()).isZero();
   }
 
   @Test
   void onTheCommandLine() throws Exception {
-    assertThat(muster("query", "--format=json", LARGE).out()).contains(WARNING);
-    assertThat(muster("query", "--format=json", "--check-all", LARGE).out())
-        .contains("\"checked\"")
-        .doesNotContain(WARNING);
+    assertCheckedWhole(muster("query", "--format=json", LARGE).out());
+    assertCheckedWhole(muster("query", "--format=json", "--check-all", LARGE).out());
   }
 
   @Test
   void onThePostgresPort() throws Exception {
     try (Connection connection = RunningPact.connect(site, site.token());
         Statement statement = connection.createStatement()) {
-      assertThat(noticesOfTheLargeQuestion(statement)).contains(WARNING);
+      assertThat(noticesOfTheLargeQuestion(statement)).isNotEmpty().doesNotContain("checked");
       statement.execute("SET muster.check_all = on");
-      assertThat(noticesOfTheLargeQuestion(statement)).isNotEmpty().doesNotContain(WARNING);
+      assertThat(noticesOfTheLargeQuestion(statement)).isNotEmpty().doesNotContain("checked");
     }
+  }
+
+  private static void assertCheckedWhole(String answer) throws Exception {
+    CheckedSteps checked =
+        SignedAnswer.parse(ByteString.copyFromUtf8(answer)).checked().orElseThrow();
+    assertThat(checked.steps()).isEqualTo(checked.of()).isGreaterThan(3);
   }
 
   private static String noticesOfTheLargeQuestion(Statement statement) throws Exception {
