@@ -1,24 +1,24 @@
 package org.muster.peer.process;
 
-import com.google.protobuf.ByteString;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.attestation.CheckedSteps;
-import org.muster.protocol.verification.SignedAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.client.Answer;
 import org.muster.client.Question;
+import org.muster.core.attestation.CheckedSteps;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
+import org.muster.protocol.verification.SignedAnswer;
 import org.muster.testkit.synthetic.LogDesign;
 
 /** A large question has every step checked, on any port, whether or not it asks for that. */

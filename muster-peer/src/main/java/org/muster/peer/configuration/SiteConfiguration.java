@@ -118,8 +118,6 @@ public record SiteConfiguration(
           @Nullable Map<String, String> columns,
       @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
           @Nullable Boolean mask,
-      @Comment("Set to false to send rows only to aggregators, even when the link is behind.")
-          @Nullable Boolean gateways,
       @Comment(
               "Any of disclosed_rows, listed_addresses, disclosed_bytes, statistics_bytes, widespread_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
@@ -131,10 +129,8 @@ public record SiteConfiguration(
           @Nullable Integer scanCores,
       @Comment("How much of the audit log is kept. Default: 2048.")
           @Nullable Integer auditMegabytes) {
-    public static final Rules STANDARD =
-        new Rules(null, null, null, null, null, null, null, null, null);
-    public static final Rules UNLIMITED =
-        new Rules(true, null, null, null, null, null, null, null, null);
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null, null);
 
     public Rules {
       checkArgument(

@@ -44,7 +44,6 @@ final class CounterMetrics {
           .put(
               "contributions_as_deltas",
               "Contributions that waited for the link, and left as deltas.")
-          .put("contributions_through_gateways", "Contributions that left through a cell-mate.")
           .put("contributions", "Contributions that this site computed.")
           .put("failed_callbacks", "Exceptions that escaped a callback on the event loop.")
           .put("frames_dropped", "Frames that could not be sent to other peers.")

@@ -34,11 +34,6 @@ public record AuditedPolicy(
     ledger.recordForwarding(query, recipients, done);
   }
 
-  @Override
-  public boolean allowsGateways() {
-    return ledger.policy().allowsGateways();
-  }
-
   /** Sites release their rows on the understanding that the asker gets only the plan's result. */
   @Override
   public <T> Computed<T> redacted(Computed<T> computed) {

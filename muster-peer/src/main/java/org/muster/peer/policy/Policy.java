@@ -19,13 +19,11 @@ import org.muster.core.schema.Schema;
  * @param columns the finest that a plan may use each; columns that are not named are not limited
  * @param quotesData whether the message of a failed question may leave as it is. It can quote a
  *     value from the logs
- * @param allowsGateways whether rows may pass through a cell-mate when the link is behind
  */
 public record Policy(
     ImmutableMap<Resource, Allowance> allowances,
     ImmutableMap<StoredColumn, Grain> columns,
-    boolean quotesData,
-    boolean allowsGateways) {
+    boolean quotesData) {
 
   /**
    * How much of a resource may be taken.
@@ -61,17 +59,13 @@ public record Policy(
   /** The default. docs/security.md gives the bound on what one asker can collect under it. */
   public static final Policy STANDARD =
       new Policy(
-          Maps.toMap(EnumSet.allOf(Resource.class), Resource::standard),
-          ImmutableMap.of(),
-          false,
-          true);
+          Maps.toMap(EnumSet.allOf(Resource.class), Resource::standard), ImmutableMap.of(), false);
 
   /** For test pacts. Replays are still refused, and the audit log is still kept. */
   public static final Policy UNLIMITED =
       new Policy(
           Maps.toMap(EnumSet.allOf(Resource.class), _ -> Allowance.UNLIMITED),
           ImmutableMap.of(),
-          true,
           true);
 
   public Allowance allowance(Resource resource) {
@@ -93,18 +87,14 @@ public record Policy(
   }
 
   public Policy with(Resource resource, Allowance allowance) {
-    return new Policy(with(allowances, resource, allowance), columns, quotesData, allowsGateways);
+    return new Policy(with(allowances, resource, allowance), columns, quotesData);
   }
 
   /** As in {@code with("flows.dst_ip", "/24 /48")}. Throws {@link IllegalArgumentException}. */
   public Policy with(String column, String grain) {
     StoredColumn stored = StoredColumn.parse(column);
     Grain finest = Grain.parse(grain, stored.kind());
-    return new Policy(allowances, with(columns, stored, finest), quotesData, allowsGateways);
-  }
-
-  public Policy withoutGateways() {
-    return new Policy(allowances, columns, quotesData, false);
+    return new Policy(allowances, with(columns, stored, finest), quotesData);
   }
 
   private static <K, V> ImmutableMap<K, V> with(Map<K, V> map, K key, V value) {

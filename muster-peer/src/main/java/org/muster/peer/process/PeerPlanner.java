@@ -216,8 +216,7 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
       if (supplyLists(pass.plan())) {
         hasPlanned = true;
         Cautions ofPlan = cautioner.about(pass.plan(), question.asOfMillis());
-        done.accept(
-            new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan)));
+        done.accept(new Planned(pass, size, cautioner.foreseeing(asker.declines(), ofPlan)));
       } else {
         overloaded("Too many long lists are in use at this peer. Ask again soon, or ask another.");
       }

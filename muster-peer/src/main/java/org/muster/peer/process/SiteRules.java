@@ -57,7 +57,7 @@ final class SiteRules {
             policy.with(
                 resource, new Allowance(usual.perQuery(), limit.getValue(), usual.perBlocklist()));
       }
-      return Boolean.FALSE.equals(rules.gateways()) ? policy.withoutGateways() : policy;
+      return policy;
     } catch (IllegalArgumentException mistake) {
       throw inPolicy(site, mistake);
     }

@@ -22,7 +22,6 @@ import org.muster.protocol.query.asking.IssueDates;
 import org.muster.protocol.query.asking.PlannedQuestion;
 import org.muster.protocol.query.checker.Checkers;
 import org.muster.protocol.query.contributor.Contributor;
-import org.muster.protocol.query.contributor.Gateway;
 import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.engine.Archive;
@@ -131,7 +130,6 @@ public final class Dataflow {
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
-    dht.subscribe(Procedures.GATEWAY, new Gateway(context, parts.codec())::carry);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
     dht.subscribe(Procedures.CHECK, checkers::take);
     dht.subscribe(Procedures.EXHIBIT, checkers::exhibit);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;

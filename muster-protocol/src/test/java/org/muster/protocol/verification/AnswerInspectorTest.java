@@ -2,7 +2,6 @@ package org.muster.protocol.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ImmutableSetMultimap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
@@ -186,9 +185,7 @@ class AnswerInspectorTest {
     AnswerInspector inspector = new AnswerInspector(overlay("c"), new SharedRoster());
     return world.await(
         1_000,
-        done ->
-            inspector.check(
-                new Confirmations(query, "h", "e"), roster, chain, answer, done));
+        done -> inspector.check(new Confirmations(query, "h", "e"), roster, chain, answer, done));
   }
 
   private Step checked(Step step, List<CoveredSite> covered, String checkers) {

@@ -24,8 +24,6 @@ public final class FramePurposes implements Network.Observer {
           "check",
           "exhibit",
           "chunk",
-          "gateway",
-          "carried",
           "place",
           "keep");
 

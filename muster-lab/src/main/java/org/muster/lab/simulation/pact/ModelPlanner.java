@@ -2,7 +2,6 @@ package org.muster.lab.simulation.pact;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.plan.Pass;
 import org.muster.core.query.Cautions;
@@ -14,8 +13,7 @@ import org.muster.protocol.query.question.QuestionPlanner;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 
 /** Gives a model question's passes. Only on a timed machine does that take any time. */
-record ModelPlanner(Site asker, Passes passes)
-    implements QuestionPlanner {
+record ModelPlanner(Site asker, Passes passes) implements QuestionPlanner {
   @Override
   public Cancellable planFirst(Consumer<Planned> done) {
     return plan(passes.first(), done);
@@ -33,9 +31,7 @@ record ModelPlanner(Site asker, Passes passes)
         costs -> costs.engineFactor() * passes.planMillis(pass),
         () -> {
           if (!planning.isCancelled()) {
-            done.accept(
-                new Planned(
-                    pass, AnnouncedSize.NONE, Cautions.getDefaultInstance()));
+            done.accept(new Planned(pass, AnnouncedSize.NONE, Cautions.getDefaultInstance()));
           }
         });
     return planning;

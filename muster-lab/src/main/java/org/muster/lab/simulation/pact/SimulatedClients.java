@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.muster.core.plan.Pass;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.Passes;

@@ -104,7 +104,6 @@ class LoggedReadersTest {
     }
     return procedure.equals("chunk")
         || procedure.equals("deltas")
-        || procedure.equals("gateway")
         || (procedure.equals("exhibit")
             && Exhibit.parseFrom(frame.getRequest().getBody()).hasEnclosed())
         || (callsForRows.contains(frame.getReply().getCall())

@@ -5,20 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.muster.core.attestation.CheckedSteps;
-import org.muster.core.query.Attestation;
-import org.muster.core.query.Terms;
-import org.muster.core.query.Warning;
 import org.muster.lab.simulation.hostile.Misconduct;
 import org.muster.lab.simulation.model.ModelQuestion;
 import org.muster.lab.simulation.model.ScoutedShape;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
-import org.muster.lab.simulation.pact.SimulatedClients;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.protocol.verification.SignedAnswer;
 
@@ -74,7 +68,8 @@ class LargeQuestionsCheckedTest {
 
   private SeenAnswer ask(ModelQuestion shape) {
     Site asker = askers.get(asked++ % askers.size());
-    Reply reply = trial.world.await(30_000, done -> trial.clients.ask(asker, shape, Trial.TERMS, done));
+    Reply reply =
+        trial.world.await(30_000, done -> trial.clients.ask(asker, shape, Trial.TERMS, done));
     assertThat(reply).isInstanceOf(Reply.Answered.class);
     return ((Reply.Answered) reply).answer();
   }
@@ -89,5 +84,4 @@ class LargeQuestionsCheckedTest {
   private long dismissals() {
     return trial.pact.counters().getOrDefault("liars_dismissed", 0L);
   }
-
 }

@@ -50,13 +50,13 @@ final class SteppedPlanner implements QuestionPlanner {
     previous = kind;
     Cautions none = Cautions.getDefaultInstance();
     if (loop.random().nextInt(3) > 0) {
-      return new Planned(pass, AnnouncedSize.NONE, none, false);
+      return new Planned(pass, AnnouncedSize.NONE, none);
     }
     if (pass instanceof Pass.Scout scout) {
-      return new Planned(forgetful(scout), AnnouncedSize.NONE, none, false);
+      return new Planned(forgetful(scout), AnnouncedSize.NONE, none);
     }
     pathsTaken.add("one row announced");
-    return new Planned(pass, new AnnouncedSize(1, 0), none, false);
+    return new Planned(pass, new AnnouncedSize(1, 0), none);
   }
 
   /** It keeps the last finding, which may be a threshold, and half of the others. */

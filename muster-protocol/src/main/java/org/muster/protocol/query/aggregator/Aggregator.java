@@ -156,13 +156,7 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   @Override
-  public boolean admitsCarriedBlock(String gateway) {
-    return sites.admitsCarriedBlock(gateway);
-  }
-
-  @Override
   public void changed() {
-    sites.lookForCarriedRows();
     job.reviewSoon();
   }
 

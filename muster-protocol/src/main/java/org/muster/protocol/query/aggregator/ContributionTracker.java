@@ -85,7 +85,6 @@ final class ContributionTracker implements Cancellable {
   private final Group group;
   private final ContributeRequest request;
   private final BlockStore store;
-  private final CarriedRows carried;
   private final long storeNumber;
   private final long startedAt;
   private final long ceiling;
@@ -114,7 +113,6 @@ final class ContributionTracker implements Cancellable {
             .build();
     this.store = store;
     this.storeNumber = storeNumber;
-    this.carried = new CarriedRows(job, store);
     this.startedAt = job.now();
     this.lastArrivalAt = startedAt;
     this.ceiling = ceiling;
@@ -246,14 +244,6 @@ final class ContributionTracker implements Cancellable {
     return site != null && site.session != null && site.smallBlocks++ < MOST_SMALL_BLOCKS;
   }
 
-  boolean admitsCarriedBlock(String gateway) {
-    return carried.admits(gateway);
-  }
-
-  void lookForCarriedRows() {
-    carried.match();
-  }
-
   /**
    * Gives credit to the sites that have offered large contributions, unless the group seems to have
    * too many rows for one peer.
@@ -362,25 +352,12 @@ final class ContributionTracker implements Cancellable {
       health.stragglers().replied(name);
       // It may have been starting, or out of reach, when it was last asked.
       state = State.AWAITED;
-      if (offer.hasBlock()) {
-        carried.expect(name, offer, this::cameByGateway);
-        job.reviewSoon();
-        return;
-      }
       hasOffered = true;
       bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
       if (hasCredit) {
         giveCredit();
       }
       job.reviewSoon();
-    }
-
-    /** Ending the request tells the site that it need not send the rows again. */
-    private void cameByGateway(ContributeReply withRows) {
-      if (session != null) {
-        hangUp();
-        replied(withRows);
-      }
     }
 
     @Override

@@ -95,8 +95,7 @@ final class RootSearch {
 
   /** Whose confirmations that root's answer needs. */
   Confirmations confirmationsOf(Holder root) {
-    return new Confirmations(
-        query, root.site(), firstCheckerOf(root));
+    return new Confirmations(query, root.site(), firstCheckerOf(root));
   }
 
   /** It is fixed when the root is appointed. */

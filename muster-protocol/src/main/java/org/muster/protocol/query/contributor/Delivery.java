@@ -42,7 +42,6 @@ final class Delivery implements Cancellable {
   private final long readyAt;
   private final boolean isGiant;
   private final Scope scope = new Scope();
-  private boolean mustGoDirectly;
 
   Delivery(
       Context context,
@@ -118,14 +117,6 @@ final class Delivery implements Cancellable {
     return to.getStore();
   }
 
-  boolean mustGoDirectly() {
-    return mustGoDirectly;
-  }
-
-  void goDirectly() {
-    mustGoDirectly = true;
-  }
-
   long readyAt() {
     return readyAt;
   }
@@ -154,14 +145,6 @@ final class Delivery implements Cancellable {
   /** Replies without the rows, which the aggregator has stored under that name. */
   void replyWithBlock(long block) {
     responder.reply(naming(block));
-  }
-
-  /**
-   * Tells the aggregator of rows that a gateway will bring under that name. The request stays open
-   * until they have come.
-   */
-  void reportBlock(long block) {
-    responder.report(naming(block));
   }
 
   private ContributeReply naming(long block) {

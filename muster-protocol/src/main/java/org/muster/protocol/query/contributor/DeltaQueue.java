@@ -3,7 +3,6 @@ package org.muster.protocol.query.contributor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.muster.core.execution.BatchCodec;
 import org.muster.core.execution.Computed;
 import org.muster.core.query.Batch;
@@ -20,15 +19,9 @@ import org.muster.protocol.query.wire.Procedures;
  * all but the first are encoded as deltas, because questions about the same minutes send mostly the
  * same rows. The further a link is behind, the more it saves, so it catches up. On a link that is
  * free, nothing waits and nothing is encoded.
- *
- * <p>In a large cell few of them have the same aggregator. So once the link is well behind, they
- * leave together whatever their aggregators, by the {@link GatewayRoute}.
  */
 final class DeltaQueue {
   static final int MOST_IN_A_GROUP = 16;
-
-  /** A gateway adds a hop and a reader, which a short queue is not worth. */
-  private static final long BEHIND_MILLIS = 300;
 
   /** A smaller contribution goes at once. */
   private static final long LEAST_ROWS = 5_000;
@@ -38,7 +31,6 @@ final class DeltaQueue {
 
   private final Context context;
   private final BatchCodec codec;
-  private final GatewayRoute route;
 
   /** Oldest first. */
   private final List<Delivery> waiting = new ArrayList<>();
@@ -54,7 +46,6 @@ final class DeltaQueue {
   DeltaQueue(Context context, BatchCodec codec) {
     this.context = context;
     this.codec = codec;
-    this.route = new GatewayRoute(context);
   }
 
   /** Has the delivery reply, now or later, unless it is cancelled first. */
@@ -91,50 +82,32 @@ final class DeltaQueue {
         waiting.stream()
             .sorted(Comparator.comparingLong(each -> Precedence.of(each.query())))
             .toList();
-    List<Delivery> direct =
+    List<Delivery> group =
         inOrder.stream()
             .filter(each -> each.aggregator().equals(inOrder.getFirst().aggregator()))
             .limit(MOST_IN_A_GROUP)
             .toList();
-    Delivery first = inOrder.getFirst();
-    precedenceOnLink = Precedence.of(first.query());
-    Optional<String> gateway =
-        backlogMillis() < BEHIND_MILLIS || first.mustGoDirectly()
-            ? Optional.empty()
-            : route.gatewayFor(first.query());
-    List<Delivery> carried = gateway.map(site -> carriedBy(site, inOrder)).orElse(List.of());
-    if (carried.size() > direct.size()) {
-      encode(carried, gateway);
-    } else if (direct.size() > 1) {
-      encode(direct, Optional.empty());
+    precedenceOnLink = Precedence.of(inOrder.getFirst().query());
+    if (group.size() > 1) {
+      encode(group);
     } else {
-      send(direct, List.of(), Optional.empty());
+      send(group, List.of());
     }
   }
 
-  private List<Delivery> carriedBy(String gateway, List<Delivery> inOrder) {
-    return inOrder.stream()
-        .filter(each -> !each.mustGoDirectly() && route.mayCarry(gateway, each.query()))
-        .limit(MOST_IN_A_GROUP)
-        .toList();
-  }
-
-  private void encode(List<Delivery> group, Optional<String> gateway) {
+  private void encode(List<Delivery> group) {
     long startedAt = context.loop().now();
     var _ =
         codec.encodeDeltas(
             group.stream().flatMap(each -> each.typedBatches().stream()).toList(),
             result -> {
               lastEncodingMillis = context.loop().now() - startedAt;
-              send(
-                  group,
-                  result instanceof Computed.Value(var encoded) ? encoded : List.of(),
-                  gateway);
+              send(group, result instanceof Computed.Value(var encoded) ? encoded : List.of());
             });
   }
 
   /** Sends as many of the group as have been encoded, or else the first by itself. */
-  private void send(List<Delivery> group, List<TypedBatch> encoded, Optional<String> gateway) {
+  private void send(List<Delivery> group, List<TypedBatch> encoded) {
     DeltaGroup.Builder message = DeltaGroup.newBuilder();
     for (Delivery delivery : group) {
       int from = message.getBatchesCount();
@@ -153,19 +126,10 @@ final class DeltaQueue {
     waiting.removeAll(sent);
     if (sent.size() == 1) {
       sent.getFirst().replyWithRows();
-      awaitLink();
-    } else if (gateway.isPresent()) {
-      route.send(gateway.get(), sent, message.build(), this::awaitLink, this::sendDirectly);
     } else {
       call(sent, message.build());
-      awaitLink();
     }
-  }
-
-  private void sendDirectly(List<Delivery> undelivered) {
-    undelivered.forEach(Delivery::goDirectly);
-    waiting.addAll(0, undelivered);
-    sendNext();
+    awaitLink();
   }
 
   /** Makes the call, which lasts until it is answered or none of its queries needs it. */

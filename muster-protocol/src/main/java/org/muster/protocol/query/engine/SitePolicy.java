@@ -30,11 +30,6 @@ public interface SitePolicy {
    */
   void forwarding(Query query, List<String> recipients, Consumer<Boolean> done);
 
-  /** Whether this site's rows may pass through a cell-mate when its link is behind. */
-  default boolean allowsGateways() {
-    return true;
-  }
-
   /** A role's result, without any words in a fault's message that may quote other sites' rows. */
   <T> Computed<T> redacted(Computed<T> computed);
 

@@ -32,11 +32,6 @@ public final class BlockStore implements Cancellable {
       return false;
     }
 
-    /** Whether that gateway may bring one more block that fits in a chunk. */
-    default boolean admitsCarriedBlock(String gateway) {
-      return false;
-    }
-
     /** A block has become complete. */
     void changed();
 
@@ -110,10 +105,6 @@ public final class BlockStore implements Cancellable {
 
   boolean admitsSmallBlock(String sender) {
     return listener.admitsSmallBlock(sender);
-  }
-
-  boolean admitsCarriedBlock(String gateway) {
-    return listener.admitsCarriedBlock(gateway);
   }
 
   void add(String sender, Chunk chunk, Responder<Empty> responder) {

@@ -88,7 +88,6 @@ public final class Transfers {
             new MemoryBudget(loop, outgoing.sibling(windowBytes / 2)));
     dht.subscribe(Procedures.CHUNK, this::received);
     dht.subscribe(Procedures.DELTAS, this::receivedGroup);
-    dht.subscribe(Procedures.CARRIED, this::receivedFromGateway);
   }
 
   public Limits limits() {
@@ -305,19 +304,6 @@ public final class Transfers {
           responder.reply(reply.build());
         };
     responder.onAbandoned(codec.decodeDeltas(group.getBatchesList(), decoded)::cancel);
-  }
-
-  /** Rows that are not taken are dropped, since their site then sends them itself. */
-  private void receivedFromGateway(Chunk chunk, Responder<Empty> responder) {
-    String gateway = responder.caller();
-    BlockStore store = stores.get(new Name(self, chunk.getStore()));
-    if (store != null
-        && chunk.getRows().getSerializedSize() <= limits.chunkBytes()
-        && hasRoomFor(gateway)
-        && store.admitsCarriedBlock(gateway)) {
-      store.add(gateway, chunk.getBlock(), chunk.getRows());
-    }
-    responder.reply(Empty.getDefaultInstance());
   }
 
   /** Whether the block can now be read. One that must first be spilled cannot. */

@@ -35,8 +35,6 @@ public final class Counters {
     CONTRIBUTION_BYTES,
     /** Contributions that waited for the link, and left behind another as deltas. */
     CONTRIBUTIONS_AS_DELTAS,
-    /** Contributions that left through a gateway, on their way to their aggregators. */
-    CONTRIBUTIONS_THROUGH_GATEWAYS,
     CELLS_COLLECTED,
     SEALS,
     GROUPS_SPLIT,

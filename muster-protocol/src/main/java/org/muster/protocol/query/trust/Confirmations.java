@@ -1,7 +1,5 @@
 package org.muster.protocol.query.trust;
 
-import com.google.common.collect.ImmutableSetMultimap;
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;

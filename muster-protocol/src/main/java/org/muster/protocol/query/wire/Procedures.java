@@ -27,13 +27,6 @@ public final class Procedures {
       new Procedure<>(
           "deltas", DeltaGroup.parser(), DeltaGroupReply.parser(), RenewalPolicy.NORMAL);
 
-  public static final Procedure<GatewayRequest, Empty> GATEWAY =
-      new Procedure<>("gateway", GatewayRequest.parser(), Empty.parser(), RenewalPolicy.PATIENT);
-
-  /** From a gateway to an aggregator. */
-  public static final Procedure<Chunk, Empty> CARRIED =
-      new Procedure<>("carried", Chunk.parser(), Empty.parser(), RenewalPolicy.NORMAL);
-
   public static final Procedure<ReduceRequest, ReduceReport> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
 
