@@ -350,7 +350,7 @@ class RoleScriptsTest {
 
   /** Release 0.3.0 names no version. */
   @ParameterizedTest
-  @CsvSource({"0, true", "1, false", "2, true"})
+  @CsvSource({"0, true", "1, true", "2, false", "3, true"})
   void aPeerIsOutdatedForAQueryOfAnotherVersionOfTheProtocol(int version, boolean isOutdated) {
     Overlay overlay = requireNonNull(peers.get("c")).overlay();
     ByteString query =
