@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Engine;
 import org.muster.core.execution.EngineParts;
@@ -63,7 +62,6 @@ public final class Site {
   private long dismissedByEarlierProcesses;
   private long starts;
   private SitePolicy policy = new OpenPolicy();
-  private UnaryOperator<Transport> interception = UnaryOperator.identity();
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -323,7 +321,7 @@ public final class Site {
               pact.rowLimits());
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
-      Transport transport = interception.apply(hostile == null ? host.transport() : hostile);
+      Transport transport = hostile == null ? host.transport() : hostile;
       Engine computing =
           misconduct.contains(Misconduct.FALSIFIED_STEPS) ? new FalsifyingEngine(engine) : engine;
       EngineParts parts = new EngineParts(computing, engine, engine);
@@ -377,13 +375,8 @@ public final class Site {
   }
 
   /** Sets the policy, from the next start on. */
-  public void enforce(SitePolicy changed) {
+  void enforce(SitePolicy changed) {
     policy = changed;
-  }
-
-  /** Puts something between its protocol and its links, from the next start on. */
-  public void intercept(UnaryOperator<Transport> wrapping) {
-    interception = wrapping;
   }
 
   SimulatedDisk answersDisk() {

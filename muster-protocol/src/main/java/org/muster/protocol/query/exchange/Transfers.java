@@ -218,11 +218,6 @@ public final class Transfers {
     return () -> outgoing.add(-bytes);
   }
 
-  /** Whether these rows could be held on the heap until they are sent. */
-  public boolean hasRoomToSend(Bundle rows) {
-    return staysOnHeap(bytesOnHeap(rows), outgoing);
-  }
-
   /** How much of the heap these rows take. */
   public static long bytesOnHeap(Bundle rows) {
     return Spills.bytesOnHeap(List.of(rows));
