@@ -59,6 +59,19 @@ class RemarksTest {
   }
 
   @Test
+  void aSourceThatHasFilledItsShareLeavesRoomForAnother() throws Exception {
+    HeldRecord large = new HeldRecord(POSSIBLY_CUT, "", "x".repeat(1 << 20), held("").rows());
+    LogBatch flood = flows(0, 0).withRemarks(Collections.nCopies(51, large));
+    for (int batches = 0; batches < 5; batches++) {
+      store.append(flood.from(Origin.source("a")));
+    }
+
+    assertThatThrownBy(() -> store.append(flood.from(Origin.source("a"))))
+        .isInstanceOf(HeldAreaFullException.class);
+    assertThat(store.append(flood.from(Origin.source("b"))).heldRecords()).isEqualTo(51);
+  }
+
+  @Test
   void evidenceSettlesOnlyItsOwnSourcesEarlierRecords() throws Exception {
     assertThat(remark("a", held("x"), held("x"), held("y"), held("z")).heldRecords()).isEqualTo(4);
     remark("b", held("x"));

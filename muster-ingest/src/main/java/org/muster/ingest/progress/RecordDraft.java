@@ -75,6 +75,11 @@ public class RecordDraft implements RecordSink {
     missing.add(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
   }
 
+  /** Takes back a gap that went with a record which is not to be stored. */
+  public final void putBack(Gap gap) {
+    missing.add(gap);
+  }
+
   /** Says when the record before the first was written. */
   public final void comesAfter(long millis) {
     writtenMillis = millis;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.ingest.Parts;
 import org.muster.ingest.progress.Admission.Known;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
@@ -51,6 +52,9 @@ public final class ShippedRecords {
   private final List<Shipped> records = new ArrayList<>();
   private boolean hasSerials;
 
+  /** If this is a part of a batch, the records of the parts before it. */
+  private List<Shipped> preceding = List.of();
+
   /**
    * @param sender records of different senders are never compared
    * @param arrivalMillis the time that the parser gives a line which has none
@@ -60,6 +64,26 @@ public final class ShippedRecords {
     this.sender = FileRecord.hash("shipper " + sender);
     this.arrivalMillis = arrivalMillis;
     this.areWrapped = areWrapped;
+  }
+
+  private ShippedRecords(ShippedRecords whole, int start, int end) {
+    sender = whole.sender;
+    arrivalMillis = whole.arrivalMillis;
+    areWrapped = whole.areWrapped;
+    preceding = whole.records.subList(0, start);
+    records.addAll(whole.records.subList(start, end));
+  }
+
+  /** Returns one part at least. Admit them in order, each in a transaction of its own. */
+  public List<ShippedRecords> inParts(int mostRows) {
+    List<ShippedRecords> parts = new ArrayList<>();
+    int start = 0;
+    for (List<Shipped> part :
+        Parts.of(records, each -> each.record().possibleRows().size(), mostRows)) {
+      parts.add(new ShippedRecords(this, start, start + part.size()));
+      start += part.size();
+    }
+    return parts.isEmpty() ? List.of(this) : parts;
   }
 
   /** Returns whether the text has anything like a time of day, or a Unix time. */
@@ -152,6 +176,10 @@ public final class ShippedRecords {
                 earlier.mergeInt(hash, 1, Integer::sum);
               }
             });
+    // An equal record of a preceding part has added its own hash, and has used up an earlier one.
+    for (Shipped each : preceding) {
+      each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
+    }
     write(earlier, transaction, origin);
   }
 

@@ -117,7 +117,7 @@ final class FollowedFile implements Closeable {
         if (!wasStoredCut(record)) {
           records.add(record);
         }
-        rows += record.rows().size();
+        rows += record.possibleRows().size();
         advance(line, record);
       }
     }

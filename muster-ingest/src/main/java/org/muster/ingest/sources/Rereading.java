@@ -70,7 +70,7 @@ final class Rereading {
             .filter(remark -> remark instanceof HeldRecord again && due.contains(again.subject()))
             .count();
     // There may be more, but a round that has got nowhere is not repeated.
-    if (held.size() == MOST_AT_ONCE && stillWaiting < MOST_AT_ONCE) {
+    if (stillWaiting < held.size()) {
       due.forEach(this::settled);
     }
     for (LogBatch batch : found.batches()) {

@@ -19,12 +19,14 @@ import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.Parts;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
@@ -57,7 +59,9 @@ final class RowQueue implements RecordSink, Closeable {
   /** A running total takes several times the memory of a row. */
   private static final int CAPACITY_FOR_TOTALS = 100_000;
 
-  private static final int MOST_HELD_FOR_A_SETTING = 150_000;
+  /** So much of a held record's text weighs as one of its rows does. */
+  private static final int BYTES_OF_A_ROW = 100;
+
   private static final int LARGEST_BATCH = 50_000;
   private static final int BACKLOG_WORTH_A_BATCH = 20_000;
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
@@ -82,6 +86,7 @@ final class RowQueue implements RecordSink, Closeable {
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(CAPACITY);
   private final BlockingQueue<RunningTotal> totals = new LinkedBlockingQueue<>(CAPACITY_FOR_TOTALS);
   private final BlockingQueue<Remark> remarks = new LinkedBlockingQueue<>(LARGEST_BATCH);
+  private final AtomicLong weightOfRemarks = new AtomicLong();
   private final Object arrival = new Object();
   private final Unstored unstored = new Unstored();
   private final Runnable stopShowingGaps;
@@ -118,13 +123,9 @@ final class RowQueue implements RecordSink, Closeable {
       unstored.lost(gap);
       return;
     }
-    if (remark instanceof HeldRecord line && wouldCrowdOthersOut(line)) {
-      Gap span = lostAs(GapCause.ASSUMED_TIME, line);
-      unstored.lost(new Gap(null, span.fromMillis(), span.toMillis(), span.cause(), null));
-      line.rows().forEach(this::row);
-      return;
-    }
-    boolean taken = remarks.offer(remark);
+    boolean taken = weightOfRemarks.get() < CAPACITY && remarks.offer(remark);
+    weightOfRemarks.addAndGet(taken ? weightOf(remark) : 0);
+
     if (remark instanceof HeldRecord held) {
       account(
           taken
@@ -133,13 +134,11 @@ final class RowQueue implements RecordSink, Closeable {
     }
   }
 
-  /**
-   * A full held area would lose these lines, and stop the followers, so they get a doubt instead.
-   */
-  private boolean wouldCrowdOthersOut(HeldRecord line) {
-    return line.cause() == HoldCause.UNKNOWN_TIME
-        && !line.subject().isEmpty()
-        && store.head().heldRecords() >= MOST_HELD_FOR_A_SETTING;
+  /** In rows. A line that says it was repeated may have very many. */
+  private static int weightOf(Remark remark) {
+    return remark instanceof HeldRecord held
+        ? held.rows().size() + held.raw().length() / BYTES_OF_A_ROW
+        : 0;
   }
 
   @Override
@@ -197,7 +196,9 @@ final class RowQueue implements RecordSink, Closeable {
 
   /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
-    return rows.size() > CAPACITY / 2 || remarks.size() > LARGEST_BATCH / 2;
+    return rows.size() > CAPACITY / 2
+        || remarks.size() > LARGEST_BATCH / 2
+        || weightOfRemarks.get() > CAPACITY / 2;
   }
 
   /** Names the times of all the data that the listener holds and cannot decode yet. */
@@ -284,7 +285,7 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private int backlog() {
-    return rows.size() + totals.size() + remarks.size();
+    return rows.size() + totals.size() + Math.max(remarks.size(), weightOfRemarks.intValue());
   }
 
   private void takeRound() {
@@ -301,9 +302,10 @@ final class RowQueue implements RecordSink, Closeable {
       equalReplies = made.stream().filter(RowQueue::isOfEqualCounts).toList();
       rows.drainTo(taken, equalReplies.isEmpty() ? LARGEST_BATCH : CAPACITY);
     }
+    weightOfRemarks.addAndGet(-made.stream().mapToLong(RowQueue::weightOf).sum());
     made.removeIf(RowQueue::isOfEqualCounts);
-    if (!made.isEmpty()) {
-      enqueueBatch(LogBatch.withoutRows().withRemarks(made));
+    for (List<Remark> part : Parts.of(made, RowQueue::weightOf, LARGEST_BATCH)) {
+      enqueueBatch(LogBatch.withoutRows().withRemarks(part));
     }
     Map<Table, List<Row>> tables = new HashMap<>(taken.stream().collect(groupingBy(Row::table)));
     if (!equalReplies.isEmpty()) {
@@ -390,21 +392,39 @@ final class RowQueue implements RecordSink, Closeable {
                     .run(
                         transaction,
                         origin,
-                        batch -> transaction.append(holds ? batch : withoutHolding(batch)))));
+                        batch -> {
+                          for (LogBatch each : holds ? List.of(batch) : withoutHolding(batch)) {
+                            transaction.append(each);
+                          }
+                        })));
   }
 
-  /** A sender cannot be made to wait, so a record for which there is no room leaves a gap. */
-  private static LogBatch withoutHolding(LogBatch batch) {
+  /**
+   * A sender cannot be made to wait, so a record for which there is no room leaves a gap. One that
+   * only awaits a setting for its time is stored with a doubt.
+   */
+  private List<LogBatch> withoutHolding(LogBatch batch) {
+    Admission admission = Admission.ofCollector(store);
     PendingGaps lost = new PendingGaps();
+    RowList doubted = new RowList(null);
     List<Remark> rest = new ArrayList<>();
     for (Remark remark : batch.remarks()) {
-      if (remark instanceof HeldRecord held) {
-        lost.add(lostAs(GapCause.HELD_AREA_FULL, held));
-      } else {
+      if (!(remark instanceof HeldRecord held)) {
         rest.add(remark);
+      } else if (held.cause() == HoldCause.UNKNOWN_TIME
+          && !held.subject().isEmpty()
+          && held.rows().stream().noneMatch(admission::keepsOut)) {
+        Gap span = lostAs(GapCause.ASSUMED_TIME, held);
+        lost.add(new Gap(null, span.fromMillis(), span.toMillis(), span.cause(), null));
+        held.rows().forEach(doubted::row);
+      } else {
+        lost.add(lostAs(GapCause.HELD_AREA_FULL, held));
       }
     }
+
     rest.addAll(lost.take());
-    return batch.withRemarks(rest);
+    List<LogBatch> all = new ArrayList<>(List.of(batch.withRemarks(rest)));
+    doubted.batches().forEach(rows -> all.add(rows.from(batch.origin())));
+    return all;
   }
 }

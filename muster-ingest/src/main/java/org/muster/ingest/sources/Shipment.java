@@ -42,8 +42,13 @@ import org.muster.store.ledger.Receipt;
 
 /** One batch of a log shipper, parsed. Its good records are stored even if others are bad. */
 public final class Shipment {
-  /** A line that says it was repeated gives many rows, so the body's length does not bound them. */
-  public static final int MOST_ROWS = 250_000;
+  /**
+   * A line that says it was repeated gives many rows, so the body's length does not bound them.
+   * Beyond so many, such lines are a gap: a refusal would have the batch sent again for ever.
+   */
+  private static final int MOST_ROWS = 5_000_000;
+
+  private static final int ROWS_OF_A_PART = 100_000;
 
   private static final int MOST_PROBLEMS_NAMED = 10;
 
@@ -136,10 +141,6 @@ public final class Shipment {
         .toList();
   }
 
-  public boolean hasTooManyRows() {
-    return rows > MOST_ROWS;
-  }
-
   public long malformed() {
     return malformed;
   }
@@ -178,29 +179,39 @@ public final class Shipment {
       unmapped.release(store, status);
     }
     Origin origin = Origin.source(status.name());
+    List<ShippedRecords> parts = records.inParts(ROWS_OF_A_PART);
     AtomicBoolean isNew = new AtomicBoolean();
-    // Without records the key stays unused, so that the batch may come again with other options.
-    Receipt receipt =
-        store.transact(
-            records.isEmpty() ? null : key,
-            transaction -> {
-              isNew.set(true);
-              long first = transaction.nextSequence();
-              // The last number stands for them all, so the gaps come first, to be ended alone.
-              transaction.appendGaps(lastGaps.get(), origin);
-              records.admit(transaction, origin);
-              if (transaction.nextSequence() == first) {
-                // Otherwise the reply would name the batch before, which is somebody else's.
-                transaction.append(LogBatch.withoutRows().from(origin));
-              }
-            });
+    List<Receipt> receipts = new ArrayList<>();
+    for (ShippedRecords part : parts) {
+      int after = parts.size() - receipts.size() - 1;
+      RequestKey own = after == 0 ? key : new RequestKey(key.text() + " " + after, key.request());
+      // Without records the key stays unused, so that the batch may come again with other options.
+      receipts.add(
+          store.transact(
+              records.isEmpty() ? null : own,
+              transaction -> {
+                isNew.set(true);
+                long first = transaction.nextSequence();
+                // The last number stands for them all, so the gaps come first, to be ended alone.
+                transaction.appendGaps(after == 0 ? lastGaps.get() : List.of(), origin);
+                part.admit(transaction, origin);
+                if (transaction.nextSequence() == first) {
+                  // Otherwise the reply would name the batch before, which is somebody else's.
+                  transaction.append(LogBatch.withoutRows().from(origin));
+                }
+              }));
+    }
+    Receipt receipt = receipts.stream().reduce(Receipt::and).orElseThrow();
     if (!isNew.get()) {
       if (!hasOwnKey && records.mayRecur()) {
-        Receipt held = store.transact(null, transaction -> records.hold(transaction, origin));
-        status.tally().addHeld(held.heldRecords());
+        for (ShippedRecords part : parts) {
+          Receipt held = store.transact(null, transaction -> part.hold(transaction, origin));
+          status.tally().addHeld(held.heldRecords());
+        }
       }
       return new Stored(receipt, true);
     }
+
     if (rows > 0) {
       status.exporters().noteRecords(shipper.name(), rows);
     }
@@ -213,7 +224,7 @@ public final class Shipment {
   private void readLines(byte[] body) throws IOException {
     LineReader lines = new LineReader(new ByteArrayInputStream(body));
     long count = 0;
-    for (String line = lines.next(); line != null && !hasTooManyRows(); line = lines.next()) {
+    for (String line = lines.next(); line != null; line = lines.next()) {
       read(line, "line ", ++count);
     }
     // HTTP says where the body ends, so a last line without its newline is whole.
@@ -225,13 +236,13 @@ public final class Shipment {
     char[] text = CharMatcher.is('\uFEFF').trimLeadingFrom(new String(body, UTF_8)).toCharArray();
     try (JsonParser array = SPLITTER.createParser(text)) {
       array.nextToken();
-      while (array.nextToken() != JsonToken.END_ARRAY && !hasTooManyRows()) {
+      while (array.nextToken() != JsonToken.END_ARRAY) {
         int start = (int) array.currentTokenLocation().getCharOffset();
         array.skipChildren().finishToken();
         int end = (int) array.currentLocation().getCharOffset();
         read(new String(text, start, end - start), "record ", ++count);
       }
-      if (array.nextToken() != null && !hasTooManyRows()) {
+      if (array.nextToken() != null) {
         sink.malformed(
             "record " + (count + 1),
             new MalformedException(DropReason.BAD_SYNTAX, "text follows the array"));
@@ -263,7 +274,17 @@ public final class Shipment {
     if (parsed == null) {
       return;
     }
-    rows += parsed.possibleRows().size();
+    int count = parsed.possibleRows().size();
+    // A flow with its reply is two rows.
+    if (count > 2 && rows + count > MOST_ROWS) {
+      String why = "a batch may give " + MOST_ROWS + " rows of repeated lines";
+      sink.malformed(unit + number, new MalformedException(DropReason.TOO_LONG, why, count));
+      parsed.remarks().stream()
+          .filter(Gap.class::isInstance)
+          .forEach(gap -> sink.putBack((Gap) gap));
+      return;
+    }
+    rows += count;
     if (wrapper != null && wrapper.hasSerial()) {
       records.noteSerial();
     }

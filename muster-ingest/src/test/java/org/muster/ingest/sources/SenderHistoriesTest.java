@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
 import static org.muster.ingest.Exports.optionSets;
@@ -43,6 +44,7 @@ import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.SiteHistory;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.SenderMemory;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.SampleRows;
@@ -50,7 +52,9 @@ import org.muster.store.batches.HeldRecord;
 import org.muster.store.batches.HeldSelection;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
 import org.muster.store.batches.RequestKey;
+import org.muster.store.ledger.BatchEntry;
 
 /**
  * Exporters, syslog senders and shippers that leave things out. Without settings, a gap covers each
@@ -204,18 +208,54 @@ class SenderHistoriesTest {
   }
 
   @Test
-  void aLineOfAnotherZoneIsStoredWithADoubtOnceManyRecordsAreHeld() throws Exception {
+  void aHeldFloodIsCommittedInPartsAndReadAgainInParts() throws Exception {
     try (SiteHistory site = new SiteHistory(top, 1)) {
-      HeldRecord other = new HeldRecord(HoldCause.TWO_HEADERS, "", "", List.of());
+      queue = new RowQueue(site.store(), new SourceStatus("syslog"));
+      LineParser parser =
+          LogFormat.NETFILTER.newParser("", options(ZoneOffset.UTC, LateLines.HELD, null).asLive());
+      String line =
+          happen(site, 1, 0, ZoneOffset.ofHours(-5), "fw")
+              .replace("kernel: ", "kernel: message repeated 20000 times: [ ");
+      queue.together(
+          () -> {
+            for (int lines = 0; lines < 6; lines++) {
+              parser.accept(line + "]", () -> "", queue);
+            }
+            assertThat(queue.isCrowded()).isTrue();
+          });
+      queue.close();
+      assertThat(site.store().batches(Long.MAX_VALUE, 100, null))
+          .map(BatchEntry::heldRecords)
+          .containsExactly(2L, 2L, 2L);
+
+      serve(
+              site,
+              new ListeningAddress(freeAddress(), List.of()),
+              options(ZoneOffset.ofHours(-5), LateLines.STORED, null))
+          .close();
+      await().atMost(Duration.ofMinutes(1)).until(() -> site.store().head().heldRecords() == 0);
+      queue.close();
+      assertThat(site.store().batches(Long.MAX_VALUE, 100, null))
+          .allMatch(batch -> batch.rows() < 120_000);
+      assertThat(SampleRows.count(site.store(), Table.FIREWALL)).isEqualTo(120_000);
+    }
+  }
+
+  @Test
+  void aLineOfAnotherZoneIsStoredWithADoubtOnceThereIsNoRoomToHoldIt() throws Exception {
+    try (SiteHistory site = new SiteHistory(top, 1)) {
+      HeldRecord other = new HeldRecord(HoldCause.UNKNOWN_TIME, "", "x".repeat(1 << 20), List.of());
       site.store()
           .append(
-              LogBatch.of(Table.FLOWS, List.of()).withRemarks(Collections.nCopies(150_000, other)));
+              LogBatch.of(Table.FLOWS, List.of())
+                  .withRemarks(Collections.nCopies(256, other))
+                  .from(Origin.source("syslog")));
       queue = new RowQueue(site.store(), new SourceStatus("syslog"));
       LogFormat.NETFILTER
           .newParser("", options(ZoneOffset.UTC, LateLines.HELD, null).asLive())
           .accept(happen(site, 1, 0, ZoneOffset.ofHours(-5), "fw"), () -> "", queue);
       queue.close();
-      site.store().settleHeld(new HeldSelection(null, HoldCause.TWO_HEADERS), false);
+      site.store().settleHeld(new HeldSelection(null, HoldCause.UNKNOWN_TIME), false);
       assertThat(SampleRows.count(site.store(), Table.FIREWALL)).isOne();
       site.assertExactOrCovered();
     }

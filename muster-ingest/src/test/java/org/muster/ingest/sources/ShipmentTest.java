@@ -57,6 +57,20 @@ class ShipmentTest {
   }
 
   @Test
+  void aFloodIsStoredInPartsThatAreNoRepeatsOfEachOtherAndOnceThoughItIsRetried() throws Exception {
+    String repeated =
+        PACKET.replace("kernel: ", "kernel: message repeated 90000 times: [ ") + "]\n";
+    String line = yesterday + " fw " + repeated.formatted(1);
+    String body = line.repeat(3) + yesterday.plusSeconds(1) + " fw " + PACKET.formatted(2);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Receipt receipt = ship(body, LogFormat.NETFILTER, null, at(now));
+      assertThat(receipt.rows()).isEqualTo(270_001);
+      assertThat(store.head().heldRecords()).isZero();
+      assertThat(store.head().sequence()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void badLinesAreCountedInAGapOnceThoughTheirBatchIsRetried() throws Exception {
     String good = yesterday.plusMillis(5) + " fw " + PACKET.formatted(1);
     String bad = good.replace("SRC=", "SRC=x");

@@ -95,14 +95,6 @@ public final class ShipperCalls implements Routes.Endpoint {
           }
           Shipper shipper = shippers.apply(call.caller().name(), format);
           Shipment shipment = new Shipment(bytes, shipper, sender, options, members);
-          if (shipment.hasTooManyRows()) {
-            return () ->
-                exchange.reply(
-                    new HttpException(
-                        413,
-                        "too_large",
-                        "Nothing was stored: a batch may give " + Shipment.MOST_ROWS + " rows."));
-          }
           String content = sender + Hashing.sha256().hashBytes(bytes);
           HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
           Shipment.Stored stored;

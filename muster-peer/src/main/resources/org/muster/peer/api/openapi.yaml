@@ -477,7 +477,7 @@ paths:
         - {name: Content-Encoding, in: header, schema: {enum: [gzip, identity]}}
       requestBody:
         required: true
-        description: Lines, or a JSON array of objects. Up to 16 MB once unpacked, and 250,000 rows.
+        description: Lines, or a JSON array of objects. Up to 16 MB once unpacked.
         content:
           "*/*":
             schema: {type: string}

@@ -2,6 +2,7 @@ package org.muster.store.quarantine;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBAppender;
@@ -28,7 +30,6 @@ import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.Origin;
 import org.muster.store.batches.RemarkMessages.EncodedRows;
 import org.muster.store.batches.Remarks;
-import org.muster.store.database.Database;
 import org.muster.store.database.Sql;
 import org.muster.store.errors.HeldAreaFullException;
 import org.muster.store.reading.Head;
@@ -103,10 +104,27 @@ public record HeldArea(DuckDBConnection connection, String table) {
    */
   public record Released(Origin origin, Row row, long batch, long line, long mark) {}
 
+  /**
+   * What is held for another source or cause counts half towards the limits. So the area stays
+   * below twice those, and a flood leaves room for the others.
+   */
   public void add(long batch, Origin origin, Collection<HeldRecord> records, long nowMillis)
       throws SQLException, HeldAreaFullException {
-    long count = Database.number(connection, "SELECT count(*) FROM " + table).orElse(0);
-    long bytes = Database.number(connection, "SELECT sum(bytes) FROM " + table).orElse(0);
+    record Use(boolean isOwn, String cause, long records, long bytes) {}
+    List<Use> uses =
+        Sql.list(
+            connection,
+            "SELECT source = ?, cause, count(*), sum(bytes) FROM " + table + " GROUP BY 1, 2",
+            row -> new Use(row.getBoolean(1), row.getString(2), row.getLong(3), row.getLong(4)),
+            origin.source());
+    Set<String> causes = records.stream().map(held -> held.cause().name()).collect(toSet());
+    long count = 0;
+    long bytes = 0;
+    for (Use use : uses) {
+      int share = use.isOwn() && causes.contains(use.cause()) ? 1 : 2;
+      count += use.records() / share;
+      bytes += use.bytes() / share;
+    }
     try (DuckDBAppender appender = connection.createAppender(table)) {
       for (HeldRecord held : records) {
         byte[] rows = Remarks.encodeRows(held.rows()).toByteArray();
@@ -162,16 +180,8 @@ public record HeldArea(DuckDBConnection connection, String table) {
    * Removes some of the earliest records, gives their rows, and returns how many records it took.
    */
   public int takeSome(Filter filter, List<Released> rows) throws SQLException {
-    String reach =
-        """
-        SELECT coalesce(max(place), -1) FROM (
-          SELECT place, sum(bytes) OVER (ORDER BY place) - bytes AS bytes_before
-          FROM (SELECT rowid AS place, bytes FROM %s WHERE %s ORDER BY 1 LIMIT 50000))
-        WHERE bytes_before < %d"""
-            .formatted(table, filter.condition(), BYTES_TAKEN_AT_ONCE);
-    long last =
-        Sql.list(connection, reach, row -> row.getLong(1), filter.parameters().toArray())
-            .getFirst();
+    long last = reachOf(filter);
+
     if (last < 0) {
       return 0;
     }
@@ -180,6 +190,19 @@ public record HeldArea(DuckDBConnection connection, String table) {
     Sql.list(connection, sql, HeldArea::released, some.parameters().toArray())
         .forEach(rows::addAll);
     return drop(some);
+  }
+
+  /** Returns the place of the last record that may be taken at once, or -1 if there is none. */
+  private long reachOf(Filter filter) throws SQLException {
+    String reach =
+        """
+        SELECT coalesce(max(place), -1) FROM (
+          SELECT place, sum(bytes) OVER (ORDER BY place) - bytes AS bytes_before
+          FROM (SELECT rowid AS place, bytes FROM %s WHERE %s ORDER BY 1 LIMIT 50000))
+        WHERE bytes_before < %d"""
+            .formatted(table, filter.condition(), BYTES_TAKEN_AT_ONCE);
+    return Sql.list(connection, reach, row -> row.getLong(1), filter.parameters().toArray())
+        .getFirst();
   }
 
   /** Returns the rows of so many records at most, with the newest first. */
@@ -234,8 +257,8 @@ public record HeldArea(DuckDBConnection connection, String table) {
   /** Removes the earliest records, gives their marks, and returns them as they came. */
   public List<TakenRecord> takeRaw(Filter filter, int most) throws SQLException {
     String sql =
-        "SELECT rowid, raw, %s FROM held WHERE %s ORDER BY 1 LIMIT %d"
-            .formatted(ReleasedRecords.MARK, filter.condition(), most);
+        "SELECT rowid, raw, %s FROM held WHERE %s AND rowid <= %d ORDER BY 1 LIMIT %d"
+            .formatted(ReleasedRecords.MARK, filter.condition(), reachOf(filter), most);
     record Taken(long place, String raw, long mark) {}
     List<Taken> found =
         Sql.list(
