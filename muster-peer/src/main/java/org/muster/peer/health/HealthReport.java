@@ -23,7 +23,8 @@ record HealthReport(
     AnswerUsage answers,
     Duration longestStuck,
     long failedCallbacks,
-    List<String> falsifiers) {
+    List<String> falsifiers,
+    List<String> failingWatches) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -177,7 +178,7 @@ record HealthReport(
       problems.add(
           new Problem(
               Kind.STEP_FALSIFIED,
-              "These members have signed false results in the last seven days: %s. No answer has those, but one with the warning `sampled` may have others of theirs. Give the files in the state folder's `disputes` to the stewards, who can check them with `muster verify --evidence`, and then delete them."
+              "These members have signed false results in the last seven days: %s. No answer has those. Give the files in the state folder's `disputes` to the stewards, who can check them with `muster verify --evidence`, and then delete them."
                   .formatted(String.join(", ", falsifiers))));
     }
     addStorageProblems(problems);
@@ -301,6 +302,13 @@ record HealthReport(
               "Logs are not coming in properly from "
                   + String.join("; ", storage.failingSources())
                   + "."));
+    }
+    if (!failingWatches.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.WATCH_FAILING,
+              "The silence of these standing questions is no all-clear: %s. `muster standing list` says why."
+                  .formatted(String.join("; ", failingWatches))));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

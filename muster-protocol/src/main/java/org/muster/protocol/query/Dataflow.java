@@ -18,12 +18,10 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 import org.muster.protocol.query.aggregator.Aggregator;
 import org.muster.protocol.query.asking.Asking;
-import org.muster.protocol.query.asking.Draws;
 import org.muster.protocol.query.asking.IssueDates;
 import org.muster.protocol.query.asking.PlannedQuestion;
 import org.muster.protocol.query.checker.Checkers;
 import org.muster.protocol.query.contributor.Contributor;
-import org.muster.protocol.query.contributor.Gateway;
 import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.engine.Archive;
@@ -65,7 +63,6 @@ public final class Dataflow {
   private final Checkers checkers;
   private final Contributor contributor;
   private final IssueDates dates;
-  private final Draws draws;
 
   public Dataflow(
       Overlay overlay,
@@ -118,7 +115,6 @@ public final class Dataflow {
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.dates = new IssueDates(overlay.loop());
-    this.draws = new Draws(overlay.loop().random());
     this.roots = new Roots(context, archive, knowsItsCell);
     this.aggregators = new HeldRoles(context, knowsItsCell);
     this.reducers = new HeldRoles(context, knowsItsCell);
@@ -134,9 +130,7 @@ public final class Dataflow {
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
-    dht.subscribe(Procedures.GATEWAY, new Gateway(context, parts.codec())::carry);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
-    dht.subscribe(Procedures.DRAW, (steps, root) -> root.reply(draws.draw(root.caller(), steps)));
     dht.subscribe(Procedures.CHECK, checkers::take);
     dht.subscribe(Procedures.EXHIBIT, checkers::exhibit);
     dht.subscribe(Procedures.PROGRESS, roots::progress);
@@ -193,7 +187,7 @@ public final class Dataflow {
    */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<QueryResult> done) {
     Asking asking =
-        new Asking(context, answerCheck, archive, question, dates, draws, remainingMillis, done);
+        new Asking(context, answerCheck, archive, question, dates, remainingMillis, done);
     asking.start();
     return asking;
   }
