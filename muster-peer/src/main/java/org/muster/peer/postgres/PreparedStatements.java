@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +78,16 @@ final class PreparedStatements {
     return characters;
   }
 
+  Optional<Prepared> find(String name) {
+    return Optional.ofNullable(statements.get(name));
+  }
+
   Prepared get(String name) throws SqlError {
-    Prepared prepared = statements.get(name);
-    if (prepared == null) {
-      throw new SqlError(State.UNKNOWN_STATEMENT, "No statement \"" + name + "\" is prepared.");
-    }
-    return prepared;
+    return find(name)
+        .orElseThrow(
+            () ->
+                new SqlError(
+                    State.UNKNOWN_STATEMENT, "No statement \"" + name + "\" is prepared."));
   }
 
   void removeIf(Predicate<String> isNamed) {

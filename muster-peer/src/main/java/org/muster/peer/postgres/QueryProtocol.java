@@ -85,6 +85,12 @@ final class QueryProtocol {
 
   private void obey(Incoming message) throws IOException {
     char type = message.type();
+    if (type == 'Q' || type == 'P') {
+      interpreter.noteSent(message.asLatin1());
+    } else if (type == 'B' && skipping) {
+      var _ = message.text();
+      statements.find(message.text()).map(Prepared::sql).ifPresent(interpreter::noteSent);
+    }
     if (skipping && type != 'S') {
       return;
     }
@@ -176,6 +182,7 @@ final class QueryProtocol {
   private void bind(Incoming message) throws IOException, SqlError {
     String name = message.text();
     Prepared prepared = statements.get(message.text());
+    interpreter.noteSent(prepared.sql());
     Formats formats = message.formats();
     if (message.int16() != prepared.types().size()) {
       throw new SqlError(
@@ -201,6 +208,7 @@ final class QueryProtocol {
       throw SqlError.changedColumns();
     }
     SqlText bound = interpreter.byDeadline(() -> parameters.bind(written, interpreter));
+    interpreter.noteSent(bound.toString());
     memory.awaitClient();
     portals.put(
         name,

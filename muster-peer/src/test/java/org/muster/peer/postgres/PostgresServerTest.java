@@ -158,9 +158,13 @@ class PostgresServerTest {
                 "BEGIN; SET LOCAL statement_timeout = 1500; SELECT * FROM public.flows; COMMIT",
                 "SET muster.min_coverage = 90",
                 "SET muster.min_covrage = 1",
+                "SHOW muster.min_coverage",
+                "SET muster.min_coverage = 0.75",
                 "RESET muster.require_sites; SELECT * FROM flows");
 
     assertThat(output).contains("22023: muster.min_coverage cannot be '90'", "42704");
+    assertThat(output.substring(output.indexOf("42704")).lines())
+        .containsSequence("muster.min_coverage", "0.75");
     Question first = pact.asked.getFirst();
     assertThat(first.analyst()).isEqualTo("ada");
     assertThat(first.sql()).isEqualToNormalizingWhitespace("SELECT * FROM flows");
@@ -257,7 +261,14 @@ class PostgresServerTest {
         "BEGIN|SAVEPOINT s|SET LOCAL % = 1|SHOW nothing|ROLLBACK WORK TO SAVEPOINT s # 0.9 # MU004",
         "SET % = 1|BEGIN|DISCARD ALL|ROLLBACK AND CHAIN # 1 # MU004",
         "SET % = 1|SET % = 0.5; BEGIN|ROLLBACK # 1 # MU004",
-        "SET % = 1|SET LOCAL % = 0.5 # 1 # asked",
+        "SET % = 1|BEGIN|SET LOCAL % = 0.5|SHOW nothing|ROLLBACK # 1 # MU004",
+        "SET % = 1|BEGIN|SET LOCAL % = 0.5|SHOW nothing|COMMIT # 1 # MU004",
+        "BEGIN|SET LOCAL % = 1|ROLLBACK|BEGIN # 0.9 # MU004",
+        "BEGIN|SET LOCAL % = 1|ROLLBACK|BEGIN|SET LOCAL % = 1 # 1 # asked",
+        "SET % = 1|SET LOCAL % = 0.5 # 1 # MU004",
+        "SET % = 1|CLOSE ALL; UNLISTEN *; RESET ALL|CLOSE ALL; UNLISTEN *; RESET ALL # 0.9 # MU004",
+        "SET % = 1|DISCARD ALL # 0.9 # MU004",
+        "SET % = 0.5|RESET ALL|SET % = 1 # 1 # asked",
         "SET SESSION \"Muster\".MIN_COVERAGE TO /* all */ $$1$$|DISCARD PLANS # 1 # asked",
         "SET % = 1; SHOW nothing # 0.9 # MU004"
       })
@@ -310,6 +321,44 @@ class PostgresServerTest {
                     ask))
         .containsSubsequence("MU004", "(1 row)", "MU004", "(3 rows)");
     assertThat(pact.asked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET muster.kind = 'hospital'",
+        "SET LOCAL muster.kind = 'hospital'",
+        "SET /* ours */ \"muster\".Kinds 'hospital'",
+        "SET kinds = hospital",
+        "SET mustr.kinds = hospital",
+        "SET muster.kinds = ','",
+        "SET muster.kinds = 'hospital' 'isp'",
+        "SELECT set_config('muster.kinds', 'hospital')",
+        "SHOW nothing; SET muster.kinds = hospital"
+      })
+  void aTermThatCouldNotBeSetMustBeGivenAgain(String attempt) throws IOException {
+    String ask = "SELECT * FROM flows";
+
+    assertThat(
+            psql("")
+                .run(
+                    "BEGIN",
+                    attempt,
+                    ask,
+                    "SET muster.min_coverage = 1",
+                    "COMMIT",
+                    ask,
+                    "SET muster.kinds = hospital",
+                    ask))
+        .containsSubsequence("MU004", "MU004", "(3 rows)");
+    assertThat(pact.asked).hasSize(1);
+  }
+
+  @Test
+  void anotherSettingsFailureLeavesNoDoubt() throws IOException {
+    assertThat(
+            psql("").run("SET statement_timeout = soon", "SET nothing = 1", "SELECT * FROM flows"))
+        .contains("(3 rows)");
   }
 
   @Test

@@ -91,6 +91,25 @@ async def use_asyncpg() -> None:
             assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]
 
 
+async def lose_no_scope():
+    async def narrow(connection):
+        await connection.execute("SET muster.sites = 'site-0001'")
+
+    async with asyncpg.create_pool(URL, min_size=1, max_size=1, init=narrow) as pool:
+        assert await pool.fetchval("SELECT count(*) FROM sites") == 1
+        for _ in range(2):
+            with contextlib.suppress(asyncpg.UnknownPostgresError):
+                raise AssertionError(await pool.fetch(ALL_SITES))
+    async with asyncpg.create_pool(URL, min_size=1, max_size=1, server_settings={"muster.sites": SITES[1]}) as pool:
+        assert [await pool.fetchval("SELECT count(*) FROM sites") for _ in range(2)] == [1, 1]
+    with psycopg.connect(URL) as connection:
+        connection.execute("SET LOCAL muster.sites = 'site-0001'")
+        for sql in ["SELECT sit FROM sites", ALL_SITES]:
+            with contextlib.suppress(pd.errors.DatabaseError):
+                raise AssertionError(pd.read_sql(sql, connection))
+
+
+asyncio.run(lose_no_scope())
 use_psycopg()
 asyncio.run(use_asyncpg())
 use_sqlalchemy("psycopg")

@@ -162,6 +162,11 @@ public final class Interpreter {
     return Catalogue.covers(statement) ? Map.of() : pact.parameterTypes(statement, lists, values);
   }
 
+  /** Notes a text that the client has sent, whether or not it will be run. */
+  public void noteSent(String text) {
+    session.noteSent(text);
+  }
+
   /** Notes that the client is given an error, which fails its transaction. */
   public void noteError() {
     session.noteError();

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,12 @@ final class SessionCommands {
   /** A term that SET LOCAL has set in this request, if no question has followed yet. */
   private @Nullable String unusedLocalTerm;
 
+  private final TermAttempts attempts = new TermAttempts();
+  private boolean hasRequestFailed;
+
+  /** A pool that takes a connection back ends its subscriptions, and then resets its settings. */
+  private boolean hasRequestUnlistened;
+
   SessionCommands(Settings settings) {
     this.settings = settings;
     this.transaction = new Transaction(settings);
@@ -79,13 +86,16 @@ final class SessionCommands {
       case "savepoint" -> transaction.save(statement.value(statement.size() - 1));
       case "release" -> transaction.release(statement.value(statement.size() - 1));
       case "reset", "discard" -> {
-        if (statement.has(1, "all")) {
+        if (statement.has(1, "all") && (word.equals("discard") || hasRequestUnlistened)) {
+          settings.resetAllUnasked();
+        } else if (statement.has(1, "all")) {
           settings.resetAll();
         } else if (word.equals("reset")) {
-          settings.reset(nameAfterCommand(statement), false);
+          change(nameAfterCommand(statement), null, false);
         }
         transaction.resume();
       }
+      case "unlisten" -> hasRequestUnlistened = true;
       default -> {}
     }
     return Result.of(word.toUpperCase(Locale.ROOT));
@@ -101,7 +111,13 @@ final class SessionCommands {
     transaction.resume();
   }
 
+  /** Notes a text that the client has sent, whether or not it will be run. */
+  void noteSent(String text) {
+    attempts.findIn(text);
+  }
+
   void noteError() {
+    hasRequestFailed = true;
     unusedLocalTerm = null;
     transaction.fail();
   }
@@ -110,9 +126,13 @@ final class SessionCommands {
   void endOfRequest() throws SqlError {
     String unused = unusedLocalTerm;
     unusedLocalTerm = null;
+    attempts.endRequest(hasRequestFailed, settings);
+    hasRequestFailed = false;
+    hasRequestUnlistened = false;
     if (!transaction.isOpen()) {
       transaction.end(true);
       if (unused != null) {
+        settings.doubt(Ascii.toLowerCase(unused), true);
         throw new SqlError(
                 State.NO_TRANSACTION,
                 "SET LOCAL " + unused + " has no effect outside a transaction.")
@@ -169,6 +189,7 @@ final class SessionCommands {
     } else {
       settings.set(name, value, local);
     }
+    attempts.succeeded(name);
     transaction.resume();
     if (local && Settings.isTerm(name)) {
       unusedLocalTerm = name;

@@ -20,13 +20,20 @@ final class SettingNames {
 
   private static final Pattern LIKE_A_TERM =
       Pattern.compile(
-          "muster|coverage|require.*site|max.?lag|\\bas.?of|statement.?timeout|\\.(local|sites|kinds|regions)$");
+          "muster|coverage|require.*site|max.?lag|\\bas.?of|\\.(local|sites|kinds|regions)$");
+
+  private static final Pattern LIKE_THE_DEADLINE = Pattern.compile("statement.?timeout");
 
   private SettingNames() {}
 
+  static boolean resemblesATerm(String name) {
+    return !OF_POSTGRES.contains(name) && LIKE_A_TERM.matcher(name).find();
+  }
+
   /** Whether the name, in lower case, is PostgreSQL's, or an application's, such as app.user. */
   static boolean canBeIgnored(String name) {
-    return OF_POSTGRES.contains(name) || (name.contains(".") && !LIKE_A_TERM.matcher(name).find());
+    return OF_POSTGRES.contains(name)
+        || (name.contains(".") && !resemblesATerm(name) && !LIKE_THE_DEADLINE.matcher(name).find());
   }
 
   private static ImmutableSet<String> read(String file) {

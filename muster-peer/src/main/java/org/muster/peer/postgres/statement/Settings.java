@@ -1,5 +1,7 @@
 package org.muster.peer.postgres.statement;
 
+import static java.util.Comparator.comparing;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
@@ -102,6 +105,9 @@ public final class Settings {
   private final Set<String> doubtfulInSession = new TreeSet<>();
   private Set<String> doubtfulInForce = new TreeSet<>();
 
+  /** Terms whose SET LOCAL has failed or been rolled back. Another SET LOCAL settles them too. */
+  private final Set<String> lostLocally = new TreeSet<>();
+
   /** It includes the values that this transaction has replaced, since savepoints keep them. */
   private long charactersHeld;
 
@@ -134,6 +140,7 @@ public final class Settings {
   private void assign(String key, @Nullable String value, boolean forTransaction) {
     inForce.compute(key, (_, _) -> value);
     doubtfulInForce.remove(key);
+    lostLocally.remove(key);
     if (!forTransaction) {
       session.compute(key, (_, _) -> value);
       doubtfulInSession.remove(key);
@@ -145,6 +152,30 @@ public final class Settings {
     inForce = new TreeMap<>(atStart);
     doubtfulInSession.clear();
     doubtfulInForce.clear();
+    lostLocally.clear();
+  }
+
+  /** The same as a pool does it, of which the program that has set the terms may not know. */
+  void resetAllUnasked() {
+    Saved before = save();
+    session = new TreeMap<>(atStart);
+    inForce = new TreeMap<>(atStart);
+    doubtChangesSince(before);
+  }
+
+  /** Notes that the client may believe in a value of the term that is not in force. */
+  void doubt(String term, boolean forTransaction) {
+    if (forTransaction) {
+      lostLocally.add(term);
+    } else {
+      doubtfulInSession.add(term);
+      doubtfulInForce.add(term);
+    }
+  }
+
+  /** Notes that the client may not know that what SET LOCAL has changed is about to end. */
+  void doubtLocalTerms() {
+    lostLocally.addAll(changedTerms(session, inForce));
   }
 
   void endTransaction() {
@@ -183,18 +214,31 @@ public final class Settings {
 
   /** Throws unless the client knows all the terms on which a question would be asked. */
   void checkCertain() throws SqlError {
-    if (!doubtfulInForce.isEmpty()) {
+    Set<String> doubtful = Sets.union(doubtfulInForce, lostLocally);
+    if (!doubtful.isEmpty()) {
       throw new SqlError(
               State.SETTING_IN_DOUBT,
-              "A transaction that changed %s failed or was rolled back, so it is not clear which value you mean."
-                  .formatted(String.join(", ", doubtfulInForce)))
-          .withHint("SET or RESET it again. To change it for one transaction, use SET LOCAL.");
+              "A change of %s has failed or been undone, so it is not clear which value you mean."
+                  .formatted(String.join(", ", doubtful)))
+          .withHint("SET or RESET it again. A value that is given when connecting is never lost.");
     }
   }
 
   /** Whether the setting is one of the terms on which questions are asked. */
   static boolean isTerm(String name) {
     return key(name).startsWith("muster.");
+  }
+
+  /**
+   * The term that a name in lower case stands for, though it may be misspelt or lack its prefix.
+   */
+  static Optional<String> termMeantBy(String name) {
+    String whole = isTerm(name) ? name : "muster." + name;
+    return DEFAULTS.containsKey(whole) || SettingNames.resemblesATerm(name)
+        ? DEFAULTS.keySet().stream()
+            .filter(Settings::isTerm)
+            .min(comparing(term -> LevenshteinDistance.getDefaultInstance().apply(term, whole)))
+        : Optional.empty();
   }
 
   String show(String name) throws SqlError {

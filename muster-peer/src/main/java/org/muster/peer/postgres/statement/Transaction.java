@@ -48,6 +48,9 @@ final class Transaction {
   }
 
   void end(boolean commit) {
+    if (isOpen && (!commit || hasFailed)) {
+      settings.doubtLocalTerms();
+    }
     if (!commit || (hasFailed && !isOpen)) {
       settings.rollBackTo(atStart);
     } else if (hasFailed) {

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.wire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -90,6 +91,11 @@ public final class Incoming {
 
   public String sql() throws ProtocolException, SqlError {
     return ClientText.decode(untilZero());
+  }
+
+  /** The whole body, a character for each byte. It stays to be read. */
+  public String asLatin1() {
+    return new String(body.array(), ISO_8859_1);
   }
 
   private byte[] untilZero() throws ProtocolException {
