@@ -1,9 +1,11 @@
 package org.muster.cli.shell;
 
+import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.muster.client.display.TextTable;
 
 /** The shell's own commands. Where psql has a spelling for one, that works too. */
@@ -51,6 +53,12 @@ enum Command {
       case String other ->
           Arrays.stream(values()).filter(command -> command.spelling.equals(other)).findFirst();
     };
+  }
+
+  /** Whether the line begins with this command, or with a misspelling of it. */
+  boolean resembles(String line) {
+    String word = Ascii.toLowerCase(line.split("[\\s;]", 2)[0]);
+    return word.startsWith("\\") && new LevenshteinDistance(2).apply(word, spelling) >= 0;
   }
 
   /** A switch that ignored its "on" could turn off. */

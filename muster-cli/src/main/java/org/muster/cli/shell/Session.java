@@ -87,8 +87,12 @@ final class Session {
     }
   }
 
+  /** Notes a statement or a command that has failed, or was dropped after one that did. */
+  void noteNotDone(String typed) {
+    isScopeInDoubt |= Command.LOCAL.resembles(typed) || Command.ONLY.resembles(typed);
+  }
+
   void obey(Command command, String argument) throws IOException {
-    isScopeInDoubt |= command == Command.LOCAL || command == Command.ONLY;
     if (command == Command.FETCH) {
       last = null;
     }

@@ -6,6 +6,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -100,7 +102,7 @@ public final class Shell {
     } catch (EndOfFileException end) {
       hasInputEnded = true;
       String line = Strings.nullToEmpty(end.getPartialLine()).strip();
-      if (!Command.isOne(line) && !TypedStatements.of(line).rest().isEmpty()) {
+      if (Command.find(line).isEmpty() && !TypedStatements.of(line).rest().isEmpty()) {
         throw new IllegalArgumentException(
             "The last statement has no semicolon, so its line was not asked.", end);
       }
@@ -112,15 +114,27 @@ public final class Shell {
     return _ -> thread.interrupt();
   }
 
-  /** Runs one line, and returns false if the user wants to leave. */
-  private boolean perform(String line) throws IOException {
+  /** Runs a line or a pasted block up to its first error, and returns false to leave. */
+  private boolean perform(String text) throws IOException {
+    Deque<String> parts = new ArrayDeque<>(TypedStatements.of(text + "\n;").complete());
+    try {
+      for (; !parts.isEmpty(); parts.removeFirst()) {
+        if (!performPart(parts.getFirst())) {
+          return false;
+        }
+      }
+      return true;
+    } finally {
+      parts.forEach(session::noteNotDone);
+    }
+  }
+
+  private boolean performPart(String line) throws IOException {
     if (line.contains("\uFFFD")) {
       throw new IllegalArgumentException("That is not text in UTF-8, and was not asked.");
     }
     if (!Command.isOne(line)) {
-      for (String sql : TypedStatements.of(line + "\n;").complete()) {
-        session.ask(sql);
-      }
+      session.ask(line);
       return true;
     }
     String[] words = CharMatcher.is(';').trimTrailingFrom(line).split("\\s+", 2);

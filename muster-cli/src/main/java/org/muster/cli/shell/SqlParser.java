@@ -20,7 +20,7 @@ final class SqlParser extends DefaultParser {
   @Override
   public ParsedLine parse(String line, int cursor, ParseContext context) {
     if (context == ParseContext.ACCEPT_LINE
-        && !Command.isOne(line)
+        && Command.find(line).isEmpty()
         && !TypedStatements.of(line).rest().isEmpty()) {
       throw new EOFError(-1, -1, "A statement ends with a semicolon", ";");
     }

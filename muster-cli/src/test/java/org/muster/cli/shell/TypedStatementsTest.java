@@ -7,6 +7,22 @@ import org.junit.jupiter.api.Test;
 
 class TypedStatementsTest {
   @Test
+  void aPastedBlockHasItsCommands() {
+    assertThat(
+            TypedStatements.of(
+                "-- ours\n\\local\nSELECT '\\q';\r\n\\save it's.csv\r\nSELECT\n\\only a\n2; -- \\q"))
+        .isEqualTo(
+            new TypedStatements(
+                List.of(
+                    "\\local",
+                    "-- ours\n\nSELECT '\\q'",
+                    "\\save it's.csv",
+                    "\\only a",
+                    "SELECT\n\n2"),
+                ""));
+  }
+
+  @Test
   void onlyABareSemicolonEndsAStatement() {
     assertThat(TypedStatements.of("SELECT 'it''s;' AS \";\" /* ; */; SELECT 2 -- ;"))
         .isEqualTo(

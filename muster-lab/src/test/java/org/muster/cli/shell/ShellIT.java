@@ -119,7 +119,7 @@ class ShellIT {
 
   @Test
   void nothingIsAskedAfterAScopeThatFailed() throws Exception {
-    for (String scope : List.of("local on", "only typo")) {
+    for (String scope : List.of("local on", "only typo", "locl", "olny site-0001")) {
       assertThat(piped("\\\\" + scope + "\\nSELECT concat(6 * 7, $$ found$$);", "").out())
           .contains("Nothing was asked")
           .doesNotContain("42 found");
