@@ -184,8 +184,15 @@ final class Browser implements AutoCloseable {
 
   /** Attaches the text as the list "indicators", which searches for it. */
   void attach(String text) {
+    attach(text, true);
+  }
+
+  void attach(String text, boolean searches) {
     click("#attach");
     set("#list-text", text);
+    if (find("#dialog input[type=checkbox]").isSelected() != searches) {
+      click("#dialog input[type=checkbox]");
+    }
     click("#confirm");
   }
 

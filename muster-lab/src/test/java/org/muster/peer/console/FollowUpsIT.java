@@ -139,6 +139,28 @@ class FollowUpsIT {
     browser.see("#verdict", "Our own logs");
   }
 
+  @Test
+  void aListThatWasReplacedIsNotSentWhenTheTimeChanges() {
+    browser.click("#whom option[value=local]");
+    browser.click("#attach");
+    assertThat(browser.find("#dialog input[type=checkbox]").isSelected()).isFalse();
+    browser.click("#dialog", "Close");
+    browser.attach("10.9.8.7", false);
+    browser.see("#lists", "indicators: 1 row");
+    browser.ask("SELECT count(*) FROM flows, indicators WHERE " + LATELY);
+    browser.see("#verdict", "Our own logs");
+    browser.attach("192.0.2.1\n192.0.2.2", false);
+    browser.see("#dialog", "is now indicators_2");
+    browser.click("#dialog", "Close");
+    browser.click("#whom option[value=all]");
+
+    browser.click("#time-range");
+    browser.click("#menu", "Last hour");
+
+    browser.see("#dialog", "list indicators has been removed or replaced");
+    browser.see("#lists", "indicators: 2 rows");
+  }
+
   private void pivot(String address) {
     browser.click("#view tbody", address);
     browser.click("#menu .menu-item");

@@ -2,6 +2,7 @@ package org.muster.peer.console;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.client.MusterClient;
 import org.muster.client.Question;
 import org.muster.core.plan.ListEncoding;
 import org.muster.lab.testpact.Launcher;
@@ -272,6 +275,57 @@ class MishapsIT {
 
     assertThat(String.valueOf(browser.run("return JSON.stringify(sessionStorage)")))
         .doesNotContain(NUMBERS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedTokensTabIsEmptiedWhenAnotherSignsIn(boolean isAtAnotherPage) throws Exception {
+    Path settings = RunningPact.configurationOf(pact.site(0));
+    String name = "leaver-" + isAtAnotherPage;
+    String token =
+        Launcher.muster("token", "add", "--config", settings, "--rights", "ask,local", name)
+            .out()
+            .strip();
+    Browser.eventually(() -> new MusterClient(pact.site(0).url(), token).get("/v1/status"));
+    browser.click("#sign-out");
+    signInToBeRemembered(token);
+    browser.click("#whom option[value=local]");
+    browser.ask(NUMBERS);
+    browser.see("#verdict", "30 rows");
+    assertThat(Launcher.muster("token", "revoke", "--config", settings, name).exit()).isZero();
+    Browser.eventually(
+        () ->
+            assertThatThrownBy(
+                () -> new MusterClient(pact.site(0).url(), token).get("/v1/status")));
+    if (isAtAnotherPage) {
+      browser.open("about:blank");
+    }
+
+    browser.inAnotherTab(
+        () -> {
+          browser.open(pact.site(0).url() + "/");
+          signInToBeRemembered(pact.site(0).token());
+        });
+    if (isAtAnotherPage) {
+      browser.back();
+    }
+
+    try {
+      Browser.eventually(
+          () ->
+              assertThat(String.valueOf(browser.run("return JSON.stringify(sessionStorage)")))
+                  .doesNotContain(NUMBERS));
+      assertThat(browser.count("#view td")).isZero();
+    } finally {
+      var _ = browser.run("localStorage.removeItem('token')");
+    }
+  }
+
+  private void signInToBeRemembered(String token) {
+    browser.see("#sign-in", "Use a token");
+    browser.click("#remember");
+    browser.fill("#token", token + "\n");
+    browser.see("#health-button", "is ready");
   }
 
   @Test

@@ -243,10 +243,7 @@ class WholeQuestionsIT {
   }
 
   private void attachWithoutSearching(String text) {
-    browser.click("#attach");
-    browser.set("#list-text", text);
-    browser.click("#dialog input[type=checkbox]");
-    browser.click("#confirm");
+    browser.attach(text, false);
     browser.see("#lists", "indicators: 1 row");
   }
 }

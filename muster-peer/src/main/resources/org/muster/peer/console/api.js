@@ -30,9 +30,14 @@ export class Numeral {
   }
 }
 
-/** The work in a tab goes with the token under which it was done. */
+const storedToken = () => sessionStorage.getItem("token") ?? localStorage.getItem("token");
+
+/** The work in a tab goes with the token under which it was done, and the tab calls with no other. */
 export const token = {
-  get: () => sessionStorage.getItem("token") ?? localStorage.getItem("token"),
+  get: () => sessionStorage.getItem("owner") ?? storedToken(),
+  claimTab: () => sessionStorage.setItem("owner", token.get()),
+  /** Whether another tab has replaced or forgotten the remembered token with which this one began. */
+  isSuperseded: () => token.get() !== storedToken(),
   set(value, remember) {
     if (value !== token.get()) forgetAll();
     sessionStorage.removeItem("token");

@@ -11,7 +11,7 @@ import { answerId, get, token } from "./api.js";
 import { byId, element, emit } from "./dom.js";
 import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
-import { announceSignOut, beginSession, followSignOuts } from "./kept.js";
+import { announceSignOut, beginSession, followSignOuts, forgetAll } from "./kept.js";
 import { firstRecipe, loadCookbook } from "./library/cookbook.js";
 import { startSaving } from "./library/saved.js";
 import { startLibrary } from "./library/sidebar.js";
@@ -24,7 +24,10 @@ import { learnSchema } from "./question/sql.js";
 import { startTimePicker } from "./question/time-picker.js";
 
 async function enter() {
-  if (token.get()) beginSession();
+  if (token.get()) {
+    beginSession();
+    token.claimTab();
+  }
   try {
     const [{ members }, schema] = await Promise.all([get("/v1/members"), get("/v1/tables"), loadCookbook()]);
     learnMembers(members);
@@ -96,6 +99,8 @@ function leave() {
 }
 
 followSignOuts(leave);
+if (token.isSuperseded()) forgetAll();
+addEventListener("storage", () => token.isSuperseded() && leave());
 byId("sign-out").onclick = () => {
   token.forget();
   announceSignOut();

@@ -118,13 +118,14 @@ async function followUp(question, once = {}) {
 
 /**
  * A question that is made from an earlier one goes to no site, and takes no list, that the form has since left out.
+ * A list that has lost its name to another is left out, though it is still attached under a new one.
  *
  * @param {Question} question
  * @returns {Question}
  */
 function asTheFormAllows(question) {
-  const attached = Object.values(attachedLists());
-  const removed = Object.entries(question.lists ?? {}).find(([, key]) => !attached.includes(key));
+  const attached = attachedLists();
+  const removed = Object.entries(question.lists ?? {}).find(([name, key]) => attached[name] !== key);
   if (removed) throw new Error(`The list ${removed[0]} has been removed or replaced. Attach it again, or press Ask.`);
   return confinedTo({ ...question, ...typed }, currentAddressees());
 }

@@ -156,7 +156,7 @@ function openDialog() {
     spellcheck: false,
     placeholder: "203.0.113[.]7\n198.51.100.0/24",
   });
-  const search = element("input", { type: "checkbox", checked: true });
+  const search = element("input", { type: "checkbox", checked: !currentAddressees().local });
   const whose = currentAddressees().sites ? "chosen sites'" : "pact's";
   const bounds = rangeToFollow({ sql: editor.text(), as_of: new Date().toISOString() }, Date.now());
   const range = Object.values(bounds).some(isFinite) ? bounds : { last: HOUR };
