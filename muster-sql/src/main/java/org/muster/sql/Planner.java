@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -172,7 +171,9 @@ public final class Planner {
         });
   }
 
-  /** What a standing question needs to know of a statement. It throws as {@link #firstPass} does. */
+  /**
+   * What a standing question needs to know of a statement. It throws as {@link #firstPass} does.
+   */
   public WatchShape shapeOf(String sql, Attachments attachments, Instant asOf) {
     return read(
         sql,
@@ -206,7 +207,8 @@ public final class Planner {
       Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
     Function<Instant, QueryTree> binder = now -> QueryBinder.bind(statement, now, attachments);
     OptionalLong from = attachments.sweptFromMillis();
-    QueryTree bound = from.isPresent() ? Sweep.over(from.getAsLong(), asOf, binder) : binder.apply(asOf);
+    QueryTree bound =
+        from.isPresent() ? Sweep.over(from.getAsLong(), asOf, binder) : binder.apply(asOf);
     reader.accept(bound);
     return bound;
   }

@@ -118,7 +118,10 @@ public final class StandingCommand {
                 status.at("/last_tick/as_of").asText(),
                 status.path("expires_at").asText("never"),
                 String.join(", ", status.path("sweeps").findValuesAsText("list")),
-                joined(Stream.concat(Stream.of(status.path("problem"), status.path("webhook_problem")), status.path("sweeps").findValues("problem").stream())),
+                joined(
+                    Stream.concat(
+                        Stream.of(status.path("problem"), status.path("webhook_problem")),
+                        status.path("sweeps").findValues("problem").stream())),
                 joined(status.at("/last_tick/warnings").findValues("message").stream())));
   }
 
@@ -173,7 +176,10 @@ public final class StandingCommand {
             ? status.path("expires_at").asText() + " unless you renew it"
             : "you stop it";
     spec.commandLine().getOut().printf("It is asked every %s, until %s.%n", interval(status), end);
-    status.path("warnings").findValuesAsText("message").forEach(spec.commandLine().getOut()::println);
+    status
+        .path("warnings")
+        .findValuesAsText("message")
+        .forEach(spec.commandLine().getOut()::println);
   }
 
   private static String interval(JsonNode status) {

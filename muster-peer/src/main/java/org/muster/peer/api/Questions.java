@@ -38,7 +38,10 @@ public interface Questions {
    * @param sweptFromMillis if present, it reads the logs from then on, whatever its window
    */
   record Tick(
-      long earlierMillis, OptionalLong earlierBatch, boolean isBounded, OptionalLong sweptFromMillis) {
+      long earlierMillis,
+      OptionalLong earlierBatch,
+      boolean isBounded,
+      OptionalLong sweptFromMillis) {
     static final Tick NONE = new Tick(0, OptionalLong.empty(), false, OptionalLong.empty());
     public static final Warning PAST =
         Warnings.of(
@@ -121,7 +124,8 @@ public interface Questions {
 
     /** The same question, but one that reads no record that is dated after its {@code as_of}. */
     public Question untilAsOf() {
-      return asOf(asOfMillis, new Tick(0, OptionalLong.empty(), true, OptionalLong.empty())).warning(List.of(Tick.UNTIL_AS_OF));
+      return asOf(asOfMillis, new Tick(0, OptionalLong.empty(), true, OptionalLong.empty()))
+          .warning(List.of(Tick.UNTIL_AS_OF));
     }
 
     /** All that planning needs besides the SQL, for the pact and for this site's logs alike. */

@@ -38,7 +38,8 @@ public final class FormerWatch {
   public static void convert(ObjectNode stored, JsonNode reserve) {
     FormerWatch watch = new FormerWatch(stored);
     for (String field :
-        "expires_at_millis has_expired cost_millis debt debt_millis last_tick last_answer problem".split(" ", -1)) {
+        "expires_at_millis has_expired cost_millis debt debt_millis last_tick last_answer problem"
+            .split(" ", -1)) {
       if (watch.old.has(field)) {
         watch.state.set(field, watch.old.get(field));
       }
@@ -79,7 +80,10 @@ public final class FormerWatch {
     long last = ticks.isEmpty() ? next - everyMillis : ticks.lastKey();
     long first = past.path("first").asLong();
     account.put("start", first != 0 ? first : ticks.isEmpty() ? last : ticks.firstKey());
-    account.put("through", last).put("wanted_at", last).put("told_at", past.path("told_until").asLong());
+    account
+        .put("through", last)
+        .put("wanted_at", last)
+        .put("told_at", past.path("told_until").asLong());
     ArrayNode owed = account.putArray("owed");
     owed.addArray().add(Math.min(last + 1, past.path("doubted_from").asLong(NEVER))).add(last);
     past.path("unsure").forEach(asOf -> owed.addArray().add(asOf).add(last));
@@ -109,7 +113,12 @@ public final class FormerWatch {
         .forEachEntry(
             (name, swept) -> {
               long until = swept.path("until_millis").asLong();
-              lists.putObject(name).put("swept", until).put("held", until).put("next_held", until).set("latest", swept);
+              lists
+                  .putObject(name)
+                  .put("swept", until)
+                  .put("held", until)
+                  .put("next_held", until)
+                  .set("latest", swept);
             });
   }
 
@@ -129,7 +138,11 @@ public final class FormerWatch {
           .path("rows")
           .forEachEntry(
               (key, values) ->
-                  keys.putArray(key).add(tick.getKey()).add(later == null ? last + 1 : later).add(values.get("totals")).addNull());
+                  keys.putArray(key)
+                      .add(tick.getKey())
+                      .add(later == null ? last + 1 : later)
+                      .add(values.get("totals"))
+                      .addNull());
     }
     // The sites of these sightings are not among the absences, so the keys are held until a tick
     // has them, or for an hour.
@@ -139,11 +152,15 @@ public final class FormerWatch {
           .forEachEntry(
               (key, values) -> {
                 ArrayNode known = keys.putArray(key).add(last).add(0).add(values.get("totals"));
-                ArrayNode kept = known.addArray().add(values.get("digest")).add(values.get("totals")).add(last);
+                ArrayNode kept =
+                    known.addArray().add(values.get("digest")).add(values.get("totals")).add(last);
                 for (String sighting : new String[] {"fullest", "fullest", "latest"}) {
                   JsonNode seen = values.path(sighting);
                   long sites = sighting.equals("latest") ? 0 : seen.path("sites").asLong();
-                  kept.addArray().add(values.get("digest")).add(sites).add(seen.path("missing").asInt());
+                  kept.addArray()
+                      .add(values.get("digest"))
+                      .add(sites)
+                      .add(seen.path("missing").asInt());
                 }
               });
     }

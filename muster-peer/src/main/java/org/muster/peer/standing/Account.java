@@ -106,7 +106,9 @@ final class Account {
   Map<String, Site> sites = new TreeMap<>();
   Map<String, Mark> lists = new TreeMap<>();
 
-  /** Owed times that have had no answer. One is tried after each tick, so they hold up no others. */
+  /**
+   * Owed times that have had no answer. One is tried after each tick, so they hold up no others.
+   */
   Spans setAside = new Spans();
 
   boolean mayRetry;
@@ -125,7 +127,9 @@ final class Account {
   /** What is owed, and can be asked for now. */
   Spans due() {
     Spans due = Spans.of(owed.all());
-    sites.values().stream().filter(site -> !site.isAway).forEach(site -> due.addAll(site.owed.all()));
+    sites.values().stream()
+        .filter(site -> !site.isAway)
+        .forEach(site -> due.addAll(site.owed.all()));
     return due;
   }
 
@@ -181,7 +185,11 @@ final class Account {
     batch = answer.local() ? answer.manifest().covered().getFirst().sequence() : null;
     isAnswered = true;
     Spans due = due();
-    setAside = Spans.of(setAside.all().stream().flatMap(span -> due.within(span.from(), span.until()).stream()).toList());
+    setAside =
+        Spans.of(
+            setAside.all().stream()
+                .flatMap(span -> due.within(span.from(), span.until()).stream())
+                .toList());
     mayRetry = true;
     if (due.within(Spans.DAWN, heldAt).isEmpty()) {
       heldAt = through;
@@ -257,13 +265,16 @@ final class Account {
     skip(new Span(Spans.DAWN, Spans.DUSK));
   }
 
-  /** A sweep makes all of the past a question's business. Otherwise that begins with its first tick. */
+  /**
+   * A sweep makes all of the past a question's business. Otherwise that begins with its first tick.
+   */
   private void oweLateRecords(Answer.Covered covered, WatchShape shape) {
     long earliest =
         lists.isEmpty()
             ? shape.window().filter(_ -> shape.isPerRecord()).map(this::firstRead).orElse(start)
             : Spans.DAWN;
-    for (Answer.Gap late : Objects.requireNonNullElse(covered.lateRecords(), List.<Answer.Gap>of())) {
+    for (Answer.Gap late :
+        Objects.requireNonNullElse(covered.lateRecords(), List.<Answer.Gap>of())) {
       site(covered.site())
           .owed
           .add(

@@ -74,9 +74,11 @@ record Agenda(
     long stepMillis = wish.everyMillis();
     long pacedMillis = wish.intervalWithin(mostLoad);
     if (last == 0 || now < last) {
-      return Optional.of(tickAt(account.wantedAt == 0 ? now : Math.min(now, account.wantedAt), true));
+      return Optional.of(
+          tickAt(account.wantedAt == 0 ? now : Math.min(now, account.wantedAt), true));
     }
-    long next = pacedMillis > stepMillis ? last + pacedMillis : Math.min(last + stepMillis, reach(last));
+    long next =
+        pacedMillis > stepMillis ? last + pacedMillis : Math.min(last + stepMillis, reach(last));
     if (account.wantedAt != 0) {
       next = Math.clamp(account.wantedAt, last, next);
     }
@@ -113,8 +115,11 @@ record Agenda(
         .filter(
             list ->
                 versions.get(list.getKey()) instanceof Version version
-                    && (!list.getValue().isOf(version) || version.number() > list.getValue().swept()))
-        .map(list -> new Work(Kind.NEW_ENTRIES, new Span(Spans.DAWN, account.through), list.getKey()))
+                    && (!list.getValue().isOf(version)
+                        || version.number() > list.getValue().swept()))
+        .map(
+            list ->
+                new Work(Kind.NEW_ENTRIES, new Span(Spans.DAWN, account.through), list.getKey()))
         .findFirst();
   }
 
@@ -126,7 +131,8 @@ record Agenda(
           .map(asOf -> new Work(Kind.PAST_TICK, asOf, asOf))
           .findFirst();
     }
-    long lastSkipped = Math.max(forgottenUntil == 0 ? Spans.DAWN : forgottenUntil, beyondAnHour(due));
+    long lastSkipped =
+        Math.max(forgottenUntil == 0 ? Spans.DAWN : forgottenUntil, beyondAnHour(due));
     boolean maySweep = shape.isPerRecord() && !account.lists.isEmpty();
     if (!maySweep && due.getFirst().from() <= lastSkipped) {
       return Optional.of(new Work(Kind.SKIP, due.getFirst().from(), lastSkipped));
@@ -135,7 +141,8 @@ record Agenda(
         .filter(_ -> wish.mayOweMore(mostLoad))
         .map(
             span -> {
-              if (maySweep && (ticksFor(span) > MOST_BEFORE_A_SWEEP || span.from() <= lastSkipped)) {
+              if (maySweep
+                  && (ticksFor(span) > MOST_BEFORE_A_SWEEP || span.from() <= lastSkipped)) {
                 return new Work(Kind.OLD_RECORDS, span, account.lists.keySet().iterator().next());
               }
               long asOf = Math.min(account.through, firstTickFor(span.from()));
@@ -143,7 +150,9 @@ record Agenda(
             });
   }
 
-  /** The oldest goes first. Those that have had no answer take turns with it, and with each other. */
+  /**
+   * The oldest goes first. Those that have had no answer take turns with it, and with each other.
+   */
   private Optional<Span> inTurn(List<Span> due) {
     Spans fresh = Spans.of(due);
     Spans failed = new Spans();
@@ -153,7 +162,8 @@ record Agenda(
     }
     Optional<Span> oldest = fresh.all().stream().findFirst();
     Optional<Span> retry =
-        Stream.concat(failed.within(account.retriedUntil + 1, Spans.DUSK).stream(), failed.all().stream())
+        Stream.concat(
+                failed.within(account.retriedUntil + 1, Spans.DUSK).stream(), failed.all().stream())
             .findFirst()
             .filter(_ -> account.mayRetry);
     return account.hasJustFailed ? oldest.or(() -> retry) : retry.or(() -> oldest);
@@ -168,7 +178,8 @@ record Agenda(
 
   /** The last of the times that the ticks of an hour could not pay for, if the newest go first. */
   private long beyondAnHour(List<Span> due) {
-    long ticks = Pacing.MOST_DEBT + Pacing.MOST_REVISITS * HOUR_MILLIS / wish.intervalWithin(mostLoad);
+    long ticks =
+        Pacing.MOST_DEBT + Pacing.MOST_REVISITS * HOUR_MILLIS / wish.intervalWithin(mostLoad);
     for (Span span : due.reversed()) {
       if (ticksFor(span) > ticks) {
         return span.until() - ticks * stride();

@@ -72,7 +72,8 @@ record Bookkeeper(State state, Events events) {
           (name, mark) -> Mark.before(reading.versions.getOrDefault(name, mark.version())));
     }
     report(reading, verdict, answer, news);
-    account.answered(work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
+    account.answered(
+        work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
     if (news.unlikeTick() != 0 && shape.isDated()) {
       account.comparisons.addAll(List.of(news.unlikeTick(), work.asOf()));
     }
@@ -101,7 +102,9 @@ record Bookkeeper(State state, Events events) {
     } else if (lastingProblem(reading, verdict).isPresent()) {
       account.skip(work.span());
     } else if (isRetry && account.through - work.asOf() > ReportedRows.HOLD_MILLIS) {
-      account.setAside.all().stream().filter(span -> span.from() <= work.asOf()).forEach(account::skip);
+      account.setAside.all().stream()
+          .filter(span -> span.from() <= work.asOf())
+          .forEach(account::skip);
     }
   }
 
@@ -121,14 +124,22 @@ record Bookkeeper(State state, Events events) {
     boolean isSettled =
         problem.isPresent() || (isAnswer(verdict) && (found != null || entries == 0));
     if (added != null && added.lacksSome() && isSettled) {
-      problem = problem.or(() -> Optional.of("Some new entries left the list before they could be swept."));
+      problem =
+          problem.or(
+              () -> Optional.of("Some new entries left the list before they could be swept."));
     } else if (!isSettled && mark.failures() + 1 == SWEEP_FAILURES_BEFORE_REPORT) {
       problem = Optional.of(failure(verdict, "").path("message").asText() + " It is tried again.");
     }
     Swept latest = mark.latest();
     if (found != null && news != null) {
       report(reading, verdict, found.answer(), news);
-      latest = new Swept(asOf, entries, found.groups().size(), found.answer().warnings(), problem.orElse(null));
+      latest =
+          new Swept(
+              asOf,
+              entries,
+              found.groups().size(),
+              found.answer().warnings(),
+              problem.orElse(null));
     } else if (problem.isPresent()) {
       latest = new Swept(asOf, entries, 0, List.of(), problem.get());
     }
@@ -137,7 +148,9 @@ record Bookkeeper(State state, Events events) {
         list,
         new Mark(
             mark.lineage(),
-            isSettled && added != null && mark.isOf(added.version()) ? added.version().number() : mark.swept(),
+            isSettled && added != null && mark.isOf(added.version())
+                ? added.version().number()
+                : mark.swept(),
             mark.held(),
             mark.nextHeld(),
             reading.work.asOf(),

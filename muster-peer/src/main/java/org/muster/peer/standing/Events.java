@@ -29,7 +29,9 @@ record Events(String site, String question, long nowMillis, @Nullable String las
   private static final int MOST_LISTED_ROWS = 50;
   private static final int MOST_LISTED_CHARACTERS = 8_000;
   private static final List<String> IDENTIFYING =
-      List.of("type site question as_of columns appeared appeared_count changed changed_count part sweep code from until new_gaps".split(" ", -1));
+      List.of(
+          "type site question as_of columns appeared appeared_count changed changed_count part sweep code from until new_gaps"
+              .split(" ", -1));
 
   /**
    * Reports news in an answer that has been stored under this ID. The answer's own is a draft's.
@@ -142,7 +144,8 @@ record Events(String site, String question, long nowMillis, @Nullable String las
     List<String> codes = warnings.stream().map(Answer.Warning::code).distinct().toList();
     String predicate =
         sweptList != null
-            ? "found nothing new in its sweep for %s, but may have missed rows.".formatted(sweptList)
+            ? "found nothing new in its sweep for %s, but may have missed rows."
+                .formatted(sweptList)
             : "may be missing rows. Its warnings are: %s.".formatted(String.join(", ", codes));
     return begin("warnings", codes.isEmpty() ? "no longer has warnings." : predicate)
         .put("as_of", answer.asOf())

@@ -26,7 +26,12 @@ import org.muster.sql.rewrite.Window;
  * @param warnings what cannot be promised for it
  */
 record Outline(
-    String sql, List<Object> tables, WatchShape shape, Set<Integer> grouped, Set<String> swept, List<Warning> warnings) {
+    String sql,
+    List<Object> tables,
+    WatchShape shape,
+    Set<Integer> grouped,
+    Set<String> swept,
+    List<Warning> warnings) {
   /** Until a question has been planned, every tick is owed. */
   static final Outline UNKNOWN =
       new Outline(
@@ -42,10 +47,16 @@ record Outline(
   /** Throws {@link InvalidQueryException} if the question cannot stand. */
   Outline of(Question saved, NamedLists lists) {
     Question whole = lists.attachTo(saved);
-    Set<String> named = new TreeSet<>(whole.lists().stream().map(list -> list.reference().getName()).toList());
+    Set<String> named =
+        new TreeSet<>(whole.lists().stream().map(list -> list.reference().getName()).toList());
     saved.lists().forEach(own -> named.remove(own.reference().getName()));
     List<Object> read = new ArrayList<>(named);
-    whole.lists().forEach(list -> read.add(list.reference().toBuilder().clearRows().clearDigest().clearBytes().build()));
+    whole
+        .lists()
+        .forEach(
+            list ->
+                read.add(
+                    list.reference().toBuilder().clearRows().clearDigest().clearBytes().build()));
     if (saved.sql().equals(sql) && read.equals(tables)) {
       return this;
     }
@@ -65,10 +76,18 @@ record Outline(
     named.removeIf(_ -> !saved.isLocal());
     named.stream()
         .filter(found.unsweepable()::contains)
-        .map("The list %s is not swept, since a sweep of this question could miss rows. Its entries are not sought in older logs."::formatted)
+        .map(
+            "The list %s is not swept, since a sweep of this question could miss rows. Its entries are not sought in older logs."
+                ::formatted)
         .forEach(message -> limits.add(Warnings.of("not_swept", message)));
     named.retainAll(found.sweepable());
-    return new Outline(saved.sql(), read, found, GroupedColumns.of(saved.sql(), whole.lists(), asOf), named, limits);
+    return new Outline(
+        saved.sql(),
+        read,
+        found,
+        GroupedColumns.of(saved.sql(), whole.lists(), asOf),
+        named,
+        limits);
   }
 
   /** A question is asked at least once in each window's length, so that no record falls between. */

@@ -56,7 +56,9 @@ final class Pacing {
           everyMillis, Math.round((mayOweMore(mostLoad) ? 1 : 2) * costMillis / mostLoad));
     }
 
-    /** Past ticks are as far apart as present ones are once the debt is full, if it is nearly so. */
+    /**
+     * Past ticks are as far apart as present ones are once the debt is full, if it is nearly so.
+     */
     long pastIntervalWithin(double mostLoad) {
       return new Demand(everyMillis, costMillis, 2 * debt, 2 * debtMillis).intervalWithin(mostLoad);
     }

@@ -2,12 +2,10 @@ package org.muster.peer.standing;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -23,7 +21,6 @@ import org.muster.peer.standing.Account.Mark;
 import org.muster.peer.standing.Agenda.Kind;
 import org.muster.peer.standing.Agenda.Work;
 import org.muster.peer.standing.StandingQuestion.Services;
-import org.muster.sql.bind.GroupedColumns;
 import org.muster.sql.lists.AttachedList;
 
 /**
@@ -59,7 +56,13 @@ final class Reading {
   private Map<Long, Findings.Group> foundAnyway = Map.of();
 
   /** Call it with the question's lock. */
-  Reading(Services services, Settings settings, Outline outline, State state, Work work, boolean isLate) {
+  Reading(
+      Services services,
+      Settings settings,
+      Outline outline,
+      State state,
+      Work work,
+      boolean isLate) {
     this.isLate = isLate;
     this.services = services;
     this.settings = settings;
@@ -92,10 +95,12 @@ final class Reading {
   }
 
   /** A question that does not depend on the time finds all at each tick, so it needs no bound. */
-  Pact.Result ask(Question saved)
-      throws IOException, InterruptedException, ExecutionException {
+  Pact.Result ask(Question saved) throws IOException, InterruptedException, ExecutionException {
     boolean isDated = outline.shape().isDated();
-    Question question = saved.asOf(work.asOf(), isDated ? tick : saved.tick()).warning(isDated && isLate ? List.of(Questions.Tick.PAST) : List.of());
+    Question question =
+        saved
+            .asOf(work.asOf(), isDated ? tick : saved.tick())
+            .warning(isDated && isLate ? List.of(Questions.Tick.PAST) : List.of());
     Map<String, AttachedList> chosen = new HashMap<>();
     for (Map.Entry<String, Mark> list : marks.entrySet()) {
       // A sweep leaves the other lists' new entries to their own sweeps.
@@ -168,9 +173,12 @@ final class Reading {
       Findings rows = Findings.of(answer, outline.grouped(), settings);
       foundAnyway.forEach(
           (key, other) ->
-              rows.groups().computeIfPresent(key, (_, own) -> own.digest() == other.digest() ? null : own));
+              rows.groups()
+                  .computeIfPresent(key, (_, own) -> own.digest() == other.digest() ? null : own));
       long since =
-          work.kind() == Kind.NEW_ENTRIES ? work.asOf() - ReportedRows.HOLD_MILLIS : work.span().from();
+          work.kind() == Kind.NEW_ENTRIES
+              ? work.asOf() - ReportedRows.HOLD_MILLIS
+              : work.span().from();
       ReportedRows.News compared =
           work.isSweep()
               ? reported.compareSweep(rows, settings, since, work.asOf())

@@ -46,7 +46,8 @@ record ReportedRows(
     Map<Long, Known> keys,
     Map<Long, Set<String>> absences,
     long forgottenUntil) {
-  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0);
+  static final ReportedRows NONE =
+      new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0);
   static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
   private static final double CLEAR_GROWTH = 0.25;
 
@@ -81,11 +82,13 @@ record ReportedRows(
     /** What to remember after a sighting that was not reported. */
     Values after(long asOf, Sighting seen) {
       if (seen.digest == digest) {
-        return new Values(digest, totals, asOf, seen, seen.missing <= fullest.missing ? seen : fullest, seen);
+        return new Values(
+            digest, totals, asOf, seen, seen.missing <= fullest.missing ? seen : fullest, seen);
       }
       return asOf - agreedAt < HOLD_MILLIS
           ? new Values(digest, totals, agreedAt, agreed, fullest, seen)
-          : new Values(digest, totals, asOf, new Sighting(digest, seen.sites, seen.missing), fullest, seen);
+          : new Values(
+              digest, totals, asOf, new Sighting(digest, seen.sites, seen.missing), fullest, seen);
     }
 
     boolean areChangedBy(Group group, Sighting seen) {
@@ -117,7 +120,10 @@ record ReportedRows(
    * @param next what to remember once it has been reported
    */
   record News(
-      List<List<JsonNode>> appeared, List<List<JsonNode>> changed, long unlikeTick, ReportedRows next) {
+      List<List<JsonNode>> appeared,
+      List<List<JsonNode>> changed,
+      long unlikeTick,
+      ReportedRows next) {
     boolean isEmpty() {
       return appeared.isEmpty() && changed.isEmpty();
     }
@@ -130,7 +136,9 @@ record ReportedRows(
     return comparison.news();
   }
 
-  /** A sweep does not say when a key had its rows. It is new unless a tick since then has had it. */
+  /**
+   * A sweep does not say when a key had its rows. It is new unless a tick since then has had it.
+   */
   News compareSweep(Findings found, Settings settings, long since, long asOf) {
     Comparison comparison = new Comparison(found, settings, asOf);
     found.groups().forEach((key, group) -> comparison.noteOfSweep(key, group, since));
@@ -151,7 +159,8 @@ record ReportedRows(
             Math.max(known.seenAt, known.goneAt) <= now
                 ? known
                 : new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values));
-    return new ReportedRows(sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil));
+    return new ReportedRows(
+        sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil));
   }
 
   private static boolean exceeds(List<Double> totals, List<Double> earlier, double share) {
@@ -208,7 +217,8 @@ record ReportedRows(
       } else if (asOf < known.seenAt) {
         Values values = known.values;
         if (values != null && asOf == values.agreedAt) {
-          values = new Values(values.digest, values.totals, asOf, seen, values.fullest, values.latest);
+          values =
+              new Values(values.digest, values.totals, asOf, seen, values.fullest, values.latest);
         }
         next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), values));
       } else {
@@ -237,7 +247,8 @@ record ReportedRows(
       if (known == null || (known.goneAt != 0 && known.seenAt < since)) {
         noteNew(key, group);
       } else {
-        next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), known.values));
+        next.put(
+            key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), known.values));
       }
     }
 
@@ -290,7 +301,8 @@ record ReportedRows(
           appeared,
           changed,
           unlikeTick,
-          new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
+          new ReportedRows(
+              answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
     }
   }
 }

@@ -4,12 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import org.muster.peer.conversion.FormerWatch;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.peer.conversion.FormerWatch;
 import org.muster.peer.standing.StandingQuestion.Services;
 import org.muster.peer.standing.StandingQuestion.Stored;
 import org.slf4j.Logger;
@@ -22,8 +20,7 @@ final class Saving {
   /** Where the latest state is. */
   enum Outcome {
     SAVED(null),
-    IN_RESERVE(
-        "The peer cannot write to its disk, so the question is saved in a small reserve."),
+    IN_RESERVE("The peer cannot write to its disk, so the question is saved in a small reserve."),
     UNSAVED(
         "The peer cannot write to its disk, so the question is asked only while its webhook takes the events.");
 
@@ -55,7 +52,8 @@ final class Saving {
       if (FormerWatch.isFormer(file)) {
         FormerWatch.convert((ObjectNode) file, reserve.has("state") ? JSON.missingNode() : reserve);
       }
-      boolean isNewer = reserve.at("/state/revision").asLong() > file.at("/state/revision").asLong();
+      boolean isNewer =
+          reserve.at("/state/revision").asLong() > file.at("/state/revision").asLong();
       JsonNode latest = isNewer ? reserve : file;
       checkArgument(!name.isEmpty() && latest.at("/state/account").isObject(), "a part is missing");
       return JSON.treeToValue(latest, Stored.class);

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.NoRoomException;
-import org.muster.sql.InvalidQueryException;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
@@ -22,6 +21,7 @@ import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
+import org.muster.sql.InvalidQueryException;
 
 /** The HTTP calls that start, list, renew and stop standing questions. */
 public final class StandingCalls {
@@ -71,7 +71,9 @@ public final class StandingCalls {
     Webhook former = standing.settingsOf(call.name()).map(Settings::webhook).orElse(null);
     if (request.keepWebhook() && former != null && (webhook == null || webhook.secret() == null)) {
       String secret = Strings.emptyToNull(request.webhookSecret());
-      webhook = new Webhook(requireNonNullElse(webhook, former).url(), secret == null ? former.secret() : secret);
+      webhook =
+          new Webhook(
+              requireNonNullElse(webhook, former).url(), secret == null ? former.secret() : secret);
     }
     boolean isLocal = request.dryRun() ? request.local() : saved.brief(call.name()).asksLocally();
     StandingQuestions.checkRight(call.caller(), isLocal);

@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.schema.Timestamps;
-import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
@@ -119,7 +118,9 @@ final class StandingQuestion {
   private void extend(State extended, Settings chosen, boolean asksAtOnce, long now) {
     extended.revision++;
     extended.expiresAtMillis =
-        chosen.lifetimeMillis() == Settings.FOR_EVER ? Long.MAX_VALUE : now + chosen.lifetimeMillis();
+        chosen.lifetimeMillis() == Settings.FOR_EVER
+            ? Long.MAX_VALUE
+            : now + chosen.lifetimeMillis();
     Account account = extended.account;
     if (extended.hasExpired && account.through != 0) {
       account.advance(now - 1, outline.shape().isDated());
@@ -150,10 +151,14 @@ final class StandingQuestion {
       state.hasExpired = true;
       state.account.close();
     }
-    if (!state.account.skipped.isEmpty() && (expires || hasElapsed(skipGapMillis, lastSkipMillis))) {
+    if (!state.account.skipped.isEmpty()
+        && (expires || hasElapsed(skipGapMillis, lastSkipMillis))) {
       boolean keepsComing = !hasElapsed(2 * skipGapMillis, lastSkipMillis);
       skipGapMillis =
-          Math.clamp(keepsComing ? 2 * skipGapMillis : wish().everyMillis(), SHORTEST_SKIP_GAP_MILLIS, ReportedRows.HOLD_MILLIS);
+          Math.clamp(
+              keepsComing ? 2 * skipGapMillis : wish().everyMillis(),
+              SHORTEST_SKIP_GAP_MILLIS,
+              ReportedRows.HOLD_MILLIS);
       lastSkipMillis = now();
       books.postSkipped();
     }
@@ -166,7 +171,8 @@ final class StandingQuestion {
     }
     if (state.notices != notices) {
       save();
-    } else if (saving.outcome() != Saving.Outcome.SAVED && hasElapsed(SAVE_RETRY_MILLIS, lastSaveMillis)) {
+    } else if (saving.outcome() != Saving.Outcome.SAVED
+        && hasElapsed(SAVE_RETRY_MILLIS, lastSaveMillis)) {
       lastSaveMillis = now();
       saving.retry(new Stored(settings, state));
     }
@@ -227,12 +233,18 @@ final class StandingQuestion {
         state.account,
         outline.shape(),
         versions(),
-wish(), allowedLoad,        state.reported.forgottenUntil());
+        wish(),
+        allowedLoad,
+        state.reported.forgottenUntil());
   }
 
   private Map<String, Version> versions() {
     Map<String, Version> versions = new HashMap<>();
-    outline.swept().forEach(name -> services.lists().versionOf(name).ifPresent(version -> versions.put(name, version)));
+    outline
+        .swept()
+        .forEach(
+            name ->
+                services.lists().versionOf(name).ifPresent(version -> versions.put(name, version)));
     return versions;
   }
 
@@ -389,7 +401,10 @@ wish(), allowedLoad,        state.reported.forgottenUntil());
   private synchronized void endDelivery(ObjectNode event, Optional<Webhook.Failure> failure) {
     delivery.note(failure, now());
     if (failure.isPresent()) {
-      LOG.warn("event=webhook_failed undelivered={} {}", state.outbox.waiting.size(), delivery.problem());
+      LOG.warn(
+          "event=webhook_failed undelivered={} {}",
+          state.outbox.waiting.size(),
+          delivery.problem());
     } else {
       state.outbox.markDelivered(event);
       save();
@@ -423,14 +438,25 @@ wish(), allowedLoad,        state.reported.forgottenUntil());
     status.set("last_tick", JSON.valueToTree(state.lastTick));
     status.set("last_report", JSON.valueToTree(state.lastReport));
     ArrayNode warnings = status.putArray("warnings");
-    outline.warnings().forEach(each -> warnings.addObject().put("code", each.getCode()).put("message", each.getMessage()));
+    outline
+        .warnings()
+        .forEach(
+            each ->
+                warnings.addObject().put("code", each.getCode()).put("message", each.getMessage()));
     ArrayNode sweeps = status.putArray("sweeps");
     if (outline.shape().isDated()) {
       state.account.lists.forEach(
-          (list, mark) -> sweeps.addObject().put("list", list).setAll(JSON.<ObjectNode>valueToTree(mark.shown())));
+          (list, mark) ->
+              sweeps
+                  .addObject()
+                  .put("list", list)
+                  .setAll(JSON.<ObjectNode>valueToTree(mark.shown())));
     }
     if (withEvents) {
-      status.putArray("events").addAll(state.outbox.waiting.reversed()).addAll(state.outbox.delivered.reversed());
+      status
+          .putArray("events")
+          .addAll(state.outbox.waiting.reversed())
+          .addAll(state.outbox.delivered.reversed());
     }
     return status;
   }
@@ -447,7 +473,8 @@ wish(), allowedLoad,        state.reported.forgottenUntil());
   }
 
   private Bookkeeper books() {
-    return new Bookkeeper(state, new Events(services.pact().site(), settings.name(), now(), state.lastAnswer));
+    return new Bookkeeper(
+        state, new Events(services.pact().site(), settings.name(), now(), state.lastAnswer));
   }
 
   /** A full disk does not stop the reports. */

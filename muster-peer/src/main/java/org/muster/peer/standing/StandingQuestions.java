@@ -116,14 +116,23 @@ public final class StandingQuestions implements Closeable, Dependants {
       return StandingQuestion.damaged(
           services,
           new Settings(
-              name, entry.savedBy(), 60_000, Settings.FOR_EVER, null, List.of(), false, entry.asksLocally()));
+              name,
+              entry.savedBy(),
+              60_000,
+              Settings.FOR_EVER,
+              null,
+              List.of(),
+              false,
+              entry.asksLocally()));
     } catch (HttpException impossible) {
       throw new IOException(impossible);
     }
   }
 
   private synchronized long readByAll(String list) {
-    return questions.values().stream().map(each -> each.readUpTo(list)).reduce(Long.MAX_VALUE, Math::min);
+    return questions.values().stream()
+        .map(each -> each.readUpTo(list))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private void noteTroubles() {

@@ -50,7 +50,10 @@ final class ToldWarnings {
     for (Answer.Covered site : answer.manifest().covered()) {
       for (Answer.Gap gap : site.gaps()) {
         gapped.add(site.site());
-        if (tell(site.site() + " " + gap.cause(), Timestamps.parse(gap.from()), Timestamps.parse(gap.to()))) {
+        if (tell(
+            site.site() + " " + gap.cause(),
+            Timestamps.parse(gap.from()),
+            Timestamps.parse(gap.to()))) {
           gaps.add(new Gap(site.site(), gap.cause(), gap.from(), gap.to()));
         }
       }

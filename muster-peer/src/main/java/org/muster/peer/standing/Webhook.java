@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.netty.handler.codec.DateFormatter;
-import java.util.Date;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -16,6 +15,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Date;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,11 @@ record Webhook(URI url, @Nullable String secret) {
   Optional<Failure> post(ObjectNode event) throws InterruptedException {
     // Mattermost takes a type that is not its own only beside an attachment.
     ObjectNode posted = event.deepCopy();
-    posted.putArray("attachments").addObject().put("footer", "Muster").set("fallback", event.get("text"));
+    posted
+        .putArray("attachments")
+        .addObject()
+        .put("footer", "Muster")
+        .set("fallback", event.get("text"));
     byte[] body = posted.toString().getBytes(UTF_8);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
@@ -64,11 +68,15 @@ record Webhook(URI url, @Nullable String secret) {
       reply.body().close();
       return reply.statusCode() / 100 == 2
           ? Optional.empty()
-          : Optional.of(new Failure("The webhook replied with status " + reply.statusCode() + ".", reply.headers().firstValue("Retry-After").map(Webhook::millisOf).orElse(0L)));
+          : Optional.of(
+              new Failure(
+                  "The webhook replied with status " + reply.statusCode() + ".",
+                  reply.headers().firstValue("Retry-After").map(Webhook::millisOf).orElse(0L)));
     } catch (IOException | IllegalArgumentException trouble) {
       // The exception's message can quote what the other end sent.
       return Optional.of(
-new Failure("The webhook could not be called (" + trouble.getClass().getSimpleName() + ").", 0));
+          new Failure(
+              "The webhook could not be called (" + trouble.getClass().getSimpleName() + ").", 0));
     } finally {
       client.shutdownNow();
     }

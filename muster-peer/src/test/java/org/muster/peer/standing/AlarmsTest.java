@@ -111,21 +111,33 @@ class AlarmsTest {
       assertThat(step).as("steps until nothing is owed").isLessThan(5_000);
       now += question.describe(1, false).path("paced_every_ms").asLong();
       work();
-      JsonNode state = JSON.readTree(standing.read(JsonFiles.fileOf("watch")).orElseThrow().newInput()).path("state");
+      JsonNode state =
+          JSON.readTree(standing.read(JsonFiles.fileOf("watch")).orElseThrow().newInput())
+              .path("state");
       Account account = JSON.treeToValue(state.path("account"), Account.class);
-      idle = account.due().isEmpty() && account.skipped.isEmpty() && account.through > now - 2 * every ? idle + 1 : 0;
+      idle =
+          account.due().isEmpty() && account.skipped.isEmpty() && account.through > now - 2 * every
+              ? idle + 1
+              : 0;
     }
     judge();
   }
 
   private void judge() {
     Multiset<String> reported = HashMultiset.create();
-    events.values().forEach(event -> event.path("appeared").forEach(row -> reported.add(row.get(0).asText())));
+    events
+        .values()
+        .forEach(event -> event.path("appeared").forEach(row -> reported.add(row.get(0).asText())));
     for (Flow flow : logs.flows) {
-      boolean isOwed = isLocal ? matches.contains(flow) : flow.millis() >= windowStart.applyAsLong(began);
+      boolean isOwed =
+          isLocal ? matches.contains(flow) : flow.millis() >= windowStart.applyAsLong(began);
       assertThat(reported.count(flow.source()))
-          .as("reports of %s, in %s", flow, events.values().stream().filter(event -> event.has("code")).toList())
-          .isBetween(isOwed && !isSkipped(flow) ? 1 : 0, isLocal && !everListed.contains(flow.target()) ? 0 : 1);
+          .as(
+              "reports of %s, in %s",
+              flow, events.values().stream().filter(event -> event.has("code")).toList())
+          .isBetween(
+              isOwed && !isSkipped(flow) ? 1 : 0,
+              isLocal && !everListed.contains(flow.target()) ? 0 : 1);
     }
     assertThat(reported).isNotEmpty();
   }
@@ -142,7 +154,8 @@ class AlarmsTest {
   private void start(long every) throws Exception {
     isLocal = random.nextBoolean();
     boolean beginsAtAMinute = random.nextInt(5) == 0;
-    window = beginsAtAMinute ? 60 * SECOND : SECOND * List.of(2, 5, 10, 30, 120).get(random.nextInt(5));
+    window =
+        beginsAtAMinute ? 60 * SECOND : SECOND * List.of(2, 5, 10, 30, 120).get(random.nextInt(5));
     windowStart = asOf -> beginsAtAMinute ? asOf - asOf % window : asOf - window + 1;
     sites = isLocal ? List.of("a") : List.of("a", "b", "c", "d");
     logs = new ModelLogs(sites, windowStart, this::clock, () -> isLocal ? clock() : now);
@@ -153,17 +166,27 @@ class AlarmsTest {
                 beginsAtAMinute
                     ? "ts >= date_trunc('minute', now())"
                     : "ts > now() - INTERVAL '%d seconds'".formatted(window / SECOND),
-                isLocal ? "AND (dst_ip IN (SELECT ip FROM one) OR dst_ip IN (SELECT ip FROM two))" : "",
+                isLocal
+                    ? "AND (dst_ip IN (SELECT ip FROM one) OR dst_ip IN (SELECT ip FROM two))"
+                    : "",
                 random.nextInt(3) == 0 ? "HAVING count(*) > 0" : "");
     new JsonFiles<>(saved, SavedQuestion.class)
-        .write("watch", new SavedQuestion("watch", "", "ada", "", JSON.createObjectNode().put("sql", sql).put("local", isLocal)));
+        .write(
+            "watch",
+            new SavedQuestion(
+                "watch",
+                "",
+                "ada",
+                "",
+                JSON.createObjectNode().put("sql", sql).put("local", isLocal)));
     restart();
     for (String list : isLocal ? List.of("one", "two") : List.<String>of()) {
       feeds.put(list, new ArrayList<>(List.of("192.0.2.1", target(0))));
       refresh(list);
     }
     store(now - DAY);
-    Settings settings = new Settings("watch", "ada", every, Settings.FOR_EVER, null, List.of(), true, isLocal);
+    Settings settings =
+        new Settings("watch", "ada", every, Settings.FOR_EVER, null, List.of(), true, isLocal);
     question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     question.renew(settings, true);
     began = now;
@@ -171,7 +194,9 @@ class AlarmsTest {
   }
 
   private void restart() throws IOException {
-    NamedLists lists = new NamedLists(listDisk, folder, (_, _, _) -> () -> {}, () -> Instant.ofEpochMilli(clock()));
+    NamedLists lists =
+        new NamedLists(
+            listDisk, folder, (_, _, _) -> () -> {}, () -> Instant.ofEpochMilli(clock()));
     lists.keepDepartedAfter(list -> question == null ? Long.MAX_VALUE : question.readUpTo(list));
     Caller ada = new Caller("ada", Set.of(Caller.Right.ASK, Caller.Right.LOCAL));
     services =
@@ -207,10 +232,14 @@ class AlarmsTest {
       }
       case 9, 10 -> standing.setFull(random.nextBoolean());
       case 11, 12 -> hasToken = random.nextBoolean();
-      case 13, 14 -> logs.budgetShare = isLocal || random.nextBoolean() ? 0 : random.nextDouble(0.02);
+      case 13, 14 ->
+          logs.budgetShare = isLocal || random.nextBoolean() ? 0 : random.nextDouble(0.02);
       case 15, 16 -> {
         // The pact declines a peer whose clock is far off.
-        clockError = random.nextBoolean() ? 0 : random.nextLong(-1, 2) * (isLocal && random.nextBoolean() ? DAY : 15 * SECOND);
+        clockError =
+            random.nextBoolean()
+                ? 0
+                : random.nextLong(-1, 2) * (isLocal && random.nextBoolean() ? DAY : 15 * SECOND);
         if (random.nextBoolean()) {
           restart();
         }
@@ -237,7 +266,11 @@ class AlarmsTest {
     now += millis;
     if (isLive && random.nextInt(3) == 0) {
       long longest = random.nextInt(20) == 0 ? DAY : 100 * SECOND;
-      store(now - (random.nextBoolean() ? random.nextLong(-2 * SECOND, SECOND) : random.nextLong(longest)));
+      store(
+          now
+              - (random.nextBoolean()
+                  ? random.nextLong(-2 * SECOND, SECOND)
+                  : random.nextLong(longest)));
     }
     if (isLive && isLocal && random.nextInt(12) == 0) {
       String list = random.nextBoolean() ? "one" : "two";

@@ -47,7 +47,10 @@ final class ModelLogs implements Pact {
   private final LongSupplier sitesClock;
 
   ModelLogs(
-      List<String> sites, LongUnaryOperator windowStart, LongSupplier askersClock, LongSupplier sitesClock) {
+      List<String> sites,
+      LongUnaryOperator windowStart,
+      LongSupplier askersClock,
+      LongSupplier sitesClock) {
     this.sites = sites;
     this.windowStart = windowStart;
     this.askersClock = askersClock;
@@ -91,14 +94,19 @@ final class ModelLogs implements Pact {
             .put("as_of", Timestamps.format(asOf))
             .put("local", question.isLocal());
     ArrayNode columns = answer.putArray("columns");
-    List.of("src_ip", "dst_ip").forEach(name -> columns.addObject().put("name", name).put("type", "inet"));
+    List.of("src_ip", "dst_ip")
+        .forEach(name -> columns.addObject().put("name", name).put("type", "inet"));
     ArrayNode rows = answer.putArray("rows");
     flows.stream()
         .filter(flow -> !away.contains(flow.site) && flow.millis >= from && flow.millis <= until)
         .filter(flow -> question.lists().isEmpty() || listed.contains(flow.target))
         .forEach(flow -> rows.addArray().add(flow.source).add(flow.target));
     ArrayNode warnings = answer.putArray("warnings");
-    question.warnings().forEach(each -> warnings.addObject().put("code", each.getCode()).put("message", each.getMessage()));
+    question
+        .warnings()
+        .forEach(
+            each ->
+                warnings.addObject().put("code", each.getCode()).put("message", each.getMessage()));
     ObjectNode manifest = answer.putObject("manifest").put("members", sites.size());
     ArrayNode covered = manifest.putArray("covered");
     ArrayNode missing = manifest.putArray("missing");
@@ -138,7 +146,9 @@ final class ModelLogs implements Pact {
         spans
             .addObject()
             .put("from", Timestamps.format(times.getMin() / 1000 * 1000))
-            .put("to", Timestamps.format(Math.ceilDiv(times.getMax() + 1 + asOf - start, 1000) * 1000));
+            .put(
+                "to",
+                Timestamps.format(Math.ceilDiv(times.getMax() + 1 + asOf - start, 1000) * 1000));
       }
     }
   }

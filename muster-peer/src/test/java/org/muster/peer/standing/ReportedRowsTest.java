@@ -184,7 +184,10 @@ class ReportedRowsTest {
   private String news(String rows, String... missing) throws IOException {
     Answer answer = Answer.parse(SampleAnswers.json("", rows, missing).replace("SELECT", sql));
     ReportedRows.News news =
-        reported.compare(Findings.of(answer, GroupedColumns.of(sql, List.of(), Instant.EPOCH), settings), settings, ++now);
+        reported.compare(
+            Findings.of(answer, GroupedColumns.of(sql, List.of(), Instant.EPOCH), settings),
+            settings,
+            ++now);
     reported = JSON.readValue(JSON.writeValueAsBytes(news.next()), ReportedRows.class);
     return sources(news.appeared()) + " " + sources(news.changed());
   }

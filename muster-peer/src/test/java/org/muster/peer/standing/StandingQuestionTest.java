@@ -152,7 +152,11 @@ class StandingQuestionTest {
       for (JsonNode site : asOfs.getLast() <= gapsEnd ? covered : List.<JsonNode>of()) {
         if (gaps.get(site.path("site").asText()) instanceof Long time) {
           String at = Timestamps.format(time);
-          site.withArrayProperty("gaps").addObject().put("from", at).put("to", at).put("cause", "not_listening");
+          site.withArrayProperty("gaps")
+              .addObject()
+              .put("from", at)
+              .put("to", at)
+              .put("cause", "not_listening");
         }
       }
       return covered;
@@ -164,7 +168,11 @@ class StandingQuestionTest {
               .replace("SELECT now()", SQL)
               .replace("2027-01-04T13:00:00.000Z", Timestamps.format(asOfs.getLast()))
               .replace("\"covered\": []", "\"covered\": " + covered)
-              .replaceFirst("}\\s*$", ", \"warnings\": [" + (covered.findValue("gaps") == null ? warnings : "{\"code\": \"gaps\"}") + "]}"));
+              .replaceFirst(
+                  "}\\s*$",
+                  ", \"warnings\": ["
+                      + (covered.findValue("gaps") == null ? warnings : "{\"code\": \"gaps\"}")
+                      + "]}"));
     }
   }
 
@@ -543,7 +551,8 @@ class StandingQuestionTest {
   @Test
   void aReserveThatACrashLeftUnemptiedHidesNoLaterEvent() throws Exception {
     tickWhileTheDiskRefusesWrites();
-    StandingQuestion.Stored earlier = JSON.treeToValue(services.reserves().read("scans"), StandingQuestion.Stored.class);
+    StandingQuestion.Stored earlier =
+        JSON.treeToValue(services.reserves().read("scans"), StandingQuestion.Stored.class);
     pact.rows = "['192.0.2.2', 5, 1]";
     now += MINUTE;
     question.tick();
@@ -635,10 +644,12 @@ class StandingQuestionTest {
     passAndCatchUp(70);
 
     assertThat(Set.copyOf(pact.asOfs)).hasSize(71 + minutesDown - skipped);
-    assertThat(values("type")).isEqualTo(skipped == 0 ? List.of() : List.of("unanswered", "recovered"));
+    assertThat(values("type"))
+        .isEqualTo(skipped == 0 ? List.of() : List.of("unanswered", "recovered"));
     assertThat(posted.stream().limit(1))
         .allMatch(event -> event.path("from").asText().equals(Timestamps.format(first + 1)))
-        .allMatch(event -> Timestamps.parse(event.path("until").asText()) >= first + skipped * MINUTE);
+        .allMatch(
+            event -> Timestamps.parse(event.path("until").asText()) >= first + skipped * MINUTE);
   }
 
   @ParameterizedTest
@@ -696,13 +707,18 @@ class StandingQuestionTest {
       passAndCatchUp(1);
     }
 
-    assertThat(pact.asOfs).map(asOf -> asOf - first).containsExactly(0L, MINUTE, 2 * MINUTE, 3 * MINUTE, 4 * MINUTE, 5 * MINUTE);
+    assertThat(pact.asOfs)
+        .map(asOf -> asOf - first)
+        .containsExactly(0L, MINUTE, 2 * MINUTE, 3 * MINUTE, 4 * MINUTE, 5 * MINUTE);
     assertThat(pact.ticks).allMatch(Questions.Tick::isBounded);
   }
 
   @Test
   void anIntervalThatIsLongerThanTheWindowIsShortenedToIt() throws Exception {
-    question.renew(new Settings("scans", "alice", 1440 * MINUTE, Settings.FOR_EVER, null, List.of(), false, false), false);
+    question.renew(
+        new Settings(
+            "scans", "alice", 1440 * MINUTE, Settings.FOR_EVER, null, List.of(), false, false),
+        false);
     pass(31);
 
     assertThat(pact.asOfs).containsExactly(now - 30 * MINUTE, now - 15 * MINUTE, now);
@@ -739,7 +755,9 @@ class StandingQuestionTest {
     pass(1);
     pact.missing = new String[0];
     passAndCatchUp(1);
-    assertThat(posted).map(event -> event.at("/new_gaps/0/site").asText()).containsExactly("here", "there");
+    assertThat(posted)
+        .map(event -> event.at("/new_gaps/0/site").asText())
+        .containsExactly("here", "there");
 
     pact.gapsEnd = now;
     for (int minute = 0; minute < 5; minute++) {
@@ -793,9 +811,16 @@ class StandingQuestionTest {
     FileDisk disk = new FileDisk(folder.resolve("standing"));
     disk.write(JsonFiles.fileOf("scans"), ByteString.copyFromUtf8("{\"settings\": {\"na"));
     try (StandingQuestions all =
-        new StandingQuestions(disk, folder.resolve("reserves"), pact, services.saved(), services.lists(), services.permissions())) {
+        new StandingQuestions(
+            disk,
+            folder.resolve("reserves"),
+            pact,
+            services.saved(),
+            services.lists(),
+            services.permissions())) {
       assertThat(all.troubles()).containsExactly("scans cannot be read");
-      assertThat(all.describe("scans", analysts.get("alice")).path("state").asText()).isEqualTo("paused");
+      assertThat(all.describe("scans", analysts.get("alice")).path("state").asText())
+          .isEqualTo("paused");
 
       all.put(question.settings());
       assertThat(all.find("scans").trouble()).isEmpty();
@@ -971,7 +996,10 @@ class StandingQuestionTest {
     long start = now;
     for (int tick = 0; tick < 3; tick++) {
       String network = "['10.%d.".formatted(tick);
-      pact.rows = IntStream.range(0, 4_000).mapToObj(n -> network + n / 256 + "." + n % 256 + "', 1, 1]").collect(joining(","));
+      pact.rows =
+          IntStream.range(0, 4_000)
+              .mapToObj(n -> network + n / 256 + "." + n % 256 + "', 1, 1]")
+              .collect(joining(","));
       pass(1);
     }
     pact.rows = "";
@@ -1028,7 +1056,9 @@ class StandingQuestionTest {
     pass(10);
     pact.lateRecords.add(now - 5 * MINUTE);
     pact.rowsAsOf.put(now, SCAN);
-    pact.whileAsked = () -> pact.budgetShare = pact.asOfs.getLast() < now || pact.pastAsOfs.contains(now) ? 0.1 : 0;
+    pact.whileAsked =
+        () ->
+            pact.budgetShare = pact.asOfs.getLast() < now || pact.pastAsOfs.contains(now) ? 0.1 : 0;
     pass(1);
     catchUp();
     assertThat(pact.pastAsOfs).hasSize(3);
@@ -1037,8 +1067,7 @@ class StandingQuestionTest {
     for (int minute = 0; minute < 36; minute++) {
       pass(1);
       catchUp();
-      assertThat(pact.pastAsOfs)
-          .hasSizeLessThanOrEqualTo(4 + minute / 12);
+      assertThat(pact.pastAsOfs).hasSizeLessThanOrEqualTo(4 + minute / 12);
     }
     assertThat(pact.asOfs).hasSize(47 + 6);
     assertThat(values("type")).containsExactly("rows");
@@ -1046,7 +1075,10 @@ class StandingQuestionTest {
 
   @Test
   void askingForATickDuringAnotherSkipsNothing() throws Exception {
-    pact.whileAsked = () -> assertThatCode(() -> question.renew(question.settings(), true)).doesNotThrowAnyException();
+    pact.whileAsked =
+        () ->
+            assertThatCode(() -> question.renew(question.settings(), true))
+                .doesNotThrowAnyException();
     pass(2);
 
     assertThat(posted).isEmpty();
@@ -1147,7 +1179,8 @@ class StandingQuestionTest {
   }
 
   private void restart() throws IOException {
-    new JsonFiles<>(new FileDisk(folder.resolve("standing")), JsonNode.class).forEach(file -> question = new StandingQuestion(services, Saving.read(services, file)));
+    new JsonFiles<>(new FileDisk(folder.resolve("standing")), JsonNode.class)
+        .forEach(file -> question = new StandingQuestion(services, Saving.read(services, file)));
   }
 
   private StandingQuestion.Stored revision(int number) {

@@ -32,7 +32,10 @@ public final class Attachments {
   }
 
   public Attachments(
-      List<AttachedList> given, NetworkDirectory directory, boolean logsEndNow, OptionalLong sweptFromMillis) {
+      List<AttachedList> given,
+      NetworkDirectory directory,
+      boolean logsEndNow,
+      OptionalLong sweptFromMillis) {
     this.sweptFromMillis = sweptFromMillis;
     this.logsEndNow = logsEndNow;
     this.given = given;

@@ -3,9 +3,7 @@ package org.muster.sql.rewrite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
@@ -18,8 +16,9 @@ import org.muster.sql.tree.Term;
 import org.muster.sql.tree.TimeBand.Comparison;
 
 /**
- * How the rows that a query takes from the logs depend on {@code now()}. The binder makes a constant
- * of that, so the query is bound at two instants, and the constants that differ are the moving ones.
+ * How the rows that a query takes from the logs depend on {@code now()}. The binder makes a
+ * constant of that, so the query is bound at two instants, and the constants that differ are the
+ * moving ones.
  */
 final class MovingTimes {
   /** Every field of a time differs after this. */

@@ -53,7 +53,8 @@ public final class Sweep {
   static QueryTree widened(QueryTree query, QueryTree other) {
     List<Term> own = boundsOf(query);
     List<Term> others = boundsOf(other);
-    IntPredicate moves = at -> at < others.size() && MovingTimes.differ(own.get(at), others.get(at));
+    IntPredicate moves =
+        at -> at < others.size() && MovingTimes.differ(own.get(at), others.get(at));
     return query.withRoot(withoutLimit(new Sweep(moves).withoutBounds(query.root())));
   }
 
@@ -67,7 +68,9 @@ public final class Sweep {
     return switch (node) {
       case Node.Project project -> project.mapInputs(Sweep::withoutLimit);
       case Node.Sort sort when sort.offset() == 0 ->
-          sort.order().isEmpty() ? sort.input() : new Node.Sort(sort.input(), sort.order(), 0, null);
+          sort.order().isEmpty()
+              ? sort.input()
+              : new Node.Sort(sort.input(), sort.order(), 0, null);
       default -> node;
     };
   }

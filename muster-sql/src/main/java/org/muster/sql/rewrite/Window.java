@@ -29,7 +29,10 @@ public record Window(List<Edge> starts, List<Edge> ends) {
 
   public long last(long asOf) {
     long first = first(asOf);
-    return ends.stream().map(edge -> edge.at(asOf)).filter(end -> end >= first).reduce(asOf, Math::min);
+    return ends.stream()
+        .map(edge -> edge.at(asOf))
+        .filter(end -> end >= first)
+        .reduce(asOf, Math::min);
   }
 
   /** The last instant whose window begins no later than this time. */
@@ -37,7 +40,9 @@ public record Window(List<Edge> starts, List<Edge> ends) {
     return starts.stream().mapToLong(edge -> edge.lastReaching(time)).min().orElseThrow();
   }
 
-  /** The longest interval at which the query can be asked again and again, and leave nothing out. */
+  /**
+   * The longest interval at which the query can be asked again and again, and leave nothing out.
+   */
   public long stride() {
     return starts.stream()
         .mapToLong(edge -> Math.max(edge.period, last(edge.movesAt) + 1 - edge.value))

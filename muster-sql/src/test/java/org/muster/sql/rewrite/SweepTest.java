@@ -40,8 +40,8 @@ class SweepTest {
         "now() - ts < INTERVAL '1 hour'",
         "date_trunc('hour', ts) >= date_trunc('hour', now())",
         "ts >= current_date",
-"ts::date = current_date",
-"ts >= now() - INTERVAL '1 day' AND ts + coalesce(dst_port, 0) * INTERVAL '1 millisecond' >= now() - INTERVAL '15 minutes'"
+        "ts::date = current_date",
+        "ts >= now() - INTERVAL '1 day' AND ts + coalesce(dst_port, 0) * INTERVAL '1 millisecond' >= now() - INTERVAL '15 minutes'"
       })
   void aSweepIsTheQuestionWithoutItsWindow(String window) {
     String rest = "dst_port = 443 AND extract(hour FROM ts) > 20";
@@ -153,8 +153,7 @@ class SweepTest {
           WHERE ts >= now() - INTERVAL '1 minute' LIMIT 5 | 59999 | 0 | false
           WHERE ts >= (SELECT now() - INTERVAL '1 minute') | 59999 | 0 | false
           """)
-  void theLatestWindowIsFound(
-      String clauses, long firstAgo, long lastAgo, boolean isPerRecord) {
+  void theLatestWindowIsFound(String clauses, long firstAgo, long lastAgo, boolean isPerRecord) {
     WatchShape shape = shape("SELECT src_ip FROM flows " + clauses);
     long now = NOW.toEpochMilli();
 
