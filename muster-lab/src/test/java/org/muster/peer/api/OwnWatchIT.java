@@ -165,8 +165,8 @@ class OwnWatchIT {
   }
 
   @Test
-  void aSweepReportsOnlyWhatTheListGives() throws Exception {
-    store(Duration.ofDays(1), "10.2.0.1,198.19.0.1", "10.2.0.2,198.19.0.2");
+  void aLaterSweepReportsOnlyWhatItsEntriesGive() throws Exception {
+    store(Duration.ofDays(1), "10.2.0.1,198.19.0.1", "10.2.0.2,198.19.0.2", "10.2.0.3,198.19.0.3");
     feed = "198.19.0.1\n";
     command(
         "saved",
@@ -176,10 +176,13 @@ class OwnWatchIT {
         "SELECT DISTINCT src_ip FROM flows WHERE ts > now() - INTERVAL '5 seconds'"
             + " AND (dst_ip = '198.19.0.2' OR dst_ip IN (SELECT ip FROM intel))");
     command("standing", "start", "c2", "--every=1s", "--webhook", url() + "/hook");
-    awaitAlarms(1);
+    awaitAlarms(2);
+    feed = "198.19.0.1\n198.19.0.3\n";
+    awaitAlarms(3);
     awaitTicksFor(Duration.ofSeconds(2));
 
-    assertThat(alarms(_ -> true)).containsExactly("10.2.0.1");
+    assertThat(alarms(_ -> true)).containsExactlyInAnyOrder("10.2.0.1", "10.2.0.2", "10.2.0.3");
+    assertThat(api.call("GET " + WATCH, "").json().at("/sweeps/0/rows").asInt()).isOne();
   }
 
   @Test

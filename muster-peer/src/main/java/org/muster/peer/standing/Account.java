@@ -86,6 +86,9 @@ final class Account {
 
   long through;
 
+  /** Unless 0, the clock was set back to this time, and the keys still have their later dates. */
+  long setBackAt;
+
   /** Unless 0, the next tick is no later than this. */
   long wantedAt;
 
@@ -139,6 +142,7 @@ final class Account {
       // The clock has been set back. The times after it will come again.
       forget(asOf + 1, Spans.DUSK);
       heldAt = 0;
+      setBackAt = asOf;
     }
     start = start == 0 ? asOf : Math.min(start, asOf);
     if (isDated) {
@@ -182,6 +186,7 @@ final class Account {
           }
         });
     toldAt = through;
+    setBackAt = hasSettled(through) ? 0 : setBackAt;
     batch = answer.local() ? answer.manifest().covered().getFirst().sequence() : null;
     isAnswered = true;
     Spans due = due();
@@ -195,6 +200,11 @@ final class Account {
       heldAt = through;
       versions.forEach((name, version) -> hold(name, version.number(), due.isEmpty()));
     }
+  }
+
+  /** Whether a clock that was set back has stayed so for long enough to be believed. */
+  boolean hasSettled(long asOf) {
+    return setBackAt != 0 && asOf - setBackAt >= ReportedRows.HOLD_MILLIS;
   }
 
   private void hold(String list, long number, boolean isAllRead) {

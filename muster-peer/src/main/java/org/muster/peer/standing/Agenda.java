@@ -133,24 +133,29 @@ record Agenda(
     }
     long lastSkipped =
         Math.max(forgottenUntil == 0 ? Spans.DAWN : forgottenUntil, beyondAnHour(due));
-    boolean maySweep = shape.isPerRecord() && !account.lists.isEmpty();
-    if (!maySweep && due.getFirst().from() <= lastSkipped) {
-      return Optional.of(new Work(Kind.SKIP, due.getFirst().from(), lastSkipped));
+    // A threshold is applied to all of the past at once only before the first tick.
+    long lastSwept =
+        account.lists.isEmpty() ? Spans.DAWN : shape.isPerRecord() ? Spans.DUSK : account.start - 1;
+    Optional<Span> lost = Spans.of(due).within(lastSwept + 1, lastSkipped).stream().findFirst();
+    if (lost.isPresent()) {
+      return Optional.of(new Work(Kind.SKIP, lost.get().from(), lastSkipped));
     }
     return inTurn(due)
         .filter(_ -> wish.mayOweMore(mostLoad))
         .map(
             span -> {
-              if (maySweep
+              if (span.from() <= lastSwept
                   && (ticksFor(span) > MOST_BEFORE_A_SWEEP || span.from() <= lastSkipped)) {
-                return new Work(Kind.OLD_RECORDS, span, account.lists.keySet().iterator().next());
+                long from = shape.isPerRecord() ? span.from() : Spans.DAWN;
+                Span swept = new Span(from, Math.min(span.until(), lastSwept));
+                return new Work(Kind.OLD_RECORDS, swept, account.lists.keySet().iterator().next());
               }
               long asOf = Math.min(account.through, firstTickFor(span.from()));
               return new Work(Kind.PAST_TICK, firstRead(span.from(), asOf), asOf);
             });
   }
 
-  /**
+/**
    * The oldest goes first. Those that have had no answer take turns with it, and with each other.
    */
   private Optional<Span> inTurn(List<Span> due) {

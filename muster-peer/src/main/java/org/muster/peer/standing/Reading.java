@@ -71,7 +71,7 @@ final class Reading {
     Account account = state.account;
     boolean isSetBack = account.toldAt > work.asOf() && work.kind() == Kind.NEXT_TICK;
     reported =
-        isSetBack && account.toldAt - work.asOf() > ReportedRows.HOLD_MILLIS
+        work.kind() == Kind.NEXT_TICK && account.hasSettled(work.asOf())
             ? state.reported.setBackTo(work.asOf())
             : state.reported;
     marks = Map.copyOf(account.lists);
@@ -85,7 +85,7 @@ final class Reading {
           case PAST_TICK -> Math.min(account.unheardSince(), account.through);
           default -> 0;
         };
-    long from = work.kind() == Kind.NEW_ENTRIES ? Long.MIN_VALUE : work.span().from();
+    long from = work.span().from() == Spans.DAWN ? Long.MIN_VALUE : work.span().from();
     tick =
         new Questions.Tick(
             earlier,

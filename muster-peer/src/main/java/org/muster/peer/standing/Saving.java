@@ -33,6 +33,7 @@ final class Saving {
 
   private final Services services;
   private Outcome outcome = Outcome.SAVED;
+  private boolean hasEmptyReserve;
 
   Saving(Services services) {
     this.services = services;
@@ -82,8 +83,10 @@ final class Saving {
   void write(Stored stored) throws IOException {
     String name = stored.settings().name();
     services.records().write(name, stored);
-    services.reserves().empty(name);
-    setReserveAside(name);
+    if (outcome != Outcome.SAVED || !hasEmptyReserve) {
+      services.reserves().empty(name);
+      setReserveAside(name);
+    }
     outcome = Outcome.SAVED;
   }
 
@@ -91,6 +94,7 @@ final class Saving {
   private void setReserveAside(String name) {
     try {
       services.reserves().setAside(name);
+      hasEmptyReserve = true;
     } catch (IOException trouble) {
       LOG.warn("Cannot set room aside for a standing question: {}", trouble.toString());
     }

@@ -1309,7 +1309,7 @@ components:
         state: {enum: [waiting, answering, unanswered, paused, expired]}
         problem: {type: [string, "null"], description: Why it is unanswered or paused.}
         every_ms: {type: integer}
-        paced_every_ms: {type: integer, description: The interval that the site's budgets allow.}
+        paced_every_ms: {type: integer, description: "The real interval. It is longer if the budgets demand that, and shorter if the question's window is."}
         local: {type: boolean, description: Only tokens with the right `local` are shown such a question.}
         sweeps:
           type: array
@@ -1340,6 +1340,16 @@ components:
             members: {type: integer}
             warnings: {type: [array, "null"], items: {$ref: "#/components/schemas/Warning"}}
         last_answer: {type: [string, "null"], description: The ID that was last reported.}
+        last_report:
+          type: [object, "null"]
+          description: When rows were last reported, and how many.
+          properties:
+            at: {type: string, format: date-time}
+            appeared: {type: integer}
+            changed: {type: integer}
+            sweep: {type: [string, "null"]}
+        dropped_reports: {type: integer, description: Reports of rows that are no longer among the events.}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}, description: "`not_swept` and `unknown_window`, which follow from its SQL."}
         undelivered: {type: integer, description: Events that wait for the webhook.}
         webhook_problem: {type: [string, "null"]}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
@@ -1376,7 +1386,18 @@ components:
         covered: {type: integer}
         members: {type: integer}
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
-        code: {type: string, description: "The error that a client would have got, `skipped` or `sweep_failed`."}
+        new_gaps:
+          type: array
+          maxItems: 50
+          description: The gaps that no earlier event has told of.
+          items:
+            type: object
+            properties:
+              site: {type: string}
+              cause: {type: string}
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+        code: {type: string, description: "The error that a client would have got, `paused`, `skipped` or `sweep_failed`."}
         from: {type: string, format: date-time, description: The start of the time that was skipped.}
         until: {type: string, format: date-time}
         message: {type: string}

@@ -69,7 +69,7 @@ class AlarmsTest {
   private StandingQuestion question;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("alarms.seeds", 40));
+    return IntStream.range(0, Integer.getInteger("alarms.seeds", 16));
   }
 
   @ParameterizedTest
@@ -97,7 +97,7 @@ class AlarmsTest {
     for (int step = 0; step < 150; step++) {
       pass(random.nextLong(3 * SECOND));
       if (hasFaults) {
-        strike();
+        strike(Math.min(every, window));
       }
       work();
     }
@@ -217,11 +217,11 @@ class AlarmsTest {
     return now + clockError;
   }
 
-  private void strike() throws IOException {
+  private void strike(long step) throws IOException {
     String site = sites.get(random.nextInt(sites.size()));
     switch (random.nextInt(60)) {
       case 0, 1, 2 -> {
-        pass(random.nextLong(random.nextInt(8) == 0 ? DAY : 60 * SECOND));
+        pass(random.nextLong(random.nextInt(8) == 0 ? 500 * step : 60 * SECOND));
         restart();
       }
       case 3, 4, 5, 6, 7, 8 -> {

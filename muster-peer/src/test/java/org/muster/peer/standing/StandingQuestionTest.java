@@ -807,6 +807,20 @@ class StandingQuestionTest {
   }
 
   @Test
+  void aKeyThatWasSeenUnderAClockFarAheadIsNewsAgainAfterAnHour() throws Exception {
+    question.renew(lasting(), false);
+    now += 1440 * MINUTE;
+    pact.rowsAsOf.put(now + MINUTE, SCAN);
+    pass(1);
+    now -= 1440 * MINUTE;
+    pass(62);
+    pact.rows = SCAN;
+    pass(1);
+
+    assertThat(values("type")).containsExactly("rows", "rows");
+  }
+
+  @Test
   void aDamagedFileIsAProblemUntilTheQuestionIsStartedAgain() throws Exception {
     FileDisk disk = new FileDisk(folder.resolve("standing"));
     disk.write(JsonFiles.fileOf("scans"), ByteString.copyFromUtf8("{\"settings\": {\"na"));

@@ -115,6 +115,7 @@ function openForm(question) {
         field("Report", reports),
         field("Expire after", lifetime),
       ),
+      paragraph("faint", "It is asked at least once in the length of its window, so that no record is missed."),
       field(
         "Webhook",
         webhook,
@@ -131,15 +132,20 @@ export async function standingItems(search) {
     .filter(({ name, analyst }) => contains(search, name, analyst))
     .map((status) => {
       const warnings = warningsOf(status);
-      const label = status.state + (warnings.length ? `, with ${plural(warnings.length, "warning")}` : "");
-      const isWarned = warnings.length > 0 && status.state === "answering";
+      const failed = status.sweeps.find((sweep) => sweep.problem);
+      const label =
+        status.state +
+        (failed ? ", but a sweep failed" : "") +
+        (warnings.length ? `, with ${plural(warnings.length, "warning")}` : "");
+      const isWarned = (warnings.length > 0 || failed) && status.state === "answering";
       const state = element("span", { className: `state ${isWarned ? "warned" : status.state}` }, label);
-      const problem = status.problem ?? status.webhook_problem;
+      const problem = status.problem ?? status.webhook_problem ?? failed?.problem;
       return item(
         { onclick: () => openDetails(status.name) },
         status.name,
         element("span", {}, state, ` · every ${pace(status)}`),
         lastResult(status),
+        status.last_report && element("strong", {}, lastNews(status.last_report)),
         problem && element("span", { className: "problem" }, problem),
         ...warnings.map(({ message }) => element("span", { className: "excerpt", title: message }, message)),
       );
@@ -164,6 +170,12 @@ function lastResult({ last_tick: tick, local }) {
   return `${time(tick.as_of)}: ${outcome}`;
 }
 
+/** @param {{at: string, appeared: number, changed: number, sweep: ?string}} report */
+function lastNews({ at, appeared, changed, sweep }) {
+  const rows = plural(appeared, "new row") + (changed ? ` and ${plural(changed, "changed row")}` : "");
+  return `Last news, ${time(at)}: ${rows}${sweep ? ", from older logs" : ""}`;
+}
+
 const openDetails = (name) => reportingFailure(name, () => showDetails(name))();
 
 const showDetails = async (name) => showDialog(name, await live(() => details(name)));
@@ -173,11 +185,15 @@ async function details(name) {
   const renew = reportingFailure(name, () => send("POST", pathOf(name)).then(() => showDetails(name)));
   const slowed =
     status.paced_every_ms > status.every_ms ? `, which the sites' budgets slow to every ${pace(status)}` : "";
+  const hastened =
+    status.paced_every_ms < status.every_ms
+      ? `, but really every ${pace(status)}, so that no record falls between its windows`
+      : "";
   const result = paragraph("", `${lastResult(status)}.`);
   return [
     paragraph(
       "",
-      `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. `,
+      `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}${hastened}. `,
       status.expires_at ? `It expires at ${time(status.expires_at)}.` : "It does not expire.",
     ),
     result,
@@ -194,6 +210,7 @@ async function details(name) {
     ),
     element("h3", {}, status.events.length ? "Reports, newest first" : "No reports yet"),
     ...status.events.map((event) => report(name, event)),
+    status.dropped_reports ? paragraph("notice", `No longer kept: ${plural(status.dropped_reports, "older report")}.`) : "",
   ];
 }
 
@@ -210,7 +227,7 @@ function confirmStopping(name) {
   showDialog(`Stop watching “${name}”?`, dialogForm("Stop watching", stop, consequence));
 }
 
-function report(name, { at, text, answer, columns, appeared = [], changed = [], warnings = [] }) {
+function report(name, { at, text, message, answer, columns, appeared = [], changed = [], warnings = [] }) {
   // A local report's rows are in no stored answer.
   const rows = [...appeared, ...changed].slice(0, answer ? ROWS_IN_EVENT : undefined);
   return element(
@@ -222,7 +239,7 @@ function report(name, { at, text, answer, columns, appeared = [], changed = [], 
       " ",
       answer ? element("a", { href: answerLink(answer, name), onclick: closeDialog }, "Open the answer") : "",
     ),
-    paragraph("", text),
+    paragraph("", [text, message].filter(Boolean).join(" ")),
     ...warnings.map(warningLine),
     rows.length ? table(columns, rows) : "",
   );
