@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.memory.MemoryAccount;
@@ -132,16 +133,21 @@ final class Contributions {
 
   private static CoveredSite describe(Snapshot snapshot, Query query) throws SQLException {
     Supplier<Map<Table, Period>> read = Suppliers.memoize(() -> ScanPeriods.of(query.getPlan()));
-    CoveredSite covered = snapshot.covered(read);
+    CoveredSite.Builder covered = snapshot.covered(read).toBuilder();
+    Optional<Long> timely = snapshot.head().newestTimelyRecord();
+    if (!timely.equals(snapshot.head().newestRecord())) {
+      covered.setNewestIsAhead(true);
+      timely.ifPresent(covered::setNewestTimelyMillis);
+    }
     Cautions cautions = query.getCautions();
     if (!cautions.hasFromMillis()) {
-      return covered;
+      return covered.build();
     }
     Period window =
         new Period(
             MILLISECONDS.toMicros(cautions.getFromMillis()),
             MILLISECONDS.toMicros(Math.min(cautions.getUntilMillis(), Timestamps.MAX_MILLIS)));
-    return covered.toBuilder().setSilence(snapshot.silenceIn(window, read)).build();
+    return covered.setSilence(snapshot.silenceIn(window, read)).build();
   }
 
   private static Contribution.Rows rows(SiteData site, Computation computation)

@@ -121,7 +121,7 @@ public final class ProtocolStack {
             new OwnStanding(() -> membership.isReady() && hasLoadedLogs.getAsBoolean(), recovery),
             storage.rowLimits(),
             answers,
-            new AnswerInspector(overlay, membership)::check,
+            new AnswerInspector(overlay, membership),
             membership,
             () -> membership.isReady() && overlay.isSettled());
     dataflow.countContributionsWith(new GiantCheck(overlay, membership)::count);

@@ -11,10 +11,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +29,7 @@ import org.muster.cli.options.PeerOptions;
 import org.muster.client.Answer;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
+import org.muster.core.attestation.Subject;
 import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.TextInput;
@@ -42,11 +41,10 @@ import org.muster.core.roster.Charter;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.verification.EarlierReadings;
 import org.muster.peer.verification.Evidence;
 import org.muster.peer.verification.Verifier;
-import org.muster.protocol.answers.AnswerCodec;
-import org.muster.protocol.verification.ManifestRules;
-import org.muster.protocol.verification.SignedAnswer;
+import org.muster.protocol.answers.TextSignature;
 import org.muster.sql.lists.AnswerReferences;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -60,7 +58,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "verify",
     description = {
-      "Check an answer's hash and its manifest's signatures. Exits with 1 if anything is wrong.",
+      "Check an answer's hash and its signatures. Exits with 1 if anything is wrong.",
       "With --file, and --keys or --charter, it needs no peer, unless terms must be checked on earlier answers that it read."
     })
 public final class VerifyCommand implements Callable<Integer> {
@@ -162,8 +160,15 @@ public final class VerifyCommand implements Callable<Integer> {
     if (id != null && !id.equals(verifier.answer().id())) {
       problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
     }
-    if (minCoverage > 0 || !requiredSites.isEmpty()) {
-      problems.addAll(unmetBeneath(verifier.answer()));
+    boolean looksBeneath =
+        file == null
+            || (keysFile == null && charter == null)
+            || minCoverage > 0
+            || !requiredSites.isEmpty();
+    if (looksBeneath) {
+      problems.addAll(
+          EarlierReadings.problems(
+              verifier.answer(), terms(), each -> peer.client().fetch(each).json()));
     }
     if (!problems.isEmpty()) {
       problems.forEach(problem -> spec.commandLine().getErr().println(TextTable.harmless(problem)));
@@ -188,12 +193,28 @@ public final class VerifyCommand implements Callable<Integer> {
                     "Other members did %d of %d steps again, and confirmed them."
                         .formatted(checked.steps(), checked.of()))
             .orElse("It is from a release that did not have other members check its steps."));
+    Subject subject = verifier.answer().subject();
+    out.println(
+        subject.isWhollySigned()
+            ? TextTable.harmless(subject.askingSite() + ", which asked, signed its whole text.")
+            : "It is from a release before 0.5.0, so nobody signed its columns' names and types, its warnings, its late records, or the rules and amounts of declines. Only its ID vouches for those, if that came from the asking site.");
+    if (!looksBeneath && !AnswerReferences.idsIn(subject).isEmpty()) {
+      out.println(
+          "It says that it read earlier answers. Without a peer, their rows were not compared with its lists.");
+    }
     for (Answer.Warning warning : Answer.parse(text.toStringUtf8()).warnings()) {
       out.println(TextTable.harmless("Warning: " + warning.message()));
     }
     List<String> formerSigners =
         Streams.concat(
                 Stream.of(manifest.getRoot()),
+                TextSignature.of(text).stream()
+                    .map(
+                        signed ->
+                            Attestation.newBuilder()
+                                .setSite(subject.askingSite())
+                                .setPublicKey(signed.publicKey())
+                                .build()),
                 manifest.getSealsList().stream(),
                 manifest.getStepsList().stream())
             .flatMap(signer -> Stream.concat(Stream.of(signer), signer.getChecksList().stream()))
@@ -256,31 +277,6 @@ public final class VerifyCommand implements Callable<Integer> {
         TextTable.harmless(
             "The signatures are true. At fault: " + String.join(", ", evidence.culprits()) + "."));
     return ExitCode.OK;
-  }
-
-  /**
-   * Holds every answer that this one was built on to the terms. Their IDs vouch for their texts.
-   */
-  private List<String> unmetBeneath(SignedAnswer top) throws IOException {
-    List<String> unmet = new ArrayList<>();
-    Set<String> seen = new HashSet<>();
-    Deque<String> waiting = new ArrayDeque<>(AnswerReferences.idsIn(top.subject().sql()));
-    while (!waiting.isEmpty()) {
-      String source = waiting.remove();
-      if (seen.add(source)) {
-        ByteString text =
-            ByteString.copyFromUtf8(peer.client().fetch(source).json().stripTrailing());
-        SignedAnswer earlier = SignedAnswer.parse(text);
-        if (AnswerCodec.provenId(text).isEmpty() || !earlier.id().equals(source)) {
-          throw new IOException("The peer gave another text than that of answer " + source + ".");
-        }
-
-        ManifestRules.unmetTerms(earlier, terms())
-            .forEach(why -> unmet.add("It builds on answer " + source + ". " + why));
-        waiting.addAll(AnswerReferences.idsIn(earlier.subject().sql()));
-      }
-    }
-    return unmet;
   }
 
   private static Predicate<String> addressedBy(Audience audience, JsonNode roster) {

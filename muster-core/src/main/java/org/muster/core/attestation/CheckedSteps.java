@@ -34,8 +34,8 @@ public record CheckedSteps(int steps, int of) {
   }
 
   /**
-   * What a reader must be told, since few clients show these numbers. The root that writes it may
-   * be the liar, so answers are verified against these very words, which must not change.
+   * What release 0.4.0 told a reader, if it left steps unchecked. Its answers are verified against
+   * these very words, which must not change.
    */
   public List<Warning> warnings(Manifest manifest) {
     if (areAll()) {

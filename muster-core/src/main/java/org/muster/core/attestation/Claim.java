@@ -33,7 +33,7 @@ public record Claim(String purpose, ByteString digest) {
   /** Returns a site's claim that these rows are its snapshot's part of the question. */
   public static Claim ofContribution(Subject subject, CoveredSite snapshot, ByteString rowsDigest) {
     FieldHasher hasher = about(subject);
-    put(hasher, snapshot);
+    put(hasher, snapshot, subject);
     put(hasher, rowsDigest);
     return new Claim("contribution", hasher.finish());
   }
@@ -52,7 +52,7 @@ public record Claim(String purpose, ByteString digest) {
     put(hasher, seal.getEvidence());
     covered.stream()
         .sorted(Comparator.comparing(CoveredSite::getSite))
-        .forEach(snapshot -> put(hasher, snapshot));
+        .forEach(snapshot -> put(hasher, snapshot, subject));
     if (seal.getOutputs().isEmpty()) {
       // Answers never expire, and seals were at first signed without their outputs.
       return new Claim("seal", hasher.finish());
@@ -98,12 +98,20 @@ public record Claim(String purpose, ByteString digest) {
     FieldHasher hasher = about(subject);
     put(hasher, rows);
     hasher.putInt(manifest.getCoveredCount());
-    manifest.getCoveredList().forEach(snapshot -> put(hasher, snapshot));
+    manifest.getCoveredList().forEach(snapshot -> put(hasher, snapshot, subject));
     for (MissingSite site : manifest.getMissingList()) {
       put(hasher, site.getSite());
       hasher.putInt(site.getReasonValue());
     }
     return new Claim("answer", hasher.finish());
+  }
+
+  /** Returns the asking site's claim that it checked an answer, and wrote this text for it. */
+  public static Claim ofText(String salt, ByteString text) {
+    FieldHasher hasher = FieldHasher.start();
+    put(hasher, salt);
+    put(hasher, text);
+    return new Claim("text of an answer", hasher.finish());
   }
 
   public static ByteString digestOf(Bundle bundle) {
@@ -142,6 +150,10 @@ public record Claim(String purpose, ByteString digest) {
     FieldHasher hasher = FieldHasher.start().putLong(subject.key());
     hasher.putLong(subject.asOfMillis());
     put(hasher, subject.askingSite());
+    if (subject.isWhollySigned()) {
+      // None of the numbers that can come next is this one.
+      hasher.putInt(Integer.MIN_VALUE + 1).putInt(subject.format());
+    }
     if (!subject.audience().isAll()) {
       subject
           .audience()
@@ -167,7 +179,7 @@ public record Claim(String purpose, ByteString digest) {
     return hasher;
   }
 
-  private static void put(FieldHasher hasher, CoveredSite snapshot) {
+  private static void put(FieldHasher hasher, CoveredSite snapshot, Subject subject) {
     put(hasher, snapshot.getSite());
     put(hasher, snapshot.getSnapshot());
     hasher.putLong(snapshot.getSequence());
@@ -184,12 +196,22 @@ public record Claim(String purpose, ByteString digest) {
     hasher.putByte((byte) flags).putLong(snapshot.getRetainedFromMillis());
     if (isFull) {
       hasher.putBoolean(snapshot.hasOldestRecordMillis()).putLong(snapshot.getOldestRecordMillis());
-      hasher.putLong(snapshot.getHeldRecords()).putInt(snapshot.getGapsCount());
-      for (CoveredSite.Gap gap : snapshot.getGapsList()) {
-        hasher.putLong(gap.getFromMillis()).putLong(gap.getToMillis());
-        hasher.putBoolean(gap.hasRecords()).putLong(gap.getRecords());
-        put(hasher, gap.getCause());
-      }
+      hasher.putLong(snapshot.getHeldRecords());
+      put(hasher, snapshot.getGapsList());
+    }
+    if (subject.isWhollySigned()) {
+      hasher.putInt(snapshot.getSilenceValue()).putBoolean(snapshot.getNewestIsAhead());
+      hasher.putBoolean(snapshot.hasNewestTimelyMillis()).putLong(snapshot.getNewestTimelyMillis());
+      put(hasher, snapshot.getLateRecordsList());
+    }
+  }
+
+  private static void put(FieldHasher hasher, List<CoveredSite.Gap> gaps) {
+    hasher.putInt(gaps.size());
+    for (CoveredSite.Gap gap : gaps) {
+      hasher.putLong(gap.getFromMillis()).putLong(gap.getToMillis());
+      hasher.putBoolean(gap.hasRecords()).putLong(gap.getRecords());
+      put(hasher, gap.getCause());
     }
   }
 

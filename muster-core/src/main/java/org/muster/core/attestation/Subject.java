@@ -9,6 +9,9 @@ import org.muster.core.query.Query;
 /**
  * The fields that identify a question in its answer. Every signature covers them, so that it cannot
  * be reused for another question.
+ *
+ * @param format of the answer's text. It is signed, so that an answer cannot pass for an earlier
+ *     release's, of which less was
  */
 public record Subject(
     long key,
@@ -16,7 +19,13 @@ public record Subject(
     long asOfMillis,
     String sql,
     List<UsedList> lists,
-    Audience audience) {
+    Audience audience,
+    int format) {
+  /** Up to release 0.4.0 nobody signed the columns, the warnings or a site's late records. */
+  public static final int PARTLY_SIGNED = 1;
+
+  private static final int WHOLLY_SIGNED = 2;
+
   /** An attached list that the question read. */
   public record UsedList(String name, int rows, String sha256) {
     public static UsedList of(ListReference list) {
@@ -26,6 +35,10 @@ public record Subject(
   }
 
   public static Subject of(Query query) {
+    return of(query, WHOLLY_SIGNED);
+  }
+
+  public static Subject of(Query query, int format) {
     List<ListReference> lists = query.getPlan().getListsList();
     return new Subject(
         query.getKey(),
@@ -33,6 +46,11 @@ public record Subject(
         query.getAsOfMillis(),
         query.getSql(),
         lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList(),
-        Audience.of(query));
+        Audience.of(query),
+        format);
+  }
+
+  public boolean isWhollySigned() {
+    return format >= WHOLLY_SIGNED;
   }
 }

@@ -21,7 +21,7 @@ public final class Snapshots {
   /**
    * Returns whether a snapshot whose newest record has this time is older than the query's limit on
    * lag allows. One with no record counts as stale, because it cannot show that it is current. A
-   * site leaves out its records that were dated far ahead, which other members cannot do.
+   * site leaves out its records that were dated far ahead.
    */
   public static boolean isStale(Optional<Long> newestMillis, Query query) {
     return query.getTerms().hasMaxLagMillis()
@@ -34,20 +34,27 @@ public final class Snapshots {
    * read back.
    */
   public static boolean isAcceptable(CoveredSite snapshot, Query query) {
-    Optional<Long> newest =
-        snapshot.hasNewestRecordMillis()
-            ? Optional.of(snapshot.getNewestRecordMillis())
-            : Optional.empty();
     return snapshot.getSnapshot().size() <= LONGEST_ID_BYTES
         && isTimestamp(snapshot.getNewestRecordMillis())
         && isTimestamp(snapshot.getRetainedFromMillis())
         && isTimestamp(snapshot.getOldestRecordMillis())
+        && isTimestamp(snapshot.getNewestTimelyMillis())
+        && (snapshot.getNewestIsAhead() || !snapshot.hasNewestTimelyMillis())
+        && snapshot.getSilence() != CoveredSite.Silence.UNRECOGNIZED
         && snapshot.getHeldRecords() >= 0
         && snapshot.getLateRecordsCount() <= MOST_GAPS
         && snapshot.getLateRecordsList().stream().allMatch(Snapshots::isWellFormed)
         && snapshot.getGapsCount() <= MOST_GAPS
         && snapshot.getGapsList().stream().allMatch(Snapshots::isWellFormed)
-        && !isStale(newest, query);
+        && !isStale(newestTimelyRecord(snapshot), query);
+  }
+
+  private static Optional<Long> newestTimelyRecord(CoveredSite snapshot) {
+    return snapshot.getNewestIsAhead()
+        ? Optional.of(snapshot.getNewestTimelyMillis())
+            .filter(_ -> snapshot.hasNewestTimelyMillis())
+        : Optional.of(snapshot.getNewestRecordMillis())
+            .filter(_ -> snapshot.hasNewestRecordMillis());
   }
 
   private static boolean isWellFormed(CoveredSite.Gap gap) {

@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.muster.lab.testpact.Launcher.muster;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.core.execution.Engine;
@@ -123,6 +125,19 @@ class FalsifyingMemberIT {
             .toString());
     assertThat(through(asker, "verify", "--evidence", forged).err())
         .contains("signature that is false");
+  }
+
+  /** Only the asker can check the liar then. */
+  @Test
+  void noAnswerIsFalseInAScopeOfTheAskerAndTheLiar() {
+    for (PactSite asker : honest.subList(1, 3)) {
+      Question question =
+          Question.of(RANKING)
+              .withMinCoverage(1)
+              .withDeadline(Duration.ofSeconds(3))
+              .addressedTo(Addressees.Sites.named(List.of(asker.site(), liar.site())));
+      assertThatThrownBy(() -> asker.client().ask(question)).hasMessageContaining("deadline");
+    }
   }
 
   private static Answer ask(PactSite asker) throws IOException {

@@ -34,7 +34,7 @@ public final class AnswerBasis {
 
   /** The IDs of the answers that it read. */
   public List<String> sources() {
-    return AnswerReferences.idsIn(withoutRows.subject().sql());
+    return AnswerReferences.idsIn(withoutRows.subject());
   }
 
   public List<String> missingSites() {

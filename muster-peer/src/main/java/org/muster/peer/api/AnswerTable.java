@@ -19,7 +19,6 @@ import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 
 /**
@@ -38,7 +37,7 @@ public record AnswerTable(
   private static final int MOST_BYTES = 4 << 20;
 
   /** Throws {@link InvalidQueryException} if the answer does not fit in a list. */
-  static AnswerTable of(ByteString json) {
+  public static AnswerTable of(ByteString json) {
     try {
       Preconditions.checkArgument(json.size() <= MOST_BYTES, "It has more than 4 MB.");
       Answer answer = Answer.parse(json.toStringUtf8());
@@ -51,7 +50,7 @@ public record AnswerTable(
       List<List<@Nullable String>> rows = new ArrayList<>();
       answer.rows().forEach(row -> rows.add(texts(row)));
       return new AnswerTable(
-          AttachedList.of(AnswerReferences.listName(answer.id()), columns, rows),
+          AttachedList.ofAnswer(answer.id(), columns, rows),
           audienceOf(answer),
           readersOf(answer),
           warningsOf(answer),

@@ -16,12 +16,14 @@ import org.muster.protocol.query.engine.SitePolicy;
  *
  * @param mayAggregateOwnQueries whether a site may be sent the rows for its own queries at the
  *     price of their results. Any other asker pays for all the rows that it is sent
+ * @param isCheckedByAsker whether a query's asker will be shown this site's rows as a checker
  * @param observer hears how each check ended, and after how many milliseconds
  */
 public record AuditedPolicy(
     Loop loop,
     PolicyLedger ledger,
     Predicate<String> mayAggregateOwnQueries,
+    Predicate<Query> isCheckedByAsker,
     ObjLongConsumer<Contribution> observer)
     implements SitePolicy {
   @Override

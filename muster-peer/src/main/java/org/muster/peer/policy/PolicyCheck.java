@@ -144,7 +144,10 @@ final class PolicyCheck implements SitePolicy.Check {
     long bytes = bundle.getSerializedSize();
     byte[] plan = query.getPlan().toByteArray();
     try {
-      Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(bundle);
+      Map<Resource, Long> cost =
+          site.isCheckedByAsker().test(query)
+              ? requireNonNull(disclosure).ofShowing(bundle)
+              : requireNonNull(disclosure).ofReleasing(bundle);
       cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(bundle));
       // In Base64, three bytes take four.
       cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(plan.length, 3));

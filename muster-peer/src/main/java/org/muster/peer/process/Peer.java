@@ -287,6 +287,9 @@ final class Peer implements Closeable {
             asker.equals(configuration.site())
                 || identity.directory().get().members().size()
                     < Appointments.SMALLEST_ENFORCING_PACT,
+        query ->
+            !query.getAskingSite().equals(configuration.site())
+                && Appointments.needsTheAskerToCheck(query, identity.directory().get()),
         metrics.ofContributions());
   }
 

@@ -62,6 +62,8 @@ public final class Verifier {
             Claim::isSigned,
             Cells.plausibleBits(answer.sites().size(), cellSize).lowerEndpoint(),
             members.stream()));
+    problems.addAll(
+        ManifestRules.problemsOfFinished(answer, text, keys::containsEntry, Claim::isSigned));
     problems.addAll(ManifestRules.unmetTerms(answer, terms));
     return problems;
   }
@@ -103,17 +105,17 @@ public final class Verifier {
     throw new IOException(seal.getSite() + "'s audit log lacks the signatures behind its seal.");
   }
 
+  /** Each site's signature must hold for its line as the answer has it. */
   private boolean bearsOut(List<Receipt> receipts, Attestation seal) {
-    List<CoveredSite> signed =
-        receipts.stream().filter(this::isSigned).map(Receipt::getSnapshot).toList();
     return Claim.evidenceOf(receipts).equals(seal.getEvidence())
-        && signed.containsAll(answer.coveredBy(seal));
+        && answer.coveredBy(seal).stream()
+            .allMatch(line -> receipts.stream().anyMatch(receipt -> isSigned(line, receipt)));
   }
 
-  private boolean isSigned(Receipt receipt) {
-    Claim claim =
-        Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest());
-    return keys.get(receipt.getSnapshot().getSite()).stream()
-        .anyMatch(key -> claim.isSigned(key, receipt.getSignature()));
+  private boolean isSigned(CoveredSite line, Receipt receipt) {
+    Claim claim = Claim.ofContribution(answer.subject(), line, receipt.getRowsDigest());
+    return receipt.getSnapshot().getSite().equals(line.getSite())
+        && keys.get(line.getSite()).stream()
+            .anyMatch(key -> claim.isSigned(key, receipt.getSignature()));
   }
 }

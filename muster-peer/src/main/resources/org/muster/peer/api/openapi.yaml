@@ -1209,6 +1209,8 @@ components:
         as_of: {type: string, format: date-time}
         query: {type: string, description: Names the question in the sites' audit logs.}
         asked_by: {type: string}
+        format: {type: integer, description: "2 since release 0.5.0, whose answers are signed whole. Absent in earlier and in local answers."}
+        asker: {type: object, description: "The asking site's key, and its signature on all the text before. See `muster verify`."}
         lists:
           type: array
           description: The lists that the question read, if any.
@@ -1247,11 +1249,13 @@ components:
                   oldest_record: {type: [string, "null"], format: date-time, description: Absent from answers of the first release.}
                   newest_record: {type: [string, "null"], format: date-time}
                   retained_from: {type: [string, "null"], format: date-time}
+                  newest_timely_record: {type: [string, "null"], format: date-time, description: Present if the newest record was dated far ahead when it came. max_lag_ms then goes by this.}
+                  silence: {enum: [some_hours, all_hours], description: Present if a log that the question reads has no record in hours of its window.}
                   masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
                   held_records: {type: integer, minimum: 1, description: "Records of any time that the site holds in doubt, and that are in no answer."}
                   late_records:
                     type: array
-                    description: Only in a standing question's answer, for a site that has looked, and not signed by the site. The times of earlier ticks whose records it has only just stored.
+                    description: Only in a standing question's answer, for a site that has looked. The times of earlier ticks whose records it has only just stored.
                     items:
                       type: object
                       required: [from, to]

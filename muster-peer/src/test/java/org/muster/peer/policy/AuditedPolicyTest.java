@@ -714,7 +714,7 @@ class AuditedPolicyTest {
   }
 
   private SitePolicy site() {
-    return new AuditedPolicy(host.loop(), ledger, _ -> false, (_, _) -> {});
+    return new AuditedPolicy(host.loop(), ledger, _ -> false, _ -> false, (_, _) -> {});
   }
 
   private Query question(String asker) {

@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
@@ -108,27 +109,53 @@ public final class AnswerCodec {
 
   /** Packs a JSON object as it stands. */
   static PackedAnswer pack(ByteString object, long saltHigh, long saltLow) {
-    return packRest(object.substring(1), saltHigh, saltLow, List::of);
+    return packRest(object.substring(1), salt(saltHigh, saltLow), List::of);
   }
 
   /**
-   * Packs the same answer as it is stored, and with another salt, which gives it another ID.
-   * Returns empty if the answer cannot be decrypted.
+   * Packs a draft as it is stored, and with another salt, which gives it another ID. Returns empty
+   * if the draft cannot be decrypted.
+   *
+   * @param signing is given the salt and the text that follows it, and adds to that text
    */
-  static Optional<PackedAnswer> repack(PackedAnswer answer, long saltHigh, long saltLow) {
+  static Optional<PackedAnswer> repack(
+      PackedAnswer answer,
+      long saltHigh,
+      long saltLow,
+      BiFunction<String, ByteString, ByteString> signing) {
+    String salt = salt(saltHigh, saltLow);
     return tryOpen(answer)
-        .map(
-            text ->
-                packRest(
-                    text.substring(HEAD_BYTES), saltHigh, saltLow, ManifestColumns::rearrange));
+        .map(text -> packRest(signing.apply(salt, restOf(text)), salt, ManifestColumns::rearrange));
   }
 
   /**
    * Packs an answer with a salt of zero, as a root sends it. The asking peer then gives it a random
-   * salt. The manifest is not rearranged, since that peer may be of the previous release.
+   * salt, and signs it.
    */
   public static PackedAnswer draft(Query query, Manifest manifest, ByteString rows) {
     return pack(AnswerJson.write(query, manifest, rows), 0, 0);
+  }
+
+  /**
+   * The draft as this peer would write it from that manifest and those rows. An honest root has
+   * written the very same, unless its release words a warning differently.
+   *
+   * @param text that of the root's draft
+   */
+  public static PackedAnswer redraft(
+      PackedAnswer draft, ByteString text, Query query, Manifest manifest, ByteString rows) {
+    ByteString own = AnswerJson.write(query, manifest, rows);
+    return own.substring(1).equals(restOf(text)) ? draft : pack(own, 0, 0);
+  }
+
+  /** What follows the ID and the salt. */
+  static ByteString restOf(ByteString text) {
+    return text.substring(Math.min(HEAD_BYTES, text.size()));
+  }
+
+  static Optional<String> saltOf(ByteString text) {
+    var head = HEAD.matcher(text.substring(0, Math.min(HEAD_BYTES, text.size())).toStringUtf8());
+    return head.matches() ? Optional.of(head.group(2)) : Optional.empty();
   }
 
   /** Returns the answer's text, or empty unless it decrypts to a text whose hash is its ID. */
@@ -147,12 +174,12 @@ public final class AnswerCodec {
     return LOCATOR.matcher(text).matches();
   }
 
+  private static String salt(long high, long low) {
+    return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+  }
+
   private static PackedAnswer packRest(
-      ByteString rest,
-      long saltHigh,
-      long saltLow,
-      Function<ByteString, List<ByteString>> arrange) {
-    String salt = HexFormat.of().toHexDigits(saltHigh) + HexFormat.of().toHexDigits(saltLow);
+      ByteString rest, String salt, Function<ByteString, List<ByteString>> arrange) {
     String id = id(salt, sha256(rest));
     return PackedAnswer.newBuilder()
         .setId(id)

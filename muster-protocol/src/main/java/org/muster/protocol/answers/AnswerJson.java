@@ -2,7 +2,6 @@ package org.muster.protocol.answers;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -23,7 +22,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.schema.Timestamps;
 
-/** Writes an answer as clients see it, except for its ID and salt. */
+/** Writes an answer as clients see it, except for its ID, its salt and its asker's signature. */
 public final class AnswerJson {
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -48,7 +47,11 @@ public final class AnswerJson {
       json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
       json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
       json.writeStringField("asked_by", query.getAskingSite());
-      writeLists(Subject.of(query).lists(), json);
+      Subject subject = Subject.of(query);
+      if (isSigned) {
+        json.writeNumberField("format", subject.format());
+      }
+      writeLists(subject.lists(), json);
       writeAudience(Audience.of(query), json);
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
@@ -63,10 +66,8 @@ public final class AnswerJson {
       json.writeRawValue("");
       json.flush();
       rowsAt = output.size();
-      CheckedSteps checked = CheckedSteps.of(manifest);
       json.writeArrayFieldStart("warnings");
-      for (Warning warning :
-          Iterables.concat(AnswerWarnings.of(query, manifest), checked.warnings(manifest))) {
+      for (Warning warning : AnswerWarnings.of(query, manifest)) {
         json.writeStartObject();
         json.writeStringField("code", warning.getCode());
         json.writeStringField("message", warning.getMessage());
@@ -74,6 +75,7 @@ public final class AnswerJson {
       }
       json.writeEndArray();
       if (isSigned) {
+        CheckedSteps checked = CheckedSteps.of(manifest);
         json.writeObjectFieldStart("checked");
         json.writeNumberField("steps", checked.steps());
         json.writeNumberField("of", checked.of());
@@ -156,6 +158,14 @@ public final class AnswerJson {
       json.writeStringField(
           "retained_from",
           site.hasRetainedFromMillis() ? Timestamps.format(site.getRetainedFromMillis()) : null);
+      if (site.getNewestIsAhead()) {
+        json.writeStringField(
+            "newest_timely_record",
+            site.hasNewestTimelyMillis() ? Timestamps.format(site.getNewestTimelyMillis()) : null);
+      }
+      if (site.getSilence() != CoveredSite.Silence.NONE_KNOWN) {
+        json.writeStringField("silence", MissingSites.nameOf(site.getSilence()));
+      }
       if (site.getMasked()) {
         json.writeBooleanField("masked", true);
       }
@@ -165,7 +175,7 @@ public final class AnswerJson {
       if (site.getGapsCount() > 0) {
         writeGaps("gaps", site.getGapsList(), json);
       }
-      if (isTick) {
+      if (isTick || site.getLateRecordsCount() > 0) {
         writeGaps("late_records", site.getLateRecordsList(), json);
       }
       json.writeEndObject();

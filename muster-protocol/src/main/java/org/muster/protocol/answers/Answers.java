@@ -40,6 +40,7 @@ public final class Answers implements Archive {
   }
 
   private final Overlay overlay;
+  private final Notary notary;
   private final Placement placement;
   private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
@@ -67,6 +68,7 @@ public final class Answers implements Archive {
       MemoryAccount account) {
     Loop loop = overlay.loop();
     this.overlay = overlay;
+    this.notary = notary;
     this.placement = new Placement(overlay);
     this.replicaStore = new ReplicaStore(loop, disk, limits);
     this.signatures = new StorageSignatures(overlay, notary);
@@ -232,8 +234,8 @@ public final class Answers implements Archive {
   }
 
   /**
-   * Stores an answer under a new salt, and so a new ID. Whoever knows an ID can sign copies for it,
-   * so the root must not know the final one.
+   * Signs an answer, and stores it under a new salt, and so a new ID. Whoever knows an ID can sign
+   * copies for it, so the root must not know the final one.
    */
   @Override
   public Cancellable store(
@@ -254,8 +256,15 @@ public final class Answers implements Archive {
             failed.accept(quotaObjection().orElseThrow());
           }
         };
+    ByteString key = overlay.roster().lastKeyOf(overlay.self()).orElse(ByteString.EMPTY);
     Supplier<Optional<Prepared>> repack =
-        () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of);
+        () ->
+            AnswerCodec.repack(
+                    answer,
+                    saltHigh,
+                    saltLow,
+                    (salt, rest) -> TextSignature.append(salt, rest, notary, key))
+                .map(Prepared::of);
     opening.add(makeRoomToOpen(answer, () -> compute(repack, scope, repacked)));
     return scope;
   }

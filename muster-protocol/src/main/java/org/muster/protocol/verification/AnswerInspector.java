@@ -1,6 +1,5 @@
 package org.muster.protocol.verification;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -11,18 +10,17 @@ import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Plan;
-import org.muster.core.query.Attestation;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Chain;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
-import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
+import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.role.Efforts;
 import org.muster.protocol.query.trust.Appointments;
 import org.muster.protocol.query.trust.Chains;
@@ -34,7 +32,7 @@ import org.muster.protocol.query.trust.Confirmations;
  * the roster, and meet the client's terms. Its steps must lead from its seals to its rows, and
  * other members must have confirmed each of them.
  */
-public final class AnswerInspector {
+public final class AnswerInspector implements AnswerCheck {
   private final Overlay overlay;
   private final RosterSync rosterSync;
 
@@ -44,46 +42,58 @@ public final class AnswerInspector {
   }
 
   /**
-   * Calls back on the loop, with one sentence for each problem. An honest root may know of a join,
-   * a departure or a new key before this peer does. So an answer is rejected only after this peer
-   * has learnt the root's roster and looked again.
+   * An honest root may know of a join, a departure or a new key before this peer does. So an answer
+   * is rejected only after this peer has learnt the root's roster and looked again.
    *
    * @param asked the roster as it was when the query was asked. Later members need not be named
    */
+  @Override
   public void check(
       Confirmations parties,
       Roster asked,
       Chain chain,
       PackedAnswer answer,
-      Consumer<List<String>> done) {
-    Supplier<List<String>> inspection = () -> problems(parties, asked, chain, answer);
+      Consumer<Result> done) {
+    Supplier<Result> inspection = () -> inspect(parties, asked, chain, answer);
     overlay
         .loop()
         .compute(
             inspection,
-            problems -> {
-              if (problems.isEmpty()) {
-                done.accept(problems);
+            result -> {
+              if (result instanceof Accepted) {
+                done.accept(result);
               } else {
                 rosterSync.learnFrom(parties.root(), _ -> overlay.loop().compute(inspection, done));
               }
             });
   }
 
-  private List<String> problems(
-      Confirmations parties, Roster asked, Chain chain, PackedAnswer packed) {
-    Query query = parties.query();
-    String root = parties.root();
+  private Result inspect(Confirmations parties, Roster asked, Chain chain, PackedAnswer packed) {
     Optional<ByteString> text = AnswerCodec.tryOpen(packed);
     if (text.isEmpty()) {
-      return List.of("Its hash is not its ID.");
+      return new Rejected(List.of("Its hash is not its ID."));
     }
     SignedAnswer answer;
     try {
       answer = SignedAnswer.parse(text.get());
     } catch (IOException malformed) {
-      return List.of(String.valueOf(malformed.getMessage()));
+      return new Rejected(List.of(String.valueOf(malformed.getMessage())));
     }
+    List<String> problems = problems(parties, asked, chain, answer);
+    if (!problems.isEmpty()) {
+      return new Rejected(problems);
+    }
+    Query query = parties.query();
+    return new Accepted(
+        query.getScout()
+            ? packed
+            : AnswerCodec.redraft(packed, text.get(), query, answer.manifest(), answer.rows()));
+  }
+
+  private List<String> problems(
+      Confirmations parties, Roster asked, Chain chain, SignedAnswer answer) {
+    Query query = parties.query();
+    String root = parties.root();
     if (!answers(answer, query)) {
       return List.of("It is the answer to another question.");
     }
@@ -99,11 +109,8 @@ public final class AnswerInspector {
         && answer.sites().stream().anyMatch(site -> audience.excludes(site, roster))) {
       return List.of("It names a site that was not asked.");
     }
-    Terms terms =
-        query.getScout()
-            ? query.getTerms().toBuilder().clearAllChecked().build()
-            : query.getTerms();
-    List<String> unmet = ManifestRules.unmetTerms(answer, terms);
+    List<String> unmet =
+        ManifestRules.unmetTerms(answer, query.getTerms().toBuilder().clearAllChecked().build());
     if (!unmet.isEmpty()) {
       return unmet;
     }
@@ -111,8 +118,8 @@ public final class AnswerInspector {
       return List.of(
           "Its steps did not read exactly what was written, from its seals to its rows.");
     }
-    if (!query.getScout()
-        && !answer.allSteps().allMatch(step -> isConfirmed(step, answer.manifest(), parties))) {
+    // ManifestRules checks the confirmations' signatures, and that no two are one member's.
+    if (!query.getScout() && !parties.bearOut(answer.manifest(), new Appointments(overlay))) {
       return List.of("A step has not been confirmed by another member.");
     }
     return ManifestRules.problems(
@@ -123,15 +130,6 @@ public final class AnswerInspector {
         audience.among(asked.members()).stream()
             .map(Member::site)
             .filter(site -> !roster.hasDeparted(site)));
-  }
-
-  /**
-   * {@link ManifestRules} checks the confirmations' signatures, and that no two are one member's.
-   */
-  private boolean isConfirmed(Attestation step, Manifest manifest, Confirmations parties) {
-    List<String> checkers = Lists.transform(step.getChecksList(), Attestation::getSite);
-    return parties.suffice(checkers, step.getSite())
-        || checkers.size() >= parties.needed(step.getSite(), manifest, new Appointments(overlay));
   }
 
   /**

@@ -22,6 +22,7 @@ import org.muster.core.query.Finding;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.core.query.Terms;
+import org.muster.protocol.answers.TextSignature;
 import org.muster.protocol.overlay.Cells;
 
 /**
@@ -29,6 +30,8 @@ import org.muster.protocol.overlay.Cells;
  * keys alone.
  */
 public final class ManifestRules {
+  private static final String UNCHECKED = "Not all of its steps were checked.";
+
   /** Checks one signature. */
   public interface SignatureCheck {
     boolean isSigned(Claim claim, ByteString publicKey, ByteString signature);
@@ -82,7 +85,7 @@ public final class ManifestRules {
         .filter(site -> !names.contains(site))
         .forEach(site -> unmet.add("It does not cover " + site + ", which is required."));
     if (terms.getAllChecked() && !CheckedSteps.of(answer.manifest()).areAll()) {
-      unmet.add("Not all of its steps were checked.");
+      unmet.add(UNCHECKED);
     }
     Query asked =
         Query.newBuilder().setTerms(terms).setAsOfMillis(answer.subject().asOfMillis()).build();
@@ -92,6 +95,38 @@ public final class ManifestRules {
             snapshot ->
                 unmet.add("The snapshot of " + snapshot.getSite() + " is stale or malformed."));
     return unmet;
+  }
+
+  /**
+   * Gives one sentence for each rule that only a finished answer obeys, as a scout's or a draft
+   * need not: the asking site has signed its text, and every step was checked.
+   */
+  public static List<String> problemsOfFinished(
+      SignedAnswer answer,
+      ByteString text,
+      BiPredicate<String, ByteString> isKeyOf,
+      SignatureCheck signatures) {
+    if (!answer.subject().isWhollySigned()) {
+      return List.of();
+    }
+    ManifestRules rules = new ManifestRules(answer, isKeyOf, signatures);
+    String asker = answer.subject().askingSite();
+    TextSignature.of(text)
+        .ifPresentOrElse(
+            signed ->
+                rules.checkSignature(
+                    Attestation.newBuilder()
+                        .setSite(asker)
+                        .setPublicKey(signed.publicKey())
+                        .setSignature(signed.signature())
+                        .build(),
+                    signed.claim(),
+                    "the whole text"),
+            () -> rules.problems.add("It lacks the signature of " + asker + ", which asked."));
+    if (!CheckedSteps.of(answer.manifest()).areAll()) {
+      rules.problems.add(UNCHECKED);
+    }
+    return rules.problems;
   }
 
   private void checkRoot() {
@@ -169,7 +204,9 @@ public final class ManifestRules {
     CheckedSteps checked = CheckedSteps.of(answer.manifest());
     if (mustSay && !answer.checked().equals(Optional.of(checked))) {
       problems.add("It does not say truly how many of its steps were checked.");
-    } else if (mustSay && !answer.warnings().containsAll(checked.warnings(answer.manifest()))) {
+    } else if (mustSay
+        && !answer.subject().isWhollySigned()
+        && !answer.warnings().containsAll(checked.warnings(answer.manifest()))) {
       problems.add("It does not warn that some of its steps were not checked.");
     }
   }

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -20,8 +22,10 @@ import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Decline;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
 import org.muster.core.schema.Timestamps;
@@ -86,7 +90,8 @@ public record SignedAnswer(
               Audience.of(
                   texts(fields.at("/sites/names")),
                   texts(fields.at("/sites/kinds")),
-                  texts(fields.at("/sites/regions"))));
+                  texts(fields.at("/sites/regions"))),
+              fields.path("format").asInt(Subject.PARTLY_SIGNED));
       return new SignedAnswer(
           fields.required("id").asText(),
           subject,
@@ -164,16 +169,35 @@ public record SignedAnswer(
     json.required("covered").forEach(site -> manifest.addCovered(covered(site)));
     json.required("seals").forEach(seal -> manifest.addSeals(attestation(seal)));
     json.path("steps").forEach(step -> manifest.addSteps(attestation(step)));
-    for (JsonNode site : json.required("missing")) {
-      manifest
-          .addMissingBuilder()
-          .setSite(site.required("site").asText())
-          .setReason(MissingSite.Reason.valueOf(Ascii.toUpperCase(site.path("reason").asText())));
-    }
+    json.required("missing").forEach(site -> manifest.addMissing(missing(site)));
     if (json.path("members").asInt() != manifest.getCoveredCount() + manifest.getMissingCount()) {
       throw new IllegalArgumentException("its members are not its covered and missing sites");
     }
     return manifest.build();
+  }
+
+  private static MissingSite missing(JsonNode json) {
+    Decline.Builder decline = Decline.newBuilder();
+    // A later release may have more rules.
+    decline.setRuleValue(
+        Optional.ofNullable(
+                Decline.Rule.getDescriptor()
+                    .findValueByName(Ascii.toUpperCase(json.path("rule").asText())))
+            .map(EnumValueDescriptor::getNumber)
+            .orElse(-1));
+    for (FieldDescriptor amount : Decline.getDescriptor().getFields()) {
+      if (amount.getType() == FieldDescriptor.Type.INT64 && json.has(amount.getName())) {
+        decline.setField(amount, json.path(amount.getName()).asLong());
+      }
+    }
+    return MissingSites.of(
+        json.required("site").asText(),
+        constant(MissingSite.Reason.class, json.path("reason")),
+        decline.build());
+  }
+
+  private static <E extends Enum<E>> E constant(Class<E> type, JsonNode name) {
+    return Enum.valueOf(type, Ascii.toUpperCase(name.asText()));
   }
 
   private static CoveredSite covered(JsonNode json) {
@@ -193,7 +217,15 @@ public record SignedAnswer(
     if (json.hasNonNull("retained_from")) {
       site.setRetainedFromMillis(Timestamps.parse(json.path("retained_from").asText()));
     }
+    site.setNewestIsAhead(json.has("newest_timely_record"));
+    if (json.hasNonNull("newest_timely_record")) {
+      site.setNewestTimelyMillis(Timestamps.parse(json.path("newest_timely_record").asText()));
+    }
+    if (json.has("silence")) {
+      site.setSilence(constant(CoveredSite.Silence.class, json.path("silence")));
+    }
     json.path("gaps").forEach(gap -> site.addGaps(gap(gap)));
+    json.path("late_records").forEach(gap -> site.addLateRecords(gap(gap)));
     return site.build();
   }
 

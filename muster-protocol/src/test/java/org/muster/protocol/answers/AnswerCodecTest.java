@@ -24,7 +24,7 @@ class AnswerCodecTest {
 
   @Test
   void anotherSaltGivesTheSameAnswerAnotherId() {
-    PackedAnswer other = AnswerCodec.repack(answer, 3, 4).orElseThrow();
+    PackedAnswer other = AnswerCodec.repack(answer, 3, 4, (_, rest) -> rest).orElseThrow();
     assertThat(other).isEqualTo(AnswerCodec.pack(OBJECT, 3, 4));
     assertThat(other.getId()).isNotEqualTo(answer.getId());
   }

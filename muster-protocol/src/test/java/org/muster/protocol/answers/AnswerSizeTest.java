@@ -50,7 +50,8 @@ class AnswerSizeTest {
         AnswerJson.write(
             Query.getDefaultInstance(), manifest.build(), ByteString.copyFromUtf8("[[1]]"));
 
-    var packed = AnswerCodec.repack(AnswerCodec.pack(text, 0, 0), 1, 2).orElseThrow();
+    var packed =
+        AnswerCodec.repack(AnswerCodec.pack(text, 0, 0), 1, 2, (_, rest) -> rest).orElseThrow();
     assertThat(CopyFiles.bytesOnDisk(Copies.of(packed))).isBetween(75_000L, 84_000L);
     assertThat(AnswerCodec.open(packed).endsWith(text.substring(1))).isTrue();
   }
@@ -78,10 +79,9 @@ class AnswerSizeTest {
       ByteString rows = ByteString.copyFromUtf8("[[1]]");
       ByteString text = AnswerJson.write(Query.getDefaultInstance(), manifest.build(), rows);
       var draft = AnswerCodec.draft(Query.getDefaultInstance(), manifest.build(), rows);
-      var stored = AnswerCodec.repack(draft, 1, 2).orElseThrow();
+      var stored = AnswerCodec.repack(draft, 1, 2, (_, rest) -> rest).orElseThrow();
       assertThat(AnswerCodec.open(stored).endsWith(text.substring(1))).isTrue();
       if (sites >= 1_000) {
-        // An asking peer of the previous release cannot read columns.
         assertThat(draft.getCiphertext().size() * 0.9).isGreaterThan(stored.getCiphertext().size());
       }
     }

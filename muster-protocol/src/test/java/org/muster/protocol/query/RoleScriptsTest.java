@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.execution.EngineParts;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Dispute;
@@ -55,6 +57,7 @@ import org.muster.protocol.overlay.SharedRoster;
 import org.muster.protocol.query.NameEngine.Work;
 import org.muster.protocol.query.asking.PlannedQuestion;
 import org.muster.protocol.query.contributor.Witnesses;
+import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.engine.Archive;
 import org.muster.protocol.query.engine.OpenPolicy;
 import org.muster.protocol.query.exchange.Limits;
@@ -120,6 +123,9 @@ class RoleScriptsTest {
   private final List<String> transcript = new ArrayList<>();
   private final Set<List<String>> routesThatLoseBlocks = new HashSet<>();
   private boolean lostBlocksLeave;
+  private final Set<List<String>> routesThatDelayExhibits = new HashSet<>();
+  private final List<Manifest> manifests = new ArrayList<>();
+  private Audience audience = Audience.ALL;
   private final List<Dispute> disputes = new ArrayList<>();
   private boolean isShown = true;
   private Consumer<Assignment.Builder> rootsEdit = _ -> {};
@@ -323,6 +329,26 @@ class RoleScriptsTest {
     assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
   }
 
+  /** The asking peer takes one confirmation of the root's steps only from a, whom it expects. */
+  @Test
+  void aRootAwaitsSlowCheckersRatherThanSendWhatTheAskerWouldReject() {
+    audience = Audience.of(List.of("a", "b", "c", "e", "h"), List.of(), List.of());
+    routesThatDelayExhibits.addAll(List.of(List.of("h", "a"), List.of("h", "e")));
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+
+    assertThat(manifests).hasSize(1);
+    for (Attestation step : manifests.getFirst().getStepsList()) {
+      List<String> checkers = step.getChecksList().stream().map(Attestation::getSite).toList();
+      assertThat(
+              checkers.size() > 1
+                  || checkers.contains(ROOTS_CHECKER)
+                  || !step.getSite().equals("h"))
+          .as("the checkers %s of %s", checkers, step.getSite())
+          .isTrue();
+    }
+  }
+
   private List<String> answers() {
     return transcript.stream()
         .map(String::strip)
@@ -513,7 +539,11 @@ class RoleScriptsTest {
             .setCellBits(1)
             .setPlan(NameEngine.plan())
             .setTerms(
-                Terms.newBuilder().setMinCoverage(minCoverage).setDeadlineMillis(DEADLINE_MILLIS))
+                audience.address(
+                    Terms.newBuilder()
+                        .setMinCoverage(minCoverage)
+                        .setDeadlineMillis(DEADLINE_MILLIS)
+                        .build()))
             .build();
     SignedQuery signed =
         new QuerySignatures(overlay, overlay.notary(), PlanVersion.CURRENT)
@@ -562,7 +592,7 @@ class RoleScriptsTest {
             new Undoubted(),
             LIMITS,
             new PlainArchive(),
-            (_, _, _, _, problems) -> problems.accept(List.of()),
+            (_, _, _, draft, done) -> done.accept(new AnswerCheck.Accepted(draft)),
             new SharedRoster(),
             () -> true);
 
@@ -574,14 +604,29 @@ class RoleScriptsTest {
   private Transport transportOf(Host host) {
     return Reflection.newProxy(
         Transport.class,
-        (_, method, arguments) ->
-            method.getName().equals("send")
-                    && routesThatLoseBlocks.contains(List.of(host.site(), (String) arguments[0]))
-                    && hasRows(((Frame) arguments[1]).getRequest())
-                ? lose(host, (Runnable) arguments[3])
-                : method.invoke(
-                    host.transport(),
-                    method.getName().equals("send") ? edited(arguments) : arguments));
+        (_, method, arguments) -> {
+          if (!method.getName().equals("send")) {
+            return method.invoke(host.transport(), arguments);
+          }
+          List<String> route = List.of(host.site(), (String) arguments[0]);
+          Frame.Request request = ((Frame) arguments[1]).getRequest();
+          if (routesThatLoseBlocks.contains(route) && hasRows(request)) {
+            return lose(host, (Runnable) arguments[3]);
+          }
+          if (routesThatDelayExhibits.contains(route) && request.getProcedure().equals("exhibit")) {
+            return host.loop()
+                .schedule(
+                    3 * DEADLINE_MILLIS / 4,
+                    () ->
+                        host.transport()
+                            .send(
+                                route.getLast(),
+                                (Frame) arguments[1],
+                                (long) arguments[2],
+                                (Runnable) arguments[3]));
+          }
+          return method.invoke(host.transport(), edited(arguments));
+        });
   }
 
   /** The frame stays queued for ever, or it leaves and never arrives. */
@@ -637,7 +682,7 @@ class RoleScriptsTest {
   }
 
   /** Makes an answer whose ID says in words what it holds. */
-  private static final class PlainArchive implements Archive {
+  private final class PlainArchive implements Archive {
     @Override
     public Cancellable pack(
         Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
@@ -649,6 +694,7 @@ class RoleScriptsTest {
               + ", covers "
               + covered
               + RoleMessages.missing(manifest.getMissingList());
+      manifests.add(manifest);
       packed.accept(PackedAnswer.newBuilder().setId(words).build());
       return Cancellable.NOTHING;
     }

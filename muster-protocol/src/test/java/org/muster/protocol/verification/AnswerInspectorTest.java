@@ -3,15 +3,14 @@ package org.muster.protocol.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
@@ -21,16 +20,21 @@ import org.muster.core.plan.Relation;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Chain;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Decline;
 import org.muster.core.query.Finding;
 import org.muster.core.query.HotKey;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.answers.Drafts;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.SharedRoster;
+import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.trust.Attestations;
 import org.muster.protocol.query.trust.Chains;
 import org.muster.protocol.query.trust.Confirmations;
@@ -49,6 +53,8 @@ class AnswerInspectorTest {
   private static final Layout ONE_PARTITION = Layout.newBuilder().setPartitions(1).build();
   private static final ByteString ROWS = ByteString.copyFromUtf8("[[1]]");
   private static final ByteString BLOCK = Digests.ofResult(ByteString.copyFromUtf8("a block"));
+  private static final Decline DECLINE =
+      Decline.newBuilder().setRule(Decline.Rule.DISCLOSED_ROWS).setNeeded(9).setLeft(0).build();
   private static final String UNCONFIRMED = "A step has not been confirmed by another member.";
 
   private final World world = new World(1);
@@ -66,11 +72,13 @@ class AnswerInspectorTest {
   private final Query query = query();
 
   private Plan planOfLastStep = query.getPlan();
-  private String coveredSites = SITES;
+  private String coveredSites = "abcefgh";
   private Layout sealsLayout = ONE_PARTITION;
   private ByteString checkedInput = BLOCK;
   private Finding finding = Finding.CONFIRMED;
   private UnaryOperator<Manifest> rootsEdit = UnaryOperator.identity();
+  private UnaryOperator<String> rootsWords = UnaryOperator.identity();
+  private PackedAnswer accepted = PackedAnswer.getDefaultInstance();
   private PackedAnswer answer = PackedAnswer.getDefaultInstance();
 
   @ParameterizedTest
@@ -100,18 +108,41 @@ class AnswerInspectorTest {
     assertThat(problems("h", "")).containsExactly(UNCONFIRMED);
   }
 
-  /** The asker c may not see the rows of a, so nobody can check the seal. */
+  /** As when the root calls all others missing, since the asker c may not see the rows of a. */
   @Test
-  void anAnswerWithAnUncheckedStepMustWarnOfIt() throws IOException {
+  void itRejectsAStepThatNoCoveredSiteCouldCheck() {
     coveredSites = "ac";
-    assertThat(problems("", "a")).isEmpty();
-    String text = AnswerCodec.open(answer).toStringUtf8();
-    assertThat(text).contains("\"code\":\"unchecked\"", "could check 1 of the 2 steps");
+    assertThat(problems("", "a")).containsExactly(UNCONFIRMED);
+  }
 
-    SignedAnswer silent =
-        SignedAnswer.parse(ByteString.copyFromUtf8(text.replace("could check", "had to check")));
-    assertThat(ManifestRules.problems(silent, (_, _) -> true, (_, _, _) -> true, 0, Stream.empty()))
-        .containsExactly("It does not warn that some of its steps were not checked.");
+  @ParameterizedTest
+  @CsvSource({
+    "gaps, none",
+    "lack or doubt, have",
+    "withheld, fine",
+    "'\"warnings\":[', '\"sound\":true,\"warnings\":['"
+  })
+  void theRootHasNoSayInTheWarningsOrInAnyOtherWords(String honest, String dishonest) {
+    assertThat(problems("b", "e")).isEmpty();
+    assertThat(accepted).isSameAs(answer);
+    String whole = AnswerCodec.open(answer).toStringUtf8();
+
+    rootsWords =
+        text -> {
+          int manifest = text.indexOf("\"manifest\"");
+          return text.substring(0, manifest).replace(honest, dishonest) + text.substring(manifest);
+        };
+    assertThat(problems("b", "e")).isEmpty();
+
+    assertThat(AnswerCodec.open(answer).toStringUtf8()).isNotEqualTo(whole);
+    assertThat(AnswerCodec.open(accepted).toStringUtf8()).isEqualTo(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"late_records", "silence", "newest_timely_record", "format"})
+  void itRejectsAnAnswerFromWhichTheRootHasDroppedAField(String field) {
+    rootsWords = text -> text.replace('"' + field + '"', "\"other\"");
+    assertThat(problems("b", "e")).isNotEmpty();
   }
 
   @Test
@@ -152,10 +183,7 @@ class AnswerInspectorTest {
 
   private List<String> problems(String checkersOfSeal, String checkersOfRoot) {
     List<CoveredSite> covered =
-        coveredSites
-            .chars()
-            .mapToObj(site -> CoveredSite.newBuilder().setSite(Character.toString(site)).build())
-            .toList();
+        coveredSites.chars().mapToObj(site -> snapshotOf(Character.toString(site))).toList();
     ByteString evidence = Claim.evidenceOf(List.of());
     Step sealed = attestations("a").sealStep(query, covered, evidence, sealsLayout, List.of(BLOCK));
     List<ByteString> result = List.of(Digests.ofResult(ROWS));
@@ -171,7 +199,11 @@ class AnswerInspectorTest {
     SITES
         .chars()
         .filter(site -> coveredSites.indexOf(site) < 0)
-        .forEach(site -> named.addMissingBuilder().setSite(Character.toString(site)));
+        .forEach(
+            site ->
+                named.addMissing(
+                    MissingSites.of(
+                        Character.toString(site), MissingSite.Reason.DECLINED, DECLINE)));
     Manifest manifest =
         attestations("h")
             .attested(
@@ -180,12 +212,33 @@ class AnswerInspectorTest {
                 List.of(seal),
                 List.of(checked(last, List.of(), checkersOfRoot)),
                 ROWS);
-    answer = AnswerCodec.draft(query, rootsEdit.apply(manifest), ROWS);
+    answer = Drafts.reworded(AnswerCodec.draft(query, rootsEdit.apply(manifest), ROWS), rootsWords);
     Chain chain = Chains.of(ONE_PARTITION, List.of(sealed, last));
     AnswerInspector inspector = new AnswerInspector(overlay("c"), new SharedRoster());
-    return world.await(
-        1_000,
-        done -> inspector.check(new Confirmations(query, "h", "e"), roster, chain, answer, done));
+    AnswerCheck.Result verdict =
+        world.await(
+            1_000,
+            done ->
+                inspector.check(new Confirmations(query, "h", "e"), roster, chain, answer, done));
+    return switch (verdict) {
+      case AnswerCheck.Rejected(List<String> problems) -> problems;
+      case AnswerCheck.Accepted(PackedAnswer draft) -> {
+        accepted = draft;
+        yield List.of();
+      }
+    };
+  }
+
+  private static CoveredSite snapshotOf(String site) {
+    CoveredSite.Gap gap = CoveredSite.Gap.newBuilder().setToMillis(9).setCause("lost").build();
+    return CoveredSite.newBuilder()
+        .setSite(site)
+        .addGaps(gap)
+        .addLateRecords(gap)
+        .setSilence(CoveredSite.Silence.SOME_HOURS)
+        .setNewestIsAhead(true)
+        .setNewestTimelyMillis(7)
+        .build();
   }
 
   private Step checked(Step step, List<CoveredSite> covered, String checkers) {

@@ -49,6 +49,7 @@ final class ListTables {
             .statement()
             .attachments()
             .find(AnswerReferences.listName(String.valueOf(id)))
+            .filter(list -> AnswerReferences.idOfList(list.reference().getName()).isPresent())
             .orElseThrow(() -> new Rejection("write muster_answer('ID'), with the ID in quotes")));
   }
 

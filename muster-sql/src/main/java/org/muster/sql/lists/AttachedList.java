@@ -46,6 +46,21 @@ public record AttachedList(
    */
   public static AttachedList of(
       String name, List<Column> columns, List<List<@Nullable String>> rows) {
+    checkArgument(
+        AnswerReferences.idOfList(name).isEmpty(),
+        "\"%s\" is kept for the stored answer with that ID. Give the list another name.",
+        name);
+    return named(name, columns, rows);
+  }
+
+  /** The rows of a stored answer, under a name that no other list may have. */
+  public static AttachedList ofAnswer(
+      String id, List<Column> columns, List<List<@Nullable String>> rows) {
+    return named(AnswerReferences.listName(id), columns, rows);
+  }
+
+  private static AttachedList named(
+      String name, List<Column> columns, List<List<@Nullable String>> rows) {
     checkShape(name, columns, rows);
     ListReference.Builder reference = ListReference.newBuilder().setName(name).setRows(rows.size());
     List<SqlType> types = new ArrayList<>();

@@ -75,10 +75,10 @@ final class AnswerReception implements Cancellable {
   private void check(Holder root, Answered answered, Scope room) {
     Scope opening = new Scope();
     room.add(opening);
-    Consumer<List<String>> checked =
-        problems -> {
+    Consumer<AnswerCheck.Result> checked =
+        result -> {
           opening.cancel();
-          checked(root, answered, problems);
+          checked(root, answered, result);
         };
     PackedAnswer answer = answered.answer();
     Confirmations parties = roots.confirmationsOf(root);
@@ -89,19 +89,22 @@ final class AnswerReception implements Cancellable {
             answer, () -> job.learnEnclosed(root.site(), answered.newcomers(), inspect)));
   }
 
-  private void checked(Holder root, Answered answered, List<String> problems) {
+  private void checked(Holder root, Answered answered, AnswerCheck.Result result) {
     if (job.isCancelled()) {
       return;
     }
-    if (problems.isEmpty()) {
-      Maps.filterKeys(roomByRoot, other -> !other.equals(root)).values().forEach(Scope::cancel);
-      accepted.accept(answered);
-    } else {
-      job.context().counters().add(Counter.ANSWERS_REJECTED, 1);
-      String self = job.context().self();
-      LOG.warn("{} rejected an answer from {}: {}", self, root.site(), problems.getFirst());
-      fallbacks.forgetOffer();
-      reject(root);
+    switch (result) {
+      case AnswerCheck.Accepted(PackedAnswer draft) -> {
+        Maps.filterKeys(roomByRoot, other -> !other.equals(root)).values().forEach(Scope::cancel);
+        accepted.accept(answered.withAnswer(draft));
+      }
+      case AnswerCheck.Rejected(List<String> problems) -> {
+        job.context().counters().add(Counter.ANSWERS_REJECTED, 1);
+        String self = job.context().self();
+        LOG.warn("{} rejected an answer from {}: {}", self, root.site(), problems.getFirst());
+        fallbacks.forgetOffer();
+        reject(root);
+      }
     }
   }
 

@@ -75,11 +75,18 @@ final class CheckTracker implements Cancellable {
     /** No checker is at work on it, and none is left to ask. */
     boolean isOutOfCheckers;
 
+    /** The asking peer would want more confirmations, so an overdue checker is still awaited. */
+    boolean needsOverdueCheckers;
+
     Signed(Attestation attestation, List<CoveredSite> covered, Claim claim, long since) {
       this.attestation = attestation;
       this.covered = covered;
       this.claim = claim;
       this.since = since;
+    }
+
+    List<String> inFavour() {
+      return Lists.transform(confirmations(), verdict -> verdict.getChecker().getSite());
     }
 
     List<Verdict> confirmations() {
@@ -153,6 +160,14 @@ final class CheckTracker implements Cancellable {
     Signed signed = steps.get(step.getAttestation().getSignature());
     if (!isWanted() || !CheckedSteps.needsCheck(holder, manifest)) {
       return Optional.of(step);
+    }
+    if (signed != null
+        && signed.hasPassed
+        && isOneAtWorkOn(signed)
+        && !isEnough(signed, manifest)) {
+      signed.hasPassed = false;
+      signed.needsOverdueCheckers = true;
+      job.reviewSoon();
     }
     if (signed == null || !(signed.hasPassed || isBeyondChecking(signed, manifest))) {
       return Optional.empty();
@@ -230,6 +245,21 @@ final class CheckTracker implements Cancellable {
     }
   }
 
+  private boolean isOneAtWorkOn(Signed step) {
+    return appointees.values().stream()
+        .anyMatch(
+            checker ->
+                checker.session != null
+                    && checker.counts()
+                    && !step.verdicts.containsKey(checker.site()));
+  }
+
+  private boolean isEnough(Signed step, Manifest manifest) {
+    return rootContext
+        .confirmations()
+        .suffice(step.inFavour(), holder, manifest, job.context().appointments());
+  }
+
   private boolean isBeyondChecking(Signed step, Manifest manifest) {
     return step.isOutOfCheckers
         && step.verdicts.isEmpty()
@@ -238,8 +268,7 @@ final class CheckTracker implements Cancellable {
 
   private void review(Signed step) {
     appointees.values().forEach(checker -> checker.takeVerdictOn(step));
-    List<String> inFavour =
-        Lists.transform(step.confirmations(), verdict -> verdict.getChecker().getSite());
+    List<String> inFavour = step.inFavour();
     int dissent = step.verdicts.size() - inFavour.size();
     int against = dissent;
     List<String> hoped = new ArrayList<>(inFavour);
@@ -272,9 +301,14 @@ final class CheckTracker implements Cancellable {
     }
     step.isOutOfCheckers =
         !hasCandidates && hoped.size() == inFavour.size() && !mayOneComeBack(step);
+    boolean awaitsOne =
+        step.needsOverdueCheckers
+            && !rootContext.confirmations().suffice(inFavour, holder)
+            && isOneAtWorkOn(step);
     // Where members are few, the holder's own signature breaks a tie.
     step.hasPassed =
-        hasMajority || (step.isOutOfCheckers && inFavour.size() >= Math.max(1, dissent));
+        hasMajority
+            || (step.isOutOfCheckers && inFavour.size() >= Math.max(1, dissent) && !awaitsOne);
     if (step.hasPassed && dissent > 0) {
       var _ = publish(step);
     } else if (!step.hasPassed

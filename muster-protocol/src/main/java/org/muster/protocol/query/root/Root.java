@@ -45,7 +45,7 @@ import org.muster.protocol.scheduling.Timetable;
  */
 final class Root implements Cancellable {
   private static final String UNCHECKED =
-      "No other member could check every step, since the asking site may not see other sites' rows. Address more sites, or leave out \"checks\".";
+      "Too few other members could check every step. Address more sites, or ask again when they are back.";
 
   private enum State {
     /** Too few sites are sealed to tell how many reducers the query needs. */
@@ -448,10 +448,13 @@ final class Root implements Cancellable {
         context
             .attestations()
             .attested(query, choice.manifest(), result.seals(), result.steps(), rows);
-    if (query.getTerms().getAllChecked()
-        && !query.getScout()
-        && !CheckedSteps.of(manifest).areAll()) {
-      finish(choice.refusal(UNCHECKED));
+    if (!query.getScout()
+        && !rootContext.confirmations().bearOut(manifest, context.appointments())) {
+      // Checkers have gone since their sites were sealed, and another root would do without them.
+      finish(
+          CheckedSteps.of(manifest).areAll() && mayResign
+              ? new RootReport.Resigned(false)
+              : choice.refusal(UNCHECKED));
       return;
     }
     Roster roster = context.overlay().roster();

@@ -1,9 +1,12 @@
 package org.muster.protocol.query.trust;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.query.wire.Appointment;
@@ -81,7 +84,22 @@ public final class Appointments {
 
   /** Whether that site may be shown other sites' rows in order to check a step. */
   public boolean mayCheck(String site, Query query) {
-    return !site.equals(query.getAskingSite()) || members() < SMALLEST_ENFORCING_PACT;
+    return !site.equals(query.getAskingSite())
+        || members() < SMALLEST_ENFORCING_PACT
+        || needsTheAskerToCheck(query, overlay.roster());
+  }
+
+  /**
+   * Whether the query addresses only its asker and one other site, in a pact that otherwise keeps
+   * rows from askers. That site then charges for all of its rows as disclosed.
+   */
+  public static boolean needsTheAskerToCheck(Query query, Roster roster) {
+    if (!query.getTerms().hasSites() || roster.members().size() < SMALLEST_ENFORCING_PACT) {
+      return false;
+    }
+    List<Member> addressed = Audience.of(query).among(roster.members());
+    return addressed.size() == 2
+        && addressed.stream().anyMatch(member -> member.site().equals(query.getAskingSite()));
   }
 
   /** Whether this site may send its rows to that one. */

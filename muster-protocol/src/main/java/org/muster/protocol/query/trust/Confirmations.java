@@ -1,6 +1,10 @@
 package org.muster.protocol.query.trust;
 
+import com.google.common.collect.Lists;
 import java.util.Collection;
+import java.util.stream.Stream;
+import org.muster.core.attestation.CheckedSteps;
+import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Query;
@@ -31,6 +35,26 @@ public record Confirmations(Query query, String root, String expected) {
   public boolean suffice(Collection<String> checkers, String holder) {
     return checkers.size() >= WITHOUT_A_DECISIVE_ONE
         || checkers.stream().anyMatch(checker -> isDecisive(checker, holder));
+  }
+
+  /** Whether a step with these checkers may be part of an answer with that manifest. */
+  public boolean suffice(
+      Collection<String> checkers, String holder, Manifest manifest, Appointments appointments) {
+    return suffice(checkers, holder)
+        || !CheckedSteps.needsCheck(holder, manifest)
+        || checkers.size() >= Math.max(1, needed(holder, manifest, appointments));
+  }
+
+  /** Whether every seal and step of the manifest has the confirmations that it needs. */
+  public boolean bearOut(Manifest manifest, Appointments appointments) {
+    return Stream.concat(manifest.getSealsList().stream(), manifest.getStepsList().stream())
+        .allMatch(
+            step ->
+                suffice(
+                    Lists.transform(step.getChecksList(), Attestation::getSite),
+                    step.getSite(),
+                    manifest,
+                    appointments));
   }
 
   /**

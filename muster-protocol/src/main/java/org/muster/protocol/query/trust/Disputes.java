@@ -36,6 +36,7 @@ public final class Disputes {
     question.getTermsBuilder().setSites(query.getTerms().getSites());
     return Dispute.newBuilder()
         .setQuestion(question)
+        .setFormat(Subject.of(query).format())
         .setStep(step)
         .addAllCovered(covered)
         .addAllVerdicts(verdicts)
@@ -43,8 +44,9 @@ public final class Disputes {
   }
 
   public static Claim claimOf(Dispute dispute) {
+    int format = dispute.hasFormat() ? dispute.getFormat() : Subject.PARTLY_SIGNED;
     return Claim.ofEither(
-        Subject.of(dispute.getQuestion()), dispute.getCoveredList(), dispute.getStep());
+        Subject.of(dispute.getQuestion(), format), dispute.getCoveredList(), dispute.getStep());
   }
 
   /** Whether the holder signed the step, and each verdict is from a different other member. */
