@@ -1,5 +1,6 @@
 package org.muster.peer.verification;
 
+import org.muster.peer.configuration.ConfigurationFile;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -94,13 +95,13 @@ class SignedAnswersIT {
   void anAggregatorShowsTheSignaturesOfSitesWithSilentHours() throws Exception {
     assertThat(pairs.json()).contains("\"silence\":\"some_hours\"");
     Attestation seal = parse(pairs).manifest().getSeals(0);
-    PactSite sealer =
-        pact.sites().stream()
-            .filter(site -> site.site().equals(seal.getSite()))
+    Path sealer =
+        ConfigurationFile.within(Path.of(pact.site(0).command().getLast())).stream()
+            .filter(file -> file.toString().contains(seal.getSite()))
             .findAny()
             .orElseThrow();
 
-    assertThat(muster("verify", pairs.id(), "--config", RunningPact.configurationOf(sealer)).out())
+    assertThat(muster("verify", pairs.id(), "--config", sealer).out())
         .containsPattern("holds the signatures of [1-6] sites");
   }
 
