@@ -13,17 +13,16 @@ class Steps:
             query,
             f"it says {said}, and others have signed {confirmed} of its {len(steps)} steps",
         )
-        exempt = len(covered) == 2 and asker in covered and "checks" not in query["body"]
         self.expect(
             "all checked",
-            confirmed == len(steps) or exempt,
+            confirmed == len(steps),
             query,
             f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
         )
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(
             "who checks",
-            asker not in checkers and checkers <= self.addressed(query),
+            (asker not in checkers or len(self.addressed(query)) == 2) and checkers <= self.addressed(query),
             query,
             f"its checkers are {sorted(checkers)}",
         )

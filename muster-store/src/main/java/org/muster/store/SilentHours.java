@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite.Silence;
@@ -20,22 +21,24 @@ import org.muster.store.segments.Segment;
 import org.muster.store.segments.StoredTables;
 
 /**
- * Finds whether a log has hours without a record. It remembers what it has seen, so that most
- * questions take no statement. Thread-safe.
+ * Finds whether a log has hours without a record, or has ended. It remembers what it has seen, so
+ * that most questions take no statement. Thread-safe.
  */
 final class SilentHours {
+  private static final long MINUTE_MICROS = 60_000_000;
   private static final int MOST_FINDINGS = 20_000;
 
-  /** Hours of one log, counted from 1970. The last is included. */
-  private record Hours(Table table, long first, long last) {
-    Period period() {
-      return new Period(first * HOUR_MICROS, (last + 1) * HOUR_MICROS);
+  /** Some of the time of one log. */
+  private record Span(Table table, Period period) {
+    /** Hours are counted from 1970. The last is included. */
+    static Span ofHours(Table table, long first, long last) {
+      return new Span(table, new Period(first * HOUR_MICROS, (last + 1) * HOUR_MICROS));
     }
   }
 
   private record Finding(boolean hasRecord, long sequence, long withdrawalSequence) {}
 
-  private final Cache<Hours, Finding> findings =
+  private final Cache<Span, Finding> findings =
       CacheBuilder.newBuilder().maximumSize(MOST_FINDINGS).build();
 
   Silence of(Snapshot snapshot, Map<Table, Period> windows) throws SQLException {
@@ -53,26 +56,43 @@ final class SilentHours {
     long first = hourOf(window.fromMicros());
     long lastDue = hourOf(window.untilMicros() - 1000 * Snapshots.USUAL_LAG_MILLIS);
     long last = hourOf(window.untilMicros() - 1);
-    if (!hasRecord(snapshot, new Hours(table, Math.min(first, lastDue), last))) {
+    if (!hasRecord(snapshot, Span.ofHours(table, Math.min(first, lastDue), last))) {
       return Silence.ALL_HOURS;
     }
     for (long hour = first; hour <= lastDue; hour++) {
-      if (!hasRecord(snapshot, new Hours(table, hour, hour))) {
+      if (!hasRecord(snapshot, Span.ofHours(table, hour, hour))) {
         return Silence.SOME_HOURS;
       }
     }
-    return Silence.NONE_KNOWN;
+    return hasEndedAlone(snapshot, table, window) ? Silence.SOME_HOURS : Silence.NONE_KNOWN;
   }
 
-  private boolean hasRecord(Snapshot snapshot, Hours hours) throws SQLException {
-    Finding known = findings.getIfPresent(hours);
-    boolean holds = known != null && stillHolds(known, snapshot, hours.table());
+  /** Whether the log ends too early for the window, though the site's newest record does not. */
+  private boolean hasEndedAlone(Snapshot snapshot, Table table, Period window) throws SQLException {
+    long due = window.untilMicros() - 1000 * Snapshots.USUAL_LAG_MILLIS;
+    Optional<Long> newest = snapshot.head().newestTimelyRecord().map(millis -> 1000 * millis);
+    if (newest.isEmpty() || newest.get() < due) {
+      return false;
+    }
+    // The questions of one minute share a finding.
+    long from = due - Math.floorMod(due, MINUTE_MICROS);
+    Span since = new Span(table, new Period(from, Long.MAX_VALUE));
+    return !hasRecord(snapshot, since, new Period(from, newest.get() + 1000));
+  }
+
+  private boolean hasRecord(Snapshot snapshot, Span span) throws SQLException {
+    return hasRecord(snapshot, span, span.period());
+  }
+
+  private boolean hasRecord(Snapshot snapshot, Span span, Period searched) throws SQLException {
+    Finding known = findings.getIfPresent(span);
+    boolean holds = known != null && stillHolds(known, snapshot, span.table());
     if (holds && requireNonNull(known).hasRecord()) {
       // Dating the finding anew would make it useless to a question that reads an earlier snapshot.
       return true;
     }
-    boolean found = !holds && search(snapshot, hours);
-    note(hours, found, snapshot.head());
+    boolean found = !holds && search(snapshot, span.table(), searched);
+    note(span, found, snapshot.head());
     return found;
   }
 
@@ -84,21 +104,21 @@ final class SilentHours {
   }
 
   /** Also notes the hours in which segments begin, which spares a statement for each. */
-  private boolean search(Snapshot snapshot, Hours hours) throws SQLException {
+  private boolean search(Snapshot snapshot, Table table, Period period) throws SQLException {
     boolean[] found = {false};
     snapshot.read(
         reader -> {
-          for (Segment segment : reader.wholeSegments(hours.table())) {
+          for (Segment segment : reader.wholeSegments(table)) {
             long hour = hourOf(segment.firstMicros());
-            note(new Hours(hours.table(), hour, hour), true, snapshot.head());
+            note(Span.ofHours(table, hour, hour), true, snapshot.head());
           }
-          found[0] = reader.hasRow(hours.table(), new Restriction(hours.period(), null));
+          found[0] = reader.hasRow(table, new Restriction(period, null));
         });
     return found[0];
   }
 
-  private void note(Hours hours, boolean hasRecord, Head head) {
-    findings.put(hours, new Finding(hasRecord, head.sequence(), head.withdrawalSequence()));
+  private void note(Span span, boolean hasRecord, Head head) {
+    findings.put(span, new Finding(hasRecord, head.sequence(), head.withdrawalSequence()));
   }
 
   private static long hourOf(long micros) {

@@ -96,6 +96,18 @@ class SiteStoreTest {
     assertThat(silenceSince("2027-01-04T11:00", Table.FLOWS)).isEqualTo(Silence.NONE_KNOWN);
   }
 
+  @Test
+  void aLiveLogDoesNotVouchForOneThatHasEnded() throws Exception {
+    flowsAt("2027-01-04T12:30", "2027-01-04T13:30");
+    csv(
+        Table.FIREWALL,
+        "ts,src_ip,dst_ip,proto,action\n2027-01-04T14:00:00Z,192.0.2.1,192.0.2.2,6,deny\n");
+    assertThat(silenceSince("2027-01-04T13:00", Table.FLOWS)).isEqualTo(Silence.SOME_HOURS);
+
+    flowsAt("2027-01-04T13:56");
+    assertThat(silenceSince("2027-01-04T13:00", Table.FLOWS)).isEqualTo(Silence.NONE_KNOWN);
+  }
+
   private void flowsAt(String... minutes) throws Exception {
     String rest = ":00Z,192.0.2.1,192.0.2.2,6,1,1\n";
     csv(Table.FLOWS, "ts,src_ip,dst_ip,proto,packets,bytes\n" + String.join(rest, minutes) + rest);

@@ -49,7 +49,8 @@ public final class Snapshots {
         && !isStale(newestTimelyRecord(snapshot), query);
   }
 
-  private static Optional<Long> newestTimelyRecord(CoveredSite snapshot) {
+  /** The time of the newest record that was not dated far ahead when it came. */
+  public static Optional<Long> newestTimelyRecord(CoveredSite snapshot) {
     return snapshot.getNewestIsAhead()
         ? Optional.of(snapshot.getNewestTimelyMillis())
             .filter(_ -> snapshot.hasNewestTimelyMillis())

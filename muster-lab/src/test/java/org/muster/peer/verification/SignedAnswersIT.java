@@ -1,6 +1,5 @@
 package org.muster.peer.verification;
 
-import org.muster.peer.configuration.ConfigurationFile;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -36,8 +35,8 @@ import org.muster.core.query.Attestation;
 import org.muster.core.query.Terms;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
-import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
+import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.protocol.verification.SignedAnswer;
 
 /** All that an answer says is signed, and holds when it is verified or built on. */

@@ -124,8 +124,12 @@ final class AnswerWarnings {
         none++;
       } else if (site.getSilence() == CoveredSite.Silence.NONE_KNOWN
           && site.getOldestRecordMillis() <= cautions.getFromMillis()
-          && site.getNewestRecordMillis() + Snapshots.USUAL_LAG_MILLIS
-              >= cautions.getUntilMillis()) {
+          // A record that is stored late can be older than others that retention has dropped.
+          && !(site.hasRetainedFromMillis()
+              && site.getRetainedFromMillis() > cautions.getFromMillis())
+          && Snapshots.newestTimelyRecord(site)
+              .filter(newest -> newest + Snapshots.USUAL_LAG_MILLIS >= cautions.getUntilMillis())
+              .isPresent()) {
         whole++;
       }
     }

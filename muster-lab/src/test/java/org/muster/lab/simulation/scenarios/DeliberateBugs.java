@@ -39,7 +39,7 @@ final class DeliberateBugs {
 
     /** Honest roots still have steps checked, but the asking peer no longer demands it. */
     Bug uncheckedByAsker() {
-      return and(give("AnswerInspector", "isConfirmed", true))
+      return and(give(ANYWHERE, "Confirmations.bearOut", true))
           .and(give("AnswerInspector", "leadsToItsRows", true));
     }
 
