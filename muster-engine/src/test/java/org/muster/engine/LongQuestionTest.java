@@ -30,6 +30,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.Scope;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.duckdb.Workspace;
@@ -183,7 +184,7 @@ class LongQuestionTest {
           public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) {}
         };
     try {
-      return copy.covering(from, pact.store(0).head(), reader);
+      return copy.covering(from, pact.store(0).head(), reader, new Scope());
     } catch (SQLException e) {
       throw new AssertionError(e);
     }

@@ -59,6 +59,7 @@ public final class HeapAccounts {
     Branch branch = branchOf(use);
     return new MemoryAccount(
         limitOf(use),
+        branch.share + poolBytes,
         branch.held,
         () -> roomOf(branch, 0),
         () -> roomOf(branch, owedToOperators()));

@@ -9,13 +9,19 @@ import java.util.function.LongSupplier;
  */
 public final class MemoryAccount {
   private final long limit;
+  private final long mostOnHeap;
   private final AtomicLong held = new AtomicLong();
   private final AtomicLong heldByUse;
   private final LongSupplier roomOfUse;
   private final LongSupplier spareRoomOfUse;
 
   MemoryAccount(
-      long limit, AtomicLong heldByUse, LongSupplier roomOfUse, LongSupplier spareRoomOfUse) {
+      long limit,
+      long mostOnHeap,
+      AtomicLong heldByUse,
+      LongSupplier roomOfUse,
+      LongSupplier spareRoomOfUse) {
+    this.mostOnHeap = mostOnHeap;
     this.spareRoomOfUse = spareRoomOfUse;
     this.limit = limit;
     this.heldByUse = heldByUse;
@@ -24,17 +30,23 @@ public final class MemoryAccount {
 
   /** An account that shares its memory with no other. */
   public static MemoryAccount alone(long limit) {
-    return new MemoryAccount(limit, new AtomicLong(), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
+    return new MemoryAccount(
+        limit, Long.MAX_VALUE, new AtomicLong(), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
   }
 
   /** A further account for the same use. */
   public MemoryAccount sibling(long otherLimit) {
-    return new MemoryAccount(otherLimit, heldByUse, roomOfUse, spareRoomOfUse);
+    return new MemoryAccount(otherLimit, mostOnHeap, heldByUse, roomOfUse, spareRoomOfUse);
   }
 
   /** The most that it may hold while the heap has room. */
   public long limit() {
     return limit;
+  }
+
+  /** The most that the heap would give its use if no other use borrowed anything. */
+  public long mostOnHeap() {
+    return mostOnHeap;
   }
 
   public long held() {

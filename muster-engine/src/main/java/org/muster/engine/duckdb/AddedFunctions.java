@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBWritableVector;
 import org.muster.engine.rows.Field;
@@ -64,6 +65,8 @@ public final class AddedFunctions {
     ValueFunctions.register(connection);
     TextFunctions.register(connection);
     BucketFunctions.register(connection);
+    // The driver lists every function that was ever registered, though its database is long closed.
+    DuckDBDriver.clearFunctionsRegistry();
   }
 
   /** Takes the number of the part that is wanted, and then all the parts of the stored value. */

@@ -26,6 +26,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.RunRoom;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.engine.text.CompiledPatterns;
@@ -84,12 +85,18 @@ public final class Execution {
   private final CompiledPatterns patterns = new CompiledPatterns();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
+  private final RunRoom runRoom;
   private @Nullable Pseudonyms pseudonyms;
   private StatementMemory memory = new StatementMemory(0, null);
   private @Nullable RuntimeException thrownInFunction;
 
   /** The site's name is empty after the first stage. */
   public Execution(String site, List<RowSource> inputs, List<NetworkSet> networkSets) {
+    this(site, inputs, networkSets, new RunRoom());
+  }
+
+  Execution(String site, List<RowSource> inputs, List<NetworkSet> networkSets, RunRoom runRoom) {
+    this.runRoom = runRoom;
     this.site = site;
     this.networkSets = networkSets;
     this.inputs = inputs;
@@ -177,6 +184,14 @@ public final class Execution {
   }
 
   private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
+    try (runRoom) {
+      runStatement(work);
+      outputs.forEach(Output::flush);
+    }
+  }
+
+  private void runStatement(ScopedValue.CallableOp<Boolean, SQLException> work)
+      throws SQLException {
     long startNanos = THREAD_TIMES.getCurrentThreadCpuTime();
     try {
       var _ = call(work);
@@ -203,7 +218,6 @@ public final class Execution {
         LARGE_STATEMENTS.incrementAndGet();
       }
     }
-    outputs.forEach(Output::flush);
   }
 
   /** How many statements may have left much memory with the allocator that all databases share. */
@@ -267,7 +281,8 @@ public final class Execution {
   void emit(int position, DuckDBReadableVector values) {
     outputByPosition.get(position).append(position, values);
     // A plan may have hundreds of outputs, so they share the room of one run.
-    if (outputs.stream().mapToLong(output -> output.run.bytes()).sum() >= RowSink.RUN_BYTES) {
+    long bytes = outputs.stream().mapToLong(output -> output.run.bytes()).sum();
+    if (bytes >= RowSink.RUN_BYTES || !runRoom.allows(bytes)) {
       outputs.stream().filter(Output::hasWholeRows).forEach(Output::flush);
     }
   }

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.MemoryAccount;
+import org.muster.core.runtime.Scope;
 import org.muster.engine.rows.Fallback;
 import org.muster.store.database.DuckDbSettings;
 import org.slf4j.Logger;
@@ -70,6 +71,7 @@ public final class Workspace implements AutoCloseable {
   private final Path spillDirectory;
   private final MemoryAccount heap;
   private final Ticker ticker;
+  private Scope untilTidy = new Scope();
   private long reservedBytes;
   private long openedAtNanos;
   private int uses;
@@ -113,6 +115,11 @@ public final class Workspace implements AutoCloseable {
     long taken = Math.max(bytes, -reservedBytes);
     heap.add(taken);
     reservedBytes += taken;
+  }
+
+  /** For what this piece of work holds of other accounts. It is cancelled by {@link #tidy}. */
+  public Scope untilTidy() {
+    return untilTidy;
   }
 
   /** How much of the heap this piece of work has reserved. */
@@ -188,6 +195,8 @@ public final class Workspace implements AutoCloseable {
    */
   public void tidy() {
     releaseHeap(reservedBytes);
+    untilTidy.cancel();
+    untilTidy = new Scope();
     if (failed
         || uses >= USES_OF_A_DATABASE
         || ticker.read() - openedAtNanos > LIFE_OF_A_DATABASE.toNanos()) {

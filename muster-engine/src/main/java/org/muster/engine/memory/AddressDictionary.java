@@ -4,10 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -61,6 +61,9 @@ final class AddressDictionary {
 
   /** Testing an address out of its order costs about as much as testing so many in it. */
   private static final int ADDRESSES_PER_NEW_ONE = 8;
+
+  /** New addresses are decoded, to be tested, so many at a time. */
+  private static final int MOST_DECODED = 1 << 16;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -177,9 +180,16 @@ final class AddressDictionary {
   }
 
   long bytes() {
-    return Integer.BYTES * ((long) ipv4.length + size())
-        + serialOfCode.bytes()
-        + Long.BYTES * (2L * highs.length + recurs.length);
+    return bytesOf(ipv4.length, highs.length);
+  }
+
+  /**
+   * Each address has a code, a serial number, and two bytes for its bits in the sets that are kept.
+   */
+  private static long bytesOf(long narrow, long wide) {
+    return Integer.BYTES * narrow
+        + 2 * Long.BYTES * wide
+        + (2 * Integer.BYTES + 2) * (narrow + wide);
   }
 
   /** The caller must not change the array. */
@@ -219,14 +229,17 @@ final class AddressDictionary {
   }
 
   private CodeSet markNew(NetworkSet networks, MarkedSerials known) {
-    Vector codes = new Vector(Field.INTEGER);
-    codes.append(Arrays.copyOfRange(codeOfSerial, known.count, size()), size() - known.count);
-    Rows addresses = Rows.empty(FIELDS);
-    for (int field = 0; field < FIELDS.size(); field++) {
-      decode(field, codes, addresses.vector(field));
-    }
     long[] bits = Arrays.copyOf(known.bits, Math.ceilDiv(size(), Long.SIZE));
-    Dictionaries.setBits(networks.holds(addresses).values(), codes.size(), known.count, bits);
+    for (int from = known.count; from < size(); from += MOST_DECODED) {
+      int count = Math.min(MOST_DECODED, size() - from);
+      Vector codes = new Vector(Field.INTEGER);
+      codes.append(Arrays.copyOfRange(codeOfSerial, from, from + count), count);
+      Rows addresses = Rows.empty(FIELDS);
+      for (int field = 0; field < FIELDS.size(); field++) {
+        decode(field, codes, addresses.vector(field));
+      }
+      Dictionaries.setBits(networks.holds(addresses).values(), count, from, bits);
+    }
     return new CodeSet(bits, codeOfSerial, serialOfCode);
   }
 
@@ -343,9 +356,9 @@ final class AddressDictionary {
 
   /**
    * Finds the serial number of each address, none of which may be NULL, and gives new ones the
-   * next.
+   * next. A new address takes a whole new dictionary, whose bytes {@code reserve} is told first.
    */
-  Encoded encode(Rows addresses) {
+  Encoded encode(Rows addresses, LongConsumer reserve) {
     Groups groups = new RowOrder().group(addresses, Rows.numbers(0, FIELDS.size()));
     Rows distinct = groups.keysOf(addresses);
     int[] serialOfGroup = new int[distinct.size()];
@@ -378,7 +391,8 @@ final class AddressDictionary {
     AddressDictionary all =
         gaps.isEmpty()
             ? this
-            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray());
+            : inserting(
+                distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray(), reserve);
     Dictionaries.markRecurring(values, groupOfRow.length, size(), gaps.size(), all.recurs);
     return new Encoded(all, serials);
   }
@@ -394,8 +408,9 @@ final class AddressDictionary {
   }
 
   /** This dictionary with more addresses, each of which goes before the one of a code. */
-  private AddressDictionary inserting(Rows added, int[] codes) {
+  private AddressDictionary inserting(Rows added, int[] codes, LongConsumer reserve) {
     int narrow = countIpv4(added);
+    reserve.accept(bytes() + bytesOf(narrow, codes.length - narrow));
     int[] wideGaps =
         Arrays.stream(codes, narrow, codes.length).map(code -> code - ipv4.length).toArray();
     int[] moreIpv4 = new int[ipv4.length + narrow];
@@ -444,10 +459,15 @@ final class AddressDictionary {
    * A dictionary of only the addresses whose serial numbers are in use. Each gets its place in that
    * list, which the table has.
    */
-  AddressDictionary keepingOnly(int[] used, int[] newSerials) {
-    IntArrayList keptIpv4 = new IntArrayList(ipv4.length);
-    LongArrayList keptHighs = new LongArrayList();
-    LongArrayList keptLows = new LongArrayList();
+  AddressDictionary keepingOnly(int[] used, int[] newSerials, LongConsumer reserve) {
+    int narrow = 0;
+    for (int serial : used) {
+      narrow += codeOfSerial[serial] < ipv4.length ? 1 : 0;
+    }
+    reserve.accept(bytesOf(narrow, used.length - narrow) + (long) Integer.BYTES * size());
+    int[] keptIpv4 = new int[narrow];
+    long[] keptHighs = new long[used.length - narrow];
+    long[] keptLows = new long[keptHighs.length];
     int[] keptSerials = new int[used.length];
     int[] serials = serialOfCode.toArray();
     for (int code = 0, count = 0; count < used.length; code++) {
@@ -455,19 +475,15 @@ final class AddressDictionary {
       if (serial == 0 && used[0] != serials[code]) {
         continue;
       }
-      keptSerials[count++] = serial;
       if (code < ipv4.length) {
-        keptIpv4.add(ipv4[code]);
+        keptIpv4[count] = ipv4[code];
       } else {
-        keptHighs.add(highs[code - ipv4.length]);
-        keptLows.add(lows[code - ipv4.length]);
+        keptHighs[count - narrow] = highs[code - ipv4.length];
+        keptLows[count - narrow] = lows[code - ipv4.length];
       }
+      keptSerials[count++] = serial;
     }
     return new AddressDictionary(
-        keptIpv4.toIntArray(),
-        keptHighs.toLongArray(),
-        keptLows.toLongArray(),
-        keptSerials,
-        Dictionaries.pickBits(recurs, used));
+        keptIpv4, keptHighs, keptLows, keptSerials, Dictionaries.pickBits(recurs, used));
   }
 }

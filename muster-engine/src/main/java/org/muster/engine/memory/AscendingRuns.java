@@ -17,8 +17,8 @@ import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
-import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.RunRoom;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -131,7 +131,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
 
   /** A range without room goes in several runs, which must then be merged. */
   private boolean hasRoom() {
-    long more = run.size() == 0 ? 0 : run.bytes() - RowSink.RUN_BYTES - reservedBytes;
+    long more = run.size() == 0 ? 0 : run.bytes() - RunRoom.FREE_BYTES - reservedBytes;
     if (more > 0 && !heap.reserveHeap(more, 1)) {
       return false;
     }

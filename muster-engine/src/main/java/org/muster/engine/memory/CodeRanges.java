@@ -11,6 +11,7 @@ import org.muster.core.plan.Expression;
 import org.muster.engine.kernels.Matching;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Heap;
 
 /**
  * Reads one side of a join by ranges of an address's codes. Unless the rows are sorted by that
@@ -18,6 +19,7 @@ import org.muster.engine.memory.expressions.Scalar;
  */
 final class CodeRanges {
   private final Pages pages;
+  private final Heap heap;
   private final int column;
   private final boolean isSorted;
   private final AddressDictionary dictionary;
@@ -26,6 +28,7 @@ final class CodeRanges {
 
   private CodeRanges(OpenInput side, Expression address, AddressDictionary dictionary) {
     pages = side.pages();
+    heap = side.heap();
     column = side.overSource(address).getColumn();
     isSorted = side.isSortedBy(address);
     this.dictionary = dictionary;
@@ -81,6 +84,7 @@ final class CodeRanges {
   }
 
   private int[] countEachCode() {
+    heap.requireHeap(dictionary.size(), Integer.BYTES);
     int[] counts = new int[dictionary.size()];
     pages
         .read()

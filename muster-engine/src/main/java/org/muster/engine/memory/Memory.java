@@ -24,6 +24,7 @@ public final class Memory {
 
   private final Ticker ticker;
   private final MemoryAccount copies;
+  private final MemoryAccount passing;
   private final Cache<TableKey, TableCopy> tables =
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
@@ -40,6 +41,7 @@ public final class Memory {
     this.ticker = ticker;
     copies = account.sibling(account.limit() * 92 / 100);
 
+    passing = account.sibling(Long.MAX_VALUE);
     resorted = new ResortedSegments(account.sibling(copies.limit() / 2), this::unusedRoom, ticker);
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
   }
@@ -61,7 +63,16 @@ public final class Memory {
             ? known
             : tables
                 .asMap()
-                .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+                .computeIfAbsent(
+                    key,
+                    _ ->
+                        new TableCopy(
+                            table,
+                            this::room,
+                            this::countCopies,
+                            passing,
+                            resorted::clear,
+                            ticker));
     latest.put(table, new Found(store, copy, now));
     return copy;
   }
@@ -91,18 +102,16 @@ public final class Memory {
     derived.tidy();
     resorted.tidy();
 
-    var _ = claim();
+    countCopies();
   }
 
-  /** Counts the copies anew, unless they have grown by more than the heap has room for. */
-  private synchronized boolean claim() {
-    long more = copiedBytes() - copies.held();
-    if (more > 0 && (unusedRoom() < 0 || more > copies.roomOnHeap())) {
+  /** A copy has reserved whatever it has grown by. */
+  private synchronized void countCopies() {
+    long before = copies.held();
+    copies.set(copiedBytes());
+    if (copies.held() > before && unusedRoom() < 0) {
       resorted.clear();
     }
-    boolean granted = more <= Math.max(0, copies.roomOnHeap());
-    copies.add(granted ? more : 0);
-    return granted;
   }
 
   private long unusedRoom() {

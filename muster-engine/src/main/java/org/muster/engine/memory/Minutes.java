@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.Rows;
@@ -119,8 +120,8 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   }
 
   /** With the roll-ups of all that is sealed. */
-  Minutes rolledUp(SegmentFormat format) {
-    return new Minutes(sealed, open, openMinute, rollUps.of(sealed, format));
+  Minutes rolledUp(SegmentFormat format, LongConsumer reserve) {
+    return new Minutes(sealed, open, openMinute, rollUps.of(sealed, format, reserve));
   }
 
   Minutes withoutRollUps() {
@@ -145,7 +146,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   }
 
   /** With nothing open, and with the segments of each minute merged as far as they fit. */
-  Minutes settled(SegmentFormat format) {
+  Minutes settled(SegmentFormat format, LongConsumer reserve) {
     Minutes all = open.isEmpty() ? this : seal(SegmentInput.of(open), NONE.openMinute, format);
     List<Segment> merged = new ArrayList<>();
     SortedMap<Long, List<Segment>> byMinute = new TreeMap<>();
@@ -162,6 +163,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
               .collect(partitioningBy(each -> Floods.isFlood(each, format)))
               .values()) {
         boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
+        if (merges) {
+          reserve.accept(parts.stream().mapToLong(Segment::bytes).sum());
+        }
         merged.addAll(merges ? List.of(SegmentInput.of(parts).sorted(format)) : parts);
       }
     }
@@ -170,8 +174,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
 
   /** Without the rows from before a time. */
   Minutes since(long micros, SegmentFormat format) {
+    List<Segment> kept = since(sealed, micros, format);
     return new Minutes(
-        since(sealed, micros, format), since(open, micros, format), openMinute, rollUps);
+        kept, since(open, micros, format), openMinute, rollUps.ofOnly(Set.copyOf(kept)));
   }
 
   private static List<Segment> since(List<Segment> segments, long micros, SegmentFormat format) {

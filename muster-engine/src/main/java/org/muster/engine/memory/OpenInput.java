@@ -18,6 +18,7 @@ import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Heap;
 
 /**
  * The input of a join or a window, ready to be read. The expressions that it is given are over the
@@ -31,6 +32,7 @@ final class OpenInput {
 
   private final Pipeline rows;
   private final Pages pages;
+  private final Heap heap;
   private final Interpreter interpreter;
   private final List<Expression> held;
   private final Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
@@ -38,6 +40,7 @@ final class OpenInput {
   /** It tries to be sorted by one of some expressions. */
   OpenInput(Pipeline rows, boolean keepsCodes, List<Expression> wanted, Resources resources) {
     this.rows = rows;
+    heap = resources;
     List<Expression> columns = new ArrayList<>(rows.project(wanted).outputs());
     columns.removeIf(each -> !each.hasColumn());
     pages = Pages.of(rows, Subnets.columnsAmong(columns, rows.source()), resources);
@@ -50,6 +53,10 @@ final class OpenInput {
         held.set(column, coded(Expressions.column(column)));
       }
     }
+  }
+
+  Heap heap() {
+    return heap;
   }
 
   /** Whether all the addresses among the columns can be read as codes. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.muster.core.plan.Table;
 import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.rows.Field;
@@ -19,6 +20,9 @@ import org.muster.engine.rows.Vector;
 /**
  * An immutable copy of a table's later rows. Copies that follow one another share most of their
  * segments.
+ *
+ * <p>A method that makes a further copy tells {@code reserve} the bytes of each large allocation
+ * beforehand, and that may throw.
  */
 public final class RecentRows {
   private final Pipeline.Stored table;
@@ -58,22 +62,34 @@ public final class RecentRows {
     return grain.isPresent() ? minutes.rollUps().inPlaceOf(records, grain.get(), format) : records;
   }
 
-  /** Together with those segments of some earlier copies that this one lacks. */
-  long bytes(Collection<Minutes> earlier) {
-    Set<Segment> all = Sets.newIdentityHashSet();
-    Set<Object> counted = Sets.newIdentityHashSet();
+  /**
+   * The bytes of its parts, and of some earlier copies' segments, that have not been counted yet.
+   * It adds those parts to the set.
+   */
+  long bytesBeyond(Set<Object> counted, Collection<Minutes> earlier) {
+    List<Segment> segments = new ArrayList<>();
     for (Minutes each : Iterables.concat(earlier, List.of(minutes))) {
-      all.addAll(each.open());
+      if (counted.add(each.open())) {
+        segments.addAll(each.open());
+      }
       if (counted.add(each.sealed())) {
-        all.addAll(each.sealed());
+        segments.addAll(each.sealed());
       }
       if (counted.add(each.rollUps())) {
-        each.rollUps().segments().forEach(all::add);
+        each.rollUps().segments().forEach(segments::add);
       }
     }
-    return all.stream().mapToLong(Segment::bytes).sum()
-        + format.texts().values().stream().mapToLong(TextDictionary::bytes).sum()
-        + format.addresses().values().stream().mapToLong(AddressDictionary::bytes).sum();
+    long bytes = 0;
+    for (Segment segment : segments) {
+      bytes += counted.add(segment) ? segment.bytes() : 0;
+    }
+    for (TextDictionary texts : format.texts().values()) {
+      bytes += counted.add(texts.identity()) ? texts.bytes() : 0;
+    }
+    for (AddressDictionary addresses : format.addresses().values()) {
+      bytes += counted.add(addresses) ? addresses.bytes() : 0;
+    }
+    return bytes;
   }
 
   /**
@@ -93,18 +109,20 @@ public final class RecentRows {
     return format.textsAt(table.vectorOf(column)).texts();
   }
 
-  RecentRows rolledUp() {
-    return new RecentRows(table, format, minutes.rolledUp(format));
+  RecentRows rolledUp(LongConsumer reserve) {
+    return new RecentRows(table, format, minutes.rolledUp(format, reserve));
   }
 
   RecentRows withoutRollUps() {
     return new RecentRows(table, format, minutes.withoutRollUps());
   }
 
-  RecentRows plus(Rows run) {
+  RecentRows plus(Rows run, LongConsumer reserve) {
     if (run.size() == 0) {
       return this;
     }
+    // Its segments and texts. The run's own room covers encoding and sorting it.
+    reserve.accept(run.bytes() / 4 + run.vectors().stream().mapToLong(Vector::textBytes).sum());
     Map<Integer, AddressDictionary> larger = new HashMap<>();
     Map<Integer, TextDictionary> moreTexts = new HashMap<>();
     List<Vector> vectors = new ArrayList<>();
@@ -113,7 +131,7 @@ public final class RecentRows {
           run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
       field += parts.size();
       if (table.isAddress(column)) {
-        AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
+        AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts), reserve);
         larger.put(vectors.size(), encoded.dictionary());
         vectors.add(encoded.serials());
       } else if (parts.getFirst().field() == Field.VARCHAR) {
@@ -128,31 +146,43 @@ public final class RecentRows {
     return new RecentRows(table, next, minutes.plus(new Rows(vectors), next));
   }
 
-  /**
-   * Without any row from before this time, or the addresses that only such rows had. The result is
-   * also as quick to read as it can be: each minute is one segment, and its new addresses have
-   * neighbouring serial numbers.
-   */
+  /** Without any row from before this time. It allocates next to nothing. */
   RecentRows since(long micros) {
-    Minutes kept = minutes.since(micros, format).settled(format);
+    Minutes kept = minutes.since(micros, format);
+    return new RecentRows(
+        table, kept.segments().isEmpty() ? SegmentFormat.of(table) : format, kept);
+  }
+
+  /**
+   * Without the addresses and texts that no row has. The result is also as quick to read as it can
+   * be: each minute is one segment, and its new addresses have neighbouring serial numbers.
+   */
+  RecentRows compacted(LongConsumer reserve) {
+    Minutes kept = minutes.settled(format, reserve);
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
     Map<Integer, TextDictionary> fewerTexts = new HashMap<>();
     Vector room = new Vector(Field.INTEGER);
     for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
       boolean isAddress = format.isAddress(place);
       // A NULL holds zero, even if there is no text at all.
-      int[] newNumbers =
-          new int
-              [isAddress
-                  ? format.dictionaryAt(place).size()
-                  : format.textsAt(place).texts().size() + 1];
+      int count =
+          isAddress ? format.dictionaryAt(place).size() : format.textsAt(place).texts().size() + 1;
+      // The new numbers, and the used ones before and after they are cut to length.
+      reserve.accept(3L * Integer.BYTES * count);
+      int[] newNumbers = new int[count];
       int[] used = numbersIn(kept, place, newNumbers, room);
       if (isAddress) {
-        smaller.put(place, format.dictionaryAt(place).keepingOnly(used, newNumbers));
+        smaller.put(place, format.dictionaryAt(place).keepingOnly(used, newNumbers, reserve));
       } else {
+        reserve.accept(format.textsAt(place).bytes());
         fewerTexts.put(place, format.textsAt(place).keepingOnly(used));
       }
-      kept = kept.map(segment -> segment.renumbered(place, newNumbers, format, room));
+      kept =
+          kept.map(
+              segment -> {
+                reserve.accept(segment.bytesAt(place));
+                return segment.renumbered(place, newNumbers, format, room);
+              });
     }
     return new RecentRows(table, format.with(smaller, fewerTexts), kept);
   }

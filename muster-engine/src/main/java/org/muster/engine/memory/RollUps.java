@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -29,8 +30,11 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches, List<Segment> c
   private static final long STRETCH_MICROS = 5 * Minutes.MICROS;
   private static final int MOST_SEGMENTS_IN_STRETCH = 32;
 
-  /** Those of these segments. What has been made already is used again. */
-  RollUps of(List<Segment> sealed, SegmentFormat format) {
+  /**
+   * Those of these segments. What has been made already is used again. Each new one is small, and
+   * is reserved for before the next is made.
+   */
+  RollUps of(List<Segment> sealed, SegmentFormat format, LongConsumer reserve) {
     if (format.sortedBy().isEmpty()) {
       return NONE;
     }
@@ -45,7 +49,9 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches, List<Segment> c
       if (known.containsKey(segment)) {
         minutes.addAll(known.get(segment));
       } else if (Minutes.isWholeMinute(segment)) {
-        Stream.of(RollUp.By.values()).forEach(by -> minutes.add(RollUp.of(segment, by, format)));
+        for (RollUp.By by : RollUp.By.values()) {
+          minutes.add(reserved(RollUp.of(segment, by, format), reserve));
+        }
       }
     }
     SortedMap<Long, List<RollUp>> byStretch = new TreeMap<>();
@@ -64,7 +70,7 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches, List<Segment> c
         minutes,
         byStretch.headMap(unfinished).values().stream()
             .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
-            .map(parts -> ofStretch(parts, format))
+            .map(parts -> ofStretch(parts, format, reserve))
             .toList(),
         sealed);
   }
@@ -76,12 +82,17 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches, List<Segment> c
         ofMinutes.stream().filter(stays).toList(), ofStretches.stream().filter(stays).toList());
   }
 
-  private RollUp ofStretch(List<RollUp> parts, SegmentFormat format) {
+  private RollUp ofStretch(List<RollUp> parts, SegmentFormat format, LongConsumer reserve) {
     Set<Segment> segments = Set.copyOf(RollUp.segmentsOf(parts));
     return ofStretches.stream()
         .filter(known -> segments.equals(Set.copyOf(known.of())))
         .findFirst()
-        .orElseGet(() -> RollUp.ofAll(parts, format));
+        .orElseGet(() -> reserved(RollUp.ofAll(parts, format), reserve));
+  }
+
+  private static RollUp reserved(RollUp made, LongConsumer reserve) {
+    made.rows().ifPresent(rows -> reserve.accept(rows.bytes()));
+    return made;
   }
 
   Stream<Segment> segments() {

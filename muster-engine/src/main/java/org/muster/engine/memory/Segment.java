@@ -201,6 +201,10 @@ final class Segment implements Page.Block {
     return bytes;
   }
 
+  long bytesAt(int place) {
+    return vectors[place].bytes();
+  }
+
   Bounds bounds(int place) {
     return vectors[place].bounds();
   }

@@ -33,10 +33,6 @@ final class SerialsByCode {
     return settled.length + recentCodes.length;
   }
 
-  long bytes() {
-    return Integer.BYTES * (settled.length + 2L * recentCodes.length);
-  }
-
   int get(int code) {
     int found = Arrays.binarySearch(recentCodes, code);
     return found >= 0 ? recentSerials[found] : settled[code - ~found];

@@ -8,11 +8,16 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.Scope;
 import org.muster.core.schema.Schema;
+import org.muster.engine.memory.CopyFootprint.NoRoom;
+import org.muster.engine.memory.CopyFootprint.NotGranted;
 import org.muster.engine.rows.RowSink;
 import org.muster.store.reading.Head;
 
@@ -72,26 +77,17 @@ public final class TableCopy {
     void into(RowSink sink) throws SQLException;
   }
 
-  private static final class NoRoom extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  /** The copy is within its limit, but other uses have the heap just now. */
-  private static final class NotGranted extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final Table table;
   private final boolean isLog;
   private final LongSupplier sharedRoom;
-  private final BooleanSupplier claim;
+  private final Runnable countCopies;
+  private final CopyFootprint footprint;
   private final Ticker ticker;
 
   // These are written only under the lock.
   private final ReentrantLock updating = new ReentrantLock(true);
   private volatile CopyContents contents;
   private volatile boolean loadingSpan;
-  private volatile long bytes;
   private boolean hasRoomForRollUps = true;
 
   /** Whether a load has just broken off, so that others can add their batches. */
@@ -105,23 +101,41 @@ public final class TableCopy {
   /** Until the next trim, only a window that starts after this time is worth trying to load. */
   private volatile Optional<Long> tooEarly = Optional.empty();
 
-  /** The claim asks the heap for the copy's present {@link #bytes}. */
-  TableCopy(Table table, LongSupplier sharedRoom, BooleanSupplier claim, Ticker ticker) {
-    this.claim = claim;
+  /**
+   * @param countCopies runs whenever {@link #bytes} may have changed
+   * @param passing see {@link CopyFootprint}, as for {@code freeSpareRows}
+   */
+  TableCopy(
+      Table table,
+      LongSupplier sharedRoom,
+      Runnable countCopies,
+      MemoryAccount passing,
+      Runnable freeSpareRows,
+      Ticker ticker) {
+    this.countCopies = countCopies;
     this.table = table;
     this.isLog = Schema.definition(table).isLog();
     this.sharedRoom = sharedRoom;
     this.ticker = ticker;
     contents = new CopyContents(RecentRows.none(table), 0, Head.Cuts.NONE, NOTHING, Map.of());
+    footprint = new CopyFootprint(contents, passing, freeSpareRows);
     trimmedAtNanos = ticker.read();
   }
 
   /**
    * Rows that include all of the snapshot's from this time on. Empty if the window is too long, the
    * rows would not fit, the snapshot is much older than the copy, or the copy is busy.
+   *
+   * @param reading the rows stay counted until this is cancelled
    */
-  public Optional<RecentRows> covering(long fromMicros, Head head, Reader reader)
+  public Optional<RecentRows> covering(long fromMicros, Head head, Reader reader, Scope reading)
       throws SQLException {
+    Optional<RecentRows> rows = find(fromMicros, head, reader);
+    rows.map(footprint::whileRead).ifPresent(reading::add);
+    return rows;
+  }
+
+  private Optional<RecentRows> find(long fromMicros, Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
     // A young store has nothing before the horizon, so all of its rows serve a window of any
     // length.
@@ -135,7 +149,7 @@ public final class TableCopy {
       boolean isImpatient = loadingSpan || waited.compareTo(MOST_WAIT) >= 0;
       if (ready.isPresent()
           || waited.compareTo(MOST_WAIT_IF_LARGE) >= 0
-          || (isImpatient && (bytes < LARGE_BYTES || reader.isLookUp()))) {
+          || (isImpatient && (bytes() < LARGE_BYTES || reader.isLookUp()))) {
         return ready;
       }
       if (Uninterruptibles.tryLockUninterruptibly(updating, POLL_PERIOD)) {
@@ -149,7 +163,6 @@ public final class TableCopy {
           return Optional.empty();
         } finally {
           measure();
-          var _ = claim.getAsBoolean();
           updating.unlock();
         }
       }
@@ -158,7 +171,7 @@ public final class TableCopy {
   }
 
   long bytes() {
-    return bytes;
+    return footprint.bytes();
   }
 
   /** A query with no window is worth no load, but a young site's copy may have all its rows. */
@@ -239,15 +252,21 @@ public final class TableCopy {
 
   private void rollUp() {
     if (hasRoomForRollUps) {
-      CopyContents before = contents;
-      RecentRows rolledUp = before.rows().rolledUp();
-      long known = bytes;
-      measure(rolledUp);
-      if (room() < bytes / 32) {
+      remake(contents.rows()::rolledUp);
+      if (room() < bytes() / 32) {
         dropRollUps();
-      } else if (bytes <= known || claim.getAsBoolean()) {
-        contents = before.as(rolledUp);
       }
+    }
+  }
+
+  /** Gives the rows a form that only saves time or room, if the heap has room to make it. */
+  private void remake(Function<LongConsumer, RecentRows> sameRows) {
+    try {
+      contents = contents.as(sameRows.apply(footprint::reserve));
+    } catch (NoRoom | NotGranted asTheyAre) {
+      // They serve as they are.
+    } finally {
+      measure();
     }
   }
 
@@ -267,10 +286,10 @@ public final class TableCopy {
 
   /** Drops the oldest quarter of a copy that is nearly full, since the next batches must fit. */
   private void makeRoomForBatches() {
-    if (hasRoomForRollUps && room() < bytes / 32) {
+    if (hasRoomForRollUps && room() < bytes() / 32) {
       dropRollUps();
     }
-    if (isLog && room() < bytes / 32) {
+    if (isLog && room() < bytes() / 32) {
       long[] times =
           contents.rows().minutes().segments().stream()
               .mapToLong(Segment::earliest)
@@ -303,13 +322,14 @@ public final class TableCopy {
       }
       earliestWanted = NOTHING;
       tooEarly = Optional.empty();
-      hasRoomForRollUps |= room() > bytes / 2;
+      hasRoomForRollUps |= room() > bytes() / 2;
     }
   }
 
   private void dropBefore(long micros) {
     contents = contents.with(contents.rows().since(micros), micros);
     measure();
+    remake(contents.rows()::compacted);
   }
 
   private long versionOf(Head head) {
@@ -366,20 +386,23 @@ public final class TableCopy {
         long next =
             isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
         long from = next <= horizon ? micros : Math.max(micros, next);
-        long bytesBefore = bytes;
+        long bytesBefore = bytes();
         Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink));
         if (rows.isEmpty()) {
           dropBefore(start);
-          hasRoomForRollUps |= room() > bytes / 2;
+          hasRoomForRollUps |= room() > bytes() / 2;
           return false;
         }
         contents = contents.with(rows.get(), from);
+        measure();
         gaveWay = from > micros && updating.hasQueuedThreads();
         if (gaveWay) {
           return true;
         }
         step *=
-            bytes - bytesBefore < SMALL_BYTES / 8 ? 32 : bytes - bytesBefore < LARGE_BYTES ? 2 : 1;
+            bytes() - bytesBefore < SMALL_BYTES / 8
+                ? 32
+                : bytes() - bytesBefore < LARGE_BYTES ? 2 : 1;
       }
       dropBefore(micros);
       return true;
@@ -395,7 +418,7 @@ public final class TableCopy {
    */
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
-    if (contents.fromMicros() > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
+    if (contents.fromMicros() > horizon && bytes() < Math.min(SMALL_BYTES, room() / 64)) {
       var _ =
           reachBackTo(Math.max(horizon, contents.fromMicros() - SMALL_MARGIN_MICROS), head, reader);
     }
@@ -407,7 +430,7 @@ public final class TableCopy {
     try {
       reading.into(
           run -> {
-            rows[0] = rows[0].plus(run);
+            rows[0] = rows[0].plus(run, footprint::reserve);
             measure(rows[0]);
             if (room() < 0 && hasRoomForRollUps) {
               dropRollUps();
@@ -417,9 +440,6 @@ public final class TableCopy {
             if (room() < 0) {
               throw new NoRoom();
             }
-            if (!claim.getAsBoolean()) {
-              throw new NotGranted();
-            }
           });
       return Optional.of(rows[0]);
     } catch (NoRoom e) {
@@ -428,14 +448,17 @@ public final class TableCopy {
   }
 
   private long room() {
-    return Math.min(MOST_BYTES - bytes, sharedRoom.getAsLong());
+    return Math.min(MOST_BYTES - bytes(), sharedRoom.getAsLong());
   }
 
   private void measure() {
     measure(contents.rows());
   }
 
-  private void measure(RecentRows rows) {
-    bytes = rows.bytes(contents.earlier().values());
+  /** Counts what has been made, in place of what was reserved for it. */
+  private void measure(RecentRows newest) {
+    footprint.measure(contents, newest);
+    countCopies.run();
+    footprint.endReservations();
   }
 }

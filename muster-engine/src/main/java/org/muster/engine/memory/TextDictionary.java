@@ -43,6 +43,11 @@ final class TextDictionary {
     return Arrays.asList(texts).subList(0, size);
   }
 
+  /** The same for dictionaries that have grown out of one another, and so share their memory. */
+  Object identity() {
+    return codes;
+  }
+
   long bytes() {
     return bytes;
   }

@@ -13,16 +13,23 @@ public interface RowSource {
 
   /** Gathers pages into runs, which are the sink's to keep. The number of rows is only a hint. */
   static void copy(Iterator<Rows> pages, long expectedRows, List<Field> fields, RowSink sink) {
-    long rowsInRun = RowSink.RUN_BYTES / Long.BYTES / fields.size();
-    for (long left = expectedRows; pages.hasNext(); ) {
-      Rows run = Rows.empty(fields);
-      int capacity = Math.clamp(left, 0, (int) rowsInRun + 8192);
-      run.vectors().forEach(vector -> vector.reserve(capacity));
-      do {
-        run.append(pages.next());
-      } while (run.size() < rowsInRun && run.bytes() < 2 * RowSink.RUN_BYTES && pages.hasNext());
-      left -= run.size();
-      sink.accept(run);
+    long rowBytes = (long) Long.BYTES * fields.size();
+    try (RunRoom room = new RunRoom()) {
+      for (long left = expectedRows; pages.hasNext(); ) {
+        Rows run = Rows.empty(fields);
+        long rowsInRun = RowSink.RUN_BYTES / rowBytes;
+        int capacity =
+            (int) (room.fit(Math.clamp(left, 0, rowsInRun + 8192) * rowBytes) / rowBytes);
+        run.vectors().forEach(vector -> vector.reserve(capacity));
+        do {
+          run.append(pages.next());
+        } while (run.size() < rowsInRun
+            && run.bytes() < 2 * RowSink.RUN_BYTES
+            && room.allows(run.bytes())
+            && pages.hasNext());
+        left -= run.size();
+        sink.accept(run);
+      }
     }
   }
 }

@@ -108,7 +108,8 @@ record AtSite(Plan plan, SiteData site, Workspace workspace, QueryLists lists) i
   public Optional<RecentRows> recentRows(Table table, long fromMicros) {
     TableCopy copy = copyOf(table);
     try {
-      return copy.covering(fromMicros, site.snapshot().head(), readerOf(table));
+      return copy.covering(
+          fromMicros, site.snapshot().head(), readerOf(table), workspace.untilTidy());
     } catch (SQLException e) {
       throw new UncheckedSqlException(e);
     }

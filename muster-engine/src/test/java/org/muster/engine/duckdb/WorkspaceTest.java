@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.duckdb.DuckDBDriver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ import org.muster.engine.lanes.JobMemory;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.RunRoom;
 
 /** DuckDB gives back what statements leave behind only when they, or their database, are closed. */
 class WorkspaceTest {
@@ -121,6 +123,34 @@ class WorkspaceTest {
 
     assertThat(runs).allMatch(rows -> rows <= rowsOfEach / 4);
     assertThat(runs.stream().mapToLong(Long::longValue).sum()).isEqualTo(8 * rowsOfEach);
+  }
+
+  @Test
+  void aRunGrowsOnlyAsFarAsTheHeapHasGivenItRoom() throws SQLException {
+    long rows = RowSink.RUN_BYTES / Long.BYTES;
+    MemoryAccount heap = MemoryAccount.alone(8 << 20);
+    List<Long> runs = new ArrayList<>();
+    Execution execution = new Execution("", List.of(), List.of(), new RunRoom(heap));
+    execution.into(
+        List.of(Field.BIGINT),
+        run -> {
+          assertThat(run.bytes()).isLessThanOrEqualTo(heap.held() + 2 * RunRoom.FREE_BYTES);
+          runs.add((long) run.size());
+        });
+
+    String sql = "SELECT count(emit_BIGINT(0, range)) FROM range(%d)".formatted(rows);
+    execution.run(workspace, new Statements.Written(sql, 0));
+
+    assertThat(runs.stream().mapToLong(Long::longValue).sum()).isEqualTo(rows);
+    assertThat(heap.held()).isZero();
+  }
+
+  @Test
+  void aClosedDatabaseLeavesNoFunctionsOnTheHeap() throws SQLException {
+    var _ = use();
+    workspace.close();
+
+    assertThat(DuckDBDriver.registeredFunctions()).isEmpty();
   }
 
   /** Reports its database's limit, and keeps its place. */

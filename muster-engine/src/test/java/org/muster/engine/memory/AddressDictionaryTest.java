@@ -50,7 +50,7 @@ class AddressDictionaryTest {
       addresses.vector(0).repeat(4, count);
       addresses.vector(1).repeat(0, count);
       addresses.vector(2).append(lows, count);
-      AddressDictionary.Encoded encoded = dictionary.encode(addresses);
+      AddressDictionary.Encoded encoded = dictionary.encode(addresses, _ -> {});
       dictionary = encoded.dictionary();
       for (int row = 0; row < count; row++) {
         int serial = (int) encoded.serials().value(row);
@@ -66,7 +66,7 @@ class AddressDictionaryTest {
       renumbered[used[place]] = place;
     }
     serials.replaceAll((_, serial) -> renumbered[serial]);
-    assertHolds(dictionary.keepingOnly(used, renumbered), serials, rows);
+    assertHolds(dictionary.keepingOnly(used, renumbered, _ -> {}), serials, rows);
   }
 
   private static void assertHolds(
@@ -93,7 +93,7 @@ class AddressDictionaryTest {
     addresses.vector(0).repeat(6, count / 2);
     addresses.vector(1).repeat(0, count);
     addresses.vector(2).append(Rows.numbers(0, count), count);
-    return AddressDictionary.EMPTY.encode(addresses).dictionary();
+    return AddressDictionary.EMPTY.encode(addresses, _ -> {}).dictionary();
   }
 
   private static Call inBuckets(int buckets, String listed) {
@@ -116,7 +116,7 @@ class AddressDictionaryTest {
         addresses.vector(field).repeat(address[field], 1);
       }
     }
-    AddressDictionary dictionary = AddressDictionary.EMPTY.encode(addresses).dictionary();
+    AddressDictionary dictionary = AddressDictionary.EMPTY.encode(addresses, _ -> {}).dictionary();
     long[] order = new long[1];
     for (int one = 0; one < ascending.length; one++) {
       for (int other = 0; other < ascending.length; other++) {

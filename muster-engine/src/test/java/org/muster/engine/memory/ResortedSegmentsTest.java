@@ -19,7 +19,7 @@ class ResortedSegmentsTest {
   private static final int DESTINATION =
       FLOWS.vectorOf(StoredTable.of(Table.FLOWS).destination().orElseThrow());
 
-  private final RecentRows recent = RecentRows.none(Table.FLOWS).plus(randomFlows());
+  private final RecentRows recent = RecentRows.none(Table.FLOWS).plus(randomFlows(), _ -> {});
   private final List<Segment> segments = recent.minutes().segments();
   private final SegmentFormat format = recent.format().resortedBy(DESTINATION);
   private final MemoryAccount account = MemoryAccount.alone(1 << 30);

@@ -10,6 +10,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.RunRoom;
 
 /** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
 public final class Batches implements RowSource {
@@ -97,15 +98,18 @@ public final class Batches implements RowSource {
 
   /** Hands over the rows in runs of about this many bytes. */
   public void copyTo(RowSink sink, long runBytes) {
-    int capacity =
-        (int) Math.clamp(count(), 0, runBytes / Long.BYTES / fields.size() + BatchWriter.PAGE_ROWS);
-    for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
-      Rows run = Rows.empty(fields);
-      run.vectors().forEach(vector -> vector.reserve(capacity));
-      do {
-        run.append(pages.next());
-      } while (pages.hasNext() && run.size() + BatchWriter.PAGE_ROWS <= capacity);
-      sink.accept(run);
+    long rowBytes = (long) Long.BYTES * fields.size();
+    long wanted = Math.clamp(count(), 0, runBytes / rowBytes + BatchWriter.PAGE_ROWS);
+    try (RunRoom room = new RunRoom()) {
+      int capacity = (int) (room.fit(wanted * rowBytes) / rowBytes);
+      for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
+        Rows run = Rows.empty(fields);
+        run.vectors().forEach(vector -> vector.reserve(capacity));
+        do {
+          run.append(pages.next());
+        } while (pages.hasNext() && run.size() + BatchWriter.PAGE_ROWS <= capacity);
+        sink.accept(run);
+      }
     }
   }
 
