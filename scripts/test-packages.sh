@@ -20,6 +20,7 @@ test_packages=(
   'rsyslog-gnutls:/usr/lib/*/rsyslog/lmnsd_gtls.so'  # a real sender of syslog over TLS
   shellcheck:shellcheck
   softflowd:softflowd  # a real NetFlow exporter
+  strace:strace        # shows what a thread touches, and stalls a disk
   tmux:tmux            # a real terminal for the shell
 )
 

@@ -31,6 +31,8 @@ public class PeerCommand implements Callable<Integer> {
    */
   private static final Duration LONGEST_LEAVE = Duration.ofSeconds(8);
 
+  private static final Duration LONGEST_DRAIN = Duration.ofSeconds(1);
+
   /** A service manager must not restart such a peer, which would wait to take the site's place. */
   private static final int RUNS_ELSEWHERE = 4;
 
@@ -55,15 +57,18 @@ public class PeerCommand implements Callable<Integer> {
     if (sites.isEmpty()) {
       throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
     }
+    QueuedLog log = QueuedLog.install();
     PeerProcess process;
     try {
       process = PeerProcess.start(sites, hooks(files));
     } catch (HomeMachine.CopyException copy) {
       System.err.println(copy.getMessage());
       return RUNS_ELSEWHERE;
+    } finally {
+      log.drain(LONGEST_DRAIN);
     }
     started.complete(process);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process, log), "leave"));
     BatchScheduling.begin();
     System.err.println(process.awaitFailure());
     return RUNS_ELSEWHERE;
@@ -91,7 +96,7 @@ public class PeerCommand implements Callable<Integer> {
     return PeerHooks.NONE;
   }
 
-  private static void leave(PeerProcess process) {
+  private static void leave(PeerProcess process, QueuedLog log) {
     // The watchdog has its own thread, because any pool may be what is stuck.
     Thread.ofPlatform()
         .name("halt")
@@ -105,6 +110,8 @@ public class PeerCommand implements Callable<Integer> {
       process.close();
     } catch (IOException trouble) {
       LoggerFactory.getLogger(PeerCommand.class).warn("While leaving: {}", trouble.getMessage());
+    } finally {
+      log.drain(LONGEST_DRAIN);
     }
   }
 }

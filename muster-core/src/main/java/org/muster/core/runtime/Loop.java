@@ -1,5 +1,7 @@
 package org.muster.core.runtime;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -37,6 +39,20 @@ public interface Loop {
    * Runs work that may wait for a disk off the loop, then {@code done} on it. Work must not throw.
    */
   <T> void offload(Supplier<T> work, Consumer<T> done);
+
+  /**
+   * The same, for work that holds memory on its caller's account. Once the scope is cancelled, the
+   * queue no longer refers to the work or to {@code done}, and neither begins.
+   */
+  default <T> void offload(Scope scope, Supplier<T> work, Consumer<T> done) {
+    record Task<T>(Supplier<T> work, Consumer<T> done) {}
+    AtomicReference<Optional<Task<T>>> wanted =
+        new AtomicReference<>(Optional.of(new Task<>(work, done)));
+    scope.add(() -> wanted.set(Optional.empty()));
+    offload(
+        () -> wanted.get().map(task -> task.work.get()),
+        result -> wanted.get().ifPresent(task -> task.done.accept(result.orElseThrow())));
+  }
 
   /**
    * Like {@link #offload}, for slow work that needs only a processor. It has threads of its own, so

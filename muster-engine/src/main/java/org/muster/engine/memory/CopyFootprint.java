@@ -31,6 +31,10 @@ final class CopyFootprint {
   private CopyContents published;
   private RecentRows newest;
   private volatile long bytes;
+
+  /** What the published version has beyond the newest, and what all older ones have. */
+  private long publishedBytes;
+
   private long olderBytes;
   private long reservedBytes;
 
@@ -52,7 +56,7 @@ final class CopyFootprint {
 
   /** Takes room for an allocation, until {@link #endReservations}. */
   synchronized void reserve(long more) {
-    if (more > passing.mostOnHeap() - bytes - reservedBytes) {
+    if (more > passing.mostOnHeap() - bytes - publishedBytes - reservedBytes) {
       throw new NoRoom();
     }
     if (!passing.tryTake(more, 0)) {
@@ -91,7 +95,8 @@ final class CopyFootprint {
   private void recount() {
     Set<Object> counted = Sets.newIdentityHashSet();
     bytes = newest.bytesBeyond(counted, published.earlier().values());
-    long older = published.rows().bytesBeyond(counted, List.of());
+    publishedBytes = published.rows().bytesBeyond(counted, List.of());
+    long older = publishedBytes;
     for (RecentRows rows : beingRead.elementSet()) {
       older += rows.bytesBeyond(counted, List.of());
     }

@@ -1,5 +1,12 @@
 package org.muster.peer.access;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -13,48 +20,78 @@ import org.muster.peer.api.Caller;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the caller that a token belongs to. It looks at the token file each time, so a revocation
- * takes effect at the next request, without a restart.
+ * Finds the caller that a token belongs to. It looks at the token file for each request, so a
+ * revocation takes effect at the next one, without a restart. That is done on a thread of its own.
+ * While the file's disk hangs, the tokens stay as they were last read.
  */
 public final class Callers implements Caller.Directory {
   private static final Caller OPERATOR =
       new Caller(TokenFile.OPERATOR, EnumSet.allOf(Caller.Right.class));
 
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("tokens").daemon().factory());
+
   private final String operatorSha256;
   private final TokenFile file;
-  private final Map<String, TokenFile.Entry> byHash = new HashMap<>();
+  private final Executor inTurn = MoreExecutors.newSequentialExecutor(THREADS);
+  private volatile Map<String, TokenFile.Entry> byHash = Map.of();
+
+  /** The look that has not begun yet, which all who come meanwhile share. */
+  private @Nullable CompletableFuture<Boolean> nextLook;
+
   private List<?> versionSeen = List.of();
 
   /** False after a failure to read that version, which may pass without a change of the file. */
   private boolean isRead;
 
+  /** It blocks. */
   public Callers(String operatorSha256, TokenFile file) {
     this.operatorSha256 = operatorSha256;
     this.file = file;
+    read();
+  }
+
+  @Override
+  public Optional<Caller> find(String token) {
+    var _ = refreshFor(token).join();
+    return findRefreshed(token);
+  }
+
+  @Override
+  public CompletableFuture<?> refreshFor(String token) {
+    return Tokens.sha256(token).equals(operatorSha256)
+        ? CompletableFuture.completedFuture(true)
+        : refresh();
+  }
+
+  /** Only hashes are compared, so the time taken reveals nothing about a token. */
+  @Override
+  public Optional<Caller> findRefreshed(String token) {
+    String hash = Tokens.sha256(token);
+    return hash.equals(operatorSha256)
+        ? Optional.of(OPERATOR)
+        : holder(Optional.ofNullable(byHash.get(hash)));
   }
 
   /**
-   * Returns the token's holder. Only hashes are compared, so the time taken reveals nothing about a
-   * token.
+   * Returns the holder of a token by name, unless the token has been revoked or has expired. It may
+   * block for a moment.
    */
-  @Override
-  public Optional<Caller> find(String token) {
-    String hash = Tokens.sha256(token);
-    return hash.equals(operatorSha256) ? Optional.of(OPERATOR) : findInFile(hash);
+  public Optional<Caller> named(String name) {
+    if (name.equals(OPERATOR.name())) {
+      return Optional.of(OPERATOR);
+    }
+    var _ = refresh().join();
+    return holder(entryNamed(name));
   }
 
-  /** Returns the holder of a token by name, unless the token has been revoked or has expired. */
-  public synchronized Optional<Caller> named(String name) {
-    return name.equals(OPERATOR.name()) ? Optional.of(OPERATOR) : holder(entryNamed(name));
-  }
-
-  /** How many percent of the site's hourly budgets a token may take, if it is limited. */
-  public synchronized Optional<Integer> percentOf(String name) {
+  /** How many percent of the site's hourly budgets a token that was found may take, if limited. */
+  public Optional<Integer> percentOf(String name) {
     return entryNamed(name).map(entry -> entry.limits().percent());
   }
 
   private Optional<TokenFile.Entry> entryNamed(String name) {
-    refresh();
     return byHash.values().stream().filter(entry -> entry.caller().name().equals(name)).findFirst();
   }
 
@@ -62,17 +99,32 @@ public final class Callers implements Caller.Directory {
     return token.filter(entry -> !entry.limits().hasExpired()).map(TokenFile.Entry::caller);
   }
 
-  private synchronized Optional<Caller> findInFile(String hash) {
-    refresh();
-    return holder(Optional.ofNullable(byHash.get(hash)));
+  private synchronized CompletableFuture<?> refresh() {
+    if (nextLook == null) {
+      CompletableFuture<Boolean> look =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+      nextLook = look;
+      inTurn.execute(
+          () -> {
+            begin();
+            read();
+            look.complete(true);
+          });
+    }
+    return nextLook;
   }
 
-  private void refresh() {
+  private synchronized void begin() {
+    nextLook = null;
+  }
+
+  private void read() {
     List<?> version = version();
     if (!isRead || !version.equals(versionSeen)) {
-      byHash.clear();
+      Map<String, TokenFile.Entry> found = new HashMap<>();
       try {
-        file.read().forEach(entry -> byHash.put(entry.sha256(), entry));
+        file.read().forEach(entry -> found.put(entry.sha256(), entry));
         isRead = true;
       } catch (IOException e) {
         isRead = false;
@@ -81,6 +133,7 @@ public final class Callers implements Caller.Directory {
               .warn("Only the operator's token works, because of this: {}", e.getMessage());
         }
       }
+      byHash = found;
       versionSeen = version;
     }
   }

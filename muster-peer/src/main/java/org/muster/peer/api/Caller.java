@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
 import java.util.Set;
 
@@ -22,8 +23,18 @@ public record Caller(String name, Set<Right> rights) {
     return name.equals(analyst) || rights.contains(Right.ADMINISTER);
   }
 
-  /** Knows the site's tokens. Thread-safe, and never blocks for long. */
+  /** Knows the site's tokens. Thread-safe. */
   public interface Directory {
+    /** It may block for a moment. A loop takes its two halves instead, which follow. */
     Optional<Caller> find(String token);
+
+    /** Completes once the directory knows of every change to this token so far. */
+    default CompletableFuture<?> refreshFor(String token) {
+      return CompletableFuture.completedFuture(true);
+    }
+
+    default Optional<Caller> findRefreshed(String token) {
+      return find(token);
+    }
   }
 }

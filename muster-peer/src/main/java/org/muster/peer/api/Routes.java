@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -139,10 +140,21 @@ public final class Routes implements RequestRouter {
         });
   }
 
-  private Caller identify(HttpRequest head) throws HttpException {
+  @Override
+  public CompletableFuture<?> prepare(HttpRequest head) {
+    Optional<String> token = tokenOf(head);
+    return token.isPresent() ? callers.refreshFor(token.get()) : RequestRouter.super.prepare(head);
+  }
+
+  private static Optional<String> tokenOf(HttpRequest head) {
     return Optional.ofNullable(head.headers().get(HttpHeaderNames.AUTHORIZATION))
         .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-        .flatMap(header -> callers.find(header.substring(BEARER.length()).strip()))
+        .map(header -> header.substring(BEARER.length()).strip());
+  }
+
+  private Caller identify(HttpRequest head) throws HttpException {
+    return tokenOf(head)
+        .flatMap(callers::findRefreshed)
         .orElseThrow(
             () ->
                 new HttpException(

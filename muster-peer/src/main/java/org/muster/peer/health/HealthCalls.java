@@ -66,7 +66,7 @@ public final class HealthCalls {
     ObjectNode reply =
         JSON.createObjectNode()
             .put("site", report.site())
-            .put("ready", report.standing().ready())
+            .put("ready", report.ready())
             .put("members", report.standing().members())
             .put("links", report.network().clocksAheadMillis().size())
             .put("outbound_only", report.network().outboundOnly())

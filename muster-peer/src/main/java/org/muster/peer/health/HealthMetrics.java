@@ -21,7 +21,7 @@ final class HealthMetrics {
             gauge(
                 "ready",
                 "1 once the peer has joined and caught up.",
-                report.standing().ready() ? 1 : 0),
+                report.ready() ? 1 : 0),
             gauge("members", "Sites in the roster.", report.standing().members()),
             gauge(
                 "clock_ahead_seconds",

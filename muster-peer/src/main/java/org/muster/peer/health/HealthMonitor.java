@@ -1,5 +1,7 @@
 package org.muster.peer.health;
 
+import org.muster.core.runtime.Cancellable;
+import java.util.ArrayList;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +34,8 @@ public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final long GAP_MILLIS = 60_000;
 
+  private static final long PATIENCE_MILLIS = 2_000;
+
   private record OnDisk(HealthReport.Storage storage, List<String> falsifiers) {}
 
   private final ProtocolStack stack;
@@ -45,9 +49,13 @@ public final class HealthMonitor {
   private final Supplier<Duration> longestStuck;
   private final File stateFolder;
   private final DisputeFiles disputes;
+  private final List<CompletableFuture<HealthReport>> awaitingDisk = new ArrayList<>();
+  private Cancellable patience = Cancellable.NOTHING;
+  private OnDisk onDisk;
+  private boolean isLooking;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
-  /** Makes the monitor. Call this before the stack starts. */
+  /** Makes the monitor, which blocks. Call this before the stack starts. */
   public HealthMonitor(
       NettyLoop loop,
       ProtocolStack stack,
@@ -69,6 +77,7 @@ public final class HealthMonitor {
     this.store = store;
     this.stateFolder = stateFolder.toFile();
     this.disputes = new DisputeFiles(stateFolder);
+    onDisk = readDisk();
   }
 
   /** Starts the regular checks. Call it on the peer's loop. */
@@ -84,25 +93,60 @@ public final class HealthMonitor {
     loop.schedule(GAP_MILLIS, this::logChanges);
   }
 
-  /** Gathers a report. It may be called from any thread. */
+  /**
+   * Gathers a report. If the disk is slow to tell, it has what the disk last told. It may be called
+   * from any thread.
+   */
   CompletableFuture<HealthReport> report() {
     CompletableFuture<HealthReport> report = new CompletableFuture<>();
     loop.execute(
-        () ->
-            loop.offload(
-                () -> new OnDisk(storage(), disputes.recentSuspects()),
-                found ->
-                    report.complete(
-                        new HealthReport(
-                            overlay.self(),
-                            standing(),
-                            network(),
-                            found.storage(),
-                            stack.answerUsage(found.storage().freeBytes()),
-                            longestStuck.get(),
-                            loop.failedCallbacks(),
-                            found.falsifiers()))));
+        () -> {
+          awaitingDisk.add(report);
+          if (awaitingDisk.size() == 1) {
+            patience = loop.schedule(isDiskStalled() ? 0 : PATIENCE_MILLIS, this::completeReports);
+          }
+          lookAtDisk();
+        });
     return report;
+  }
+
+  private void lookAtDisk() {
+    if (!isLooking) {
+      isLooking = true;
+      loop.offload(
+          this::readDisk,
+          found -> {
+            isLooking = false;
+            onDisk = found;
+            completeReports();
+          });
+    }
+  }
+
+  private OnDisk readDisk() {
+    return new OnDisk(storage(), disputes.recentSuspects());
+  }
+
+  private void completeReports() {
+    patience.cancel();
+    List<CompletableFuture<HealthReport>> waiting = List.copyOf(awaitingDisk);
+    awaitingDisk.clear();
+    HealthReport report =
+        new HealthReport(
+            overlay.self(),
+            standing(),
+            network(),
+            onDisk.storage(),
+            stack.answerUsage(onDisk.storage().freeBytes()),
+            longestStuck.get(),
+            loop.failedCallbacks(),
+            isDiskStalled(),
+            onDisk.falsifiers());
+    waiting.forEach(each -> each.complete(report));
+  }
+
+  private boolean isDiskStalled() {
+    return overlay.diskStalls().isStalledHere();
   }
 
   /** A time that has passed by this site's clock and by nearly all others, if any can be heard. */

@@ -23,6 +23,7 @@ record HealthReport(
     AnswerUsage answers,
     Duration longestStuck,
     long failedCallbacks,
+    boolean diskStalled,
     List<String> falsifiers) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
@@ -133,6 +134,10 @@ record HealthReport(
     return Duration.ofMillis(sorted.isEmpty() ? 0 : -sorted.get(sorted.size() / 2));
   }
 
+  boolean ready() {
+    return standing.ready() && !diskStalled;
+  }
+
   /** Returns the problems, with the most serious first. */
   List<Problem> problems() {
     List<Problem> problems = new ArrayList<>();
@@ -142,6 +147,14 @@ record HealthReport(
       return problems;
     }
     addNetworkProblems(problems);
+    if (diskStalled) {
+      problems.add(
+          new Problem(
+              Kind.DISK_STALLED,
+              "The state folder's disk has completed no write for seconds, so this site stores no"
+                  + " logs, and answers leave it out. Mend or thaw the disk. The figures on"
+                  + " storage are the last that could be read."));
+    }
     if (standing.recovering()) {
       problems.add(
           new Problem(

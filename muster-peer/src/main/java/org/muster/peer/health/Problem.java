@@ -13,6 +13,7 @@ record Problem(Kind kind, String message) {
     CONTACTS_OUTDATED,
     RECOVERING,
     WITHDRAWALS_LOST,
+    DISK_STALLED,
     STORE_DAMAGED,
     WORK_STUCK,
     STEP_FALSIFIED,

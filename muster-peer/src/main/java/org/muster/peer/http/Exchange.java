@@ -94,6 +94,10 @@ public final class Exchange {
     sincePart.reset().start();
   }
 
+  void layUnreadFor(Duration further) {
+    unread = unread.plus(further);
+  }
+
   /** How long the request lay unread on this machine. A slow client's time is not in it. */
   public Duration timeUnread() {
     return unread;

@@ -51,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final RequestRouter router;
   private final HttpServer.Settings settings;
+  private final Spool spool;
   private final ConnectionLimit.Place place;
   private final Duration patience;
   private final Stopwatch age = Stopwatch.createStarted();
@@ -62,7 +63,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable Future<?> timeout;
 
-  HttpConnection(RequestRouter router, HttpServer.Settings settings, ConnectionLimit.Place place) {
+  HttpConnection(RequestRouter router, HttpServer.Settings settings, Spool spool, ConnectionLimit.Place place) {
+    this.spool = spool;
     this.router = router;
     this.settings = settings;
     this.place = place;
@@ -106,7 +108,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     ClientMemory.Account memory =
         settings.memory().open(FREE_BYTES, () -> disconnect(context.channel()));
-    Body body = new Body(settings.spoolFolder(), memory);
+    Body body = new Body(context.channel(), spool, memory);
     boolean isLast = age.elapsed().compareTo(patience.multipliedBy(2)) > 0;
     Exchange exchange =
         new Exchange(
@@ -152,8 +154,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (content instanceof LastHttpContent) {
       arriving = null;
       stopClock();
-      handle(taken);
+      handleOnceWhole(taken);
     }
+  }
+
+  /** A handler may read the body, so one whose body is in a file leaves the connection's thread. */
+  private void handleOnceWhole(Arriving request) {
+    if (request.rejection() != null || !request.body().isSpooled()) {
+      handle(request);
+      return;
+    }
+    Stopwatch waited = Stopwatch.createStarted();
+    request
+        .body()
+        .whenWhole(
+            failure -> {
+              if (failure.isPresent()) {
+                handle(request.rejected(unstored(failure.get())));
+              } else {
+                spool.handle(
+                    () -> {
+                      request.exchange().layUnreadFor(waited.elapsed());
+                      handle(request);
+                    });
+              }
+            });
+  }
+
+  private static HttpException unstored(IOException trouble) {
+    return new HttpException(507, "storage", trouble.toString());
   }
 
   private static Arriving take(Arriving request, HttpContent content) {
@@ -167,7 +196,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } catch (HttpException error) {
       return request.rejected(error);
     } catch (IOException trouble) {
-      return request.rejected(new HttpException(507, "storage", trouble.toString()));
+      return request.rejected(unstored(trouble));
     }
   }
 
@@ -195,7 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void replying(ChannelHandlerContext context, Body body) {
     arriving = null;
-    release(body);
+    body.close();
     if (context.channel().isActive()) {
       closeAfter(context, patience.multipliedBy(4));
     }
@@ -205,7 +234,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelInactive(ChannelHandlerContext context) {
     stopClock();
     if (arriving != null) {
-      release(arriving.body());
+      arriving.body().close();
     } else if (unanswered != null) {
       unanswered.abandon();
     }
@@ -248,14 +277,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void stopClock() {
     if (timeout != null) {
       timeout.cancel(false);
-    }
-  }
-
-  private static void release(Body body) {
-    try {
-      body.close();
-    } catch (IOException trouble) {
-      LOG.warn("Could not close an upload's file: {}", trouble.toString());
     }
   }
 }

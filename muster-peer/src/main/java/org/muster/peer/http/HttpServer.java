@@ -42,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
       Duration patience,
       ClientMemory memory) {}
 
+  private final Spool spool;
   private final Channel listener;
   private final ChannelGroup connections;
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
@@ -49,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
   /** Starts listening. The event loops must use {@link EventLoops#sockets}. */
   public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
       throws IOException {
+    spool = new Spool(settings.spoolFolder());
     connections = new DefaultChannelGroup(threads.next(), true);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -88,17 +90,18 @@ public final class HttpServer implements AutoCloseable {
     settings
         .tls()
         .ifPresent(tls -> channel.pipeline().addLast(tls.get().newHandler(channel.alloc())));
-    serve(channel, settings, router, place.get());
+    serve(channel, settings, spool, router, place.get());
   }
 
   private static void serve(
-      Channel channel, Settings settings, RequestRouter router, ConnectionLimit.Place place) {
+      Channel channel, Settings settings, Spool spool, RequestRouter router, ConnectionLimit.Place place) {
     channel
         .pipeline()
         .addLast(
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new HttpConnection(router, settings, place));
+            new RoutingDelay(router),
+ new HttpConnection(router, settings, spool, place));
   }
 
   /** Serves one request on this thread, with no socket, and drops the reply. */
@@ -107,6 +110,7 @@ public final class HttpServer implements AutoCloseable {
     serve(
         channel,
         settings,
+        new Spool(settings.spoolFolder()),
         router,
         new ConnectionLimit(1).admit(InetAddress.getLoopbackAddress(), () -> {}).orElseThrow());
     channel.writeInbound(Unpooled.wrappedBuffer(request));

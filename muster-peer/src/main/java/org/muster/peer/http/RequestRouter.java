@@ -1,11 +1,17 @@
 package org.muster.peer.http;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 
 /** Decides what becomes of a request, from its headers alone. Runs on the server's thread. */
 public interface RequestRouter {
   Action route(HttpRequest head) throws HttpException;
+
+  /** Completes once {@link #route} has in memory what it needs for this request. */
+  default CompletableFuture<?> prepare(HttpRequest head) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /**
    * What to do once the body, if it is no longer than allowed, has arrived.

@@ -1,5 +1,7 @@
 package org.muster.peer.process;
 
+import org.muster.core.query.Query;
+import java.util.function.Consumer;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.SslContext;
@@ -169,7 +171,16 @@ final class ClientServices {
         parts.networks(),
         parts.statistics()::forLocalQuestions,
         () -> parts.store().hasLostLogs() || stack.recovery().standing() != Standing.INTACT,
-        parts.ledger()::recordLocal);
+        this::auditLocal);
+  }
+
+  /** Behind a stalled disk, the question would hold its lists until the disk resumed. */
+  private void auditLocal(Query query, Consumer<Boolean> mayRun) {
+    if (stack.overlay().diskStalls().isStalledHere()) {
+      mayRun.accept(false);
+    } else {
+      parts.ledger().recordLocal(query, mayRun);
+    }
   }
 
   private void showPolicy() throws IOException {

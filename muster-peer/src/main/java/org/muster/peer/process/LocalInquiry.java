@@ -157,7 +157,7 @@ final class LocalInquiry implements Lanes.Work {
               if (!isLogged) {
                 verdict.complete(
                     new Verdict.Overloaded(
-                        "This site's audit log cannot take the question. Make room on its disk."));
+                        "This site's audit log cannot take the question. Its disk is full or has stalled."));
               } else if (!verdict.isDone()) {
                 compute(planned);
               }

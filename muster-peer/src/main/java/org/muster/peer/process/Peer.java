@@ -135,6 +135,9 @@ final class Peer implements Closeable {
       Path state = configuration.stateDir();
       stack.keepDisputesWith(
           new DisputeFiles(state).keeperOn(resources.volumes.of(state).chores()));
+      closer.register(
+          resources.volumes.watch(state, loop::execute, stack.overlay().diskStalls()::setOwn)
+              ::cancel);
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       stack.sayReadyOnlyIf(warming::isWarmOrNeeded);
       loop.execute(() -> stack.membership().whenReady(() -> joined.complete(true)));

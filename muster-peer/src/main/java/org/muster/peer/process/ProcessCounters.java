@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -11,14 +12,17 @@ import java.util.TreeMap;
 
 /** What the process has used. Peers that share it report the same figures. */
 final class ProcessCounters {
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
   private ProcessCounters() {}
 
   static SortedMap<String, Long> read() {
     SortedMap<String, Long> counters = new TreeMap<>();
-    ProcessHandle self = ProcessHandle.current();
     Runtime runtime = Runtime.getRuntime();
-    counters.put("process_id", self.pid());
-    counters.put("process_cpu_ms", self.info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+    counters.put("process_id", ProcessHandle.current().pid());
+    // ProcessHandle.info() would also look up the user's name, in files or on a server.
+    counters.put("process_cpu_ms", Math.max(0, SYSTEM.getProcessCpuTime()) / 1_000_000);
     counters.put("process_resident_bytes", residentBytes());
     counters.put("process_heap_bytes", runtime.totalMemory() - runtime.freeMemory());
     counters.put(

@@ -123,6 +123,11 @@ final class SharedResources implements Closeable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), EventLoops.sockets());
     pauseDetector = new PauseDetector(httpThreads);
+    // Any thread but a loop's may be waiting for the very disk that has stalled.
+    long lookMillis = Volumes.LOOK_PERIOD.toMillis();
+    var _ =
+        httpThreads.scheduleWithFixedDelay(
+            volumes::lookForStalls, lookMillis, lookMillis, TimeUnit.MILLISECONDS);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     listThreads = pool("list", LargeRequests.threadsFor(HeapAccounts.OF_THIS_PROCESS.bytes()));
     replayThreads = pool("replay", 1);

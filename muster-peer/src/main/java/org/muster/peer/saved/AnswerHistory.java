@@ -87,10 +87,10 @@ public final class AnswerHistory {
   /** Notes an answer without blocking. A list that is asked for afterwards holds it. */
   void note(Question question, ByteString answer) {
     long now = System.currentTimeMillis();
-    // Only the summary waits for the disk, since an answer may be large.
-    AnswerSummary summary = AnswerSummary.of(answer);
+    // Only the entry waits for the disk, since an answer and a question's lists may be large.
+    Entry entry = entry(question, AnswerSummary.of(answer), now);
     try {
-      thread.execute(() -> append(entry(question, summary, now)));
+      thread.execute(() -> append(entry));
     } catch (RejectedExecutionException full) {
       LOG.warn("An answer is left out of the history, because the disk is too slow.");
     }

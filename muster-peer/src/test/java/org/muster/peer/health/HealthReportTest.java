@@ -163,7 +163,7 @@ class HealthReportTest {
   @Test
   void aFailedCallbackIsReported() {
     assertThat(
-            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2, List.of())
+            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2, false, List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
@@ -196,7 +196,7 @@ class HealthReportTest {
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(
-            new HealthReport("a", standing, network, storage, answers, stuck, 0, List.of())
+            new HealthReport("a", standing, network, storage, answers, stuck, 0, false, List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.WORK_STUCK);
@@ -207,7 +207,7 @@ class HealthReportTest {
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0, List.of())
+    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of())
         .problems();
   }
 

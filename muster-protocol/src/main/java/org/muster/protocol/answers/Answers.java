@@ -95,10 +95,10 @@ public final class Answers implements Archive {
             departures,
             handoffCleanup);
     Dht dht = placement.dht();
-    dht.subscribe(AnswerProcedures.PLACE, replica::place);
-    dht.subscribe(AnswerProcedures.KEEP, replica::keep);
-    dht.subscribe(AnswerProcedures.CONFIRM, replica::confirm);
-    dht.subscribe(AnswerProcedures.GET, this::get);
+    dht.subscribeOnDisk(AnswerProcedures.PLACE, replica::place);
+    dht.subscribeOnDisk(AnswerProcedures.KEEP, replica::keep);
+    dht.subscribeOnDisk(AnswerProcedures.CONFIRM, replica::confirm);
+    dht.subscribeOnDisk(AnswerProcedures.GET, this::get);
     dht.subscribe(AnswerProcedures.SEARCH_CELL, this::searchCell);
   }
 

@@ -200,7 +200,9 @@ final class CopyTransfers {
   private void serve(PartRequest request, Responder<Part> responder) {
     Consumer<ByteString> reply = data -> responder.reply(Part.newBuilder().setData(data).build());
     int offset = Math.max(0, request.getOffset());
-    if (request.hasLocator()) {
+    if (request.hasLocator() && overlay.diskStalls().isStalledHere()) {
+      responder.putOff();
+    } else if (request.hasLocator()) {
       replicaStore.readPart(request.getLocator(), offset, PartsDownload.PART_BYTES, reply);
     } else {
       ByteString all = offered.getOrDefault(request.getOffered(), ByteString.EMPTY);

@@ -58,7 +58,7 @@ final class Repair {
     this.replicaStore = replicaStore;
     this.scrubber = new Scrubber(replicaStore, rivals::announce);
     Dht dht = placement.dht();
-    dht.subscribe(
+    dht.subscribeOnDisk(
         AnswerProcedures.OFFER,
         (offer, responder) -> {
           responder.reply(
@@ -70,7 +70,7 @@ final class Repair {
     dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) -> responder.reply(qualify.apply(offerFor(responder.caller())).build()));
-    dht.subscribe(
+    dht.subscribeOnDisk(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));
   }

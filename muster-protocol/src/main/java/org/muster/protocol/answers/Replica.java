@@ -158,15 +158,17 @@ final class Replica {
             reply(responder, List.of());
             return;
           }
+          Scope untilWritten = new Scope();
           Consumer<Boolean> added =
-              examined.isHeld()
-                  ? _ -> {}
-                  : wasAdded -> {
-                    quota.settle(request.getAskingSite(), copy, wasAdded);
-                    if (wasAdded) {
-                      rivals.wrote(copy.getLocator(), examined.digest());
-                    }
-                  };
+              wasAdded -> {
+                untilWritten.cancel();
+                if (!examined.isHeld()) {
+                  quota.settle(request.getAskingSite(), copy, wasAdded);
+                  if (wasAdded) {
+                    rivals.wrote(copy.getLocator(), examined.digest());
+                  }
+                }
+              };
           Consumer<Boolean> written =
               stored ->
                   reply(
@@ -176,6 +178,8 @@ final class Replica {
                           : List.of());
           rivals.announce(copy, examined.digest());
           scope.add(replicaStore.write(copy, added, written));
+          // A copy that the disk has begun with outlasts its call, and the room that came with that.
+          scope.add(() -> untilWritten.add(transfers.forReplica().charge(copy.getSerializedSize())));
         });
   }
 
@@ -230,6 +234,7 @@ final class Replica {
     overlay
         .loop()
         .offload(
+            scope,
             () -> {
               ByteString digest = Copies.digest(request.getCopy());
               boolean isValid = signatures.isValid(request, digest, sender);
@@ -240,10 +245,10 @@ final class Replica {
                   replicaStore.room());
             },
             examined -> {
-              if (!examined.isValid()) {
-                reply(responder, List.of());
-              } else if (!scope.isCancelled()) {
+              if (examined.isValid()) {
                 next.accept(examined);
+              } else {
+                reply(responder, List.of());
               }
             });
   }

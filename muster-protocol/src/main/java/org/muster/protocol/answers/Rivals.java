@@ -56,7 +56,7 @@ final class Rivals {
     this.replicaStore = replicaStore;
     placement
         .dht()
-        .subscribe(
+        .subscribeOnDisk(
             AnswerProcedures.COMPARE,
             (request, responder) ->
                 compare(

@@ -163,6 +163,20 @@ public final class Dht {
     overlay.calls().serve(namespace, handler);
   }
 
+  /** The same for requests that need this peer's disk. They are put off while it is stalled. */
+  public <Q extends MessageLite, R extends MessageLite> void subscribeOnDisk(
+      Procedure<Q, R> namespace, BiConsumer<Q, ? super SessionResponder<Q, R>> handler) {
+    subscribe(
+        namespace,
+        (Q request, SessionResponder<Q, R> responder) -> {
+          if (overlay.diskStalls().isStalledHere()) {
+            responder.putOff();
+          } else {
+            handler.accept(request, responder);
+          }
+        });
+  }
+
   /**
    * The one rule by which an owner is chosen: the lowest penalty wins, and rank breaks ties. Each
    * drawback outweighs all the later ones together.
@@ -176,7 +190,7 @@ public final class Dht {
     boolean isBehind = reputation.isBehind().test(site);
     boolean isSpared = hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
     boolean[] drawbacks = {
-      reputation.isMute().test(site),
+      reputation.isMute().test(site) || overlay.diskStalls().isStalled(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),

@@ -34,6 +34,7 @@ public final class Links {
   private final Router router;
   private final FailureDetector detector;
   private final Starvation starvation;
+  private final DiskStalls diskStalls;
   private Supplier<LoadReport> ownLoad = LoadReport::getDefaultInstance;
   private BiConsumer<String, String> onUnproven = (_, _) -> {};
   private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
@@ -54,6 +55,7 @@ public final class Links {
     this.secrecy = new RelaySecrecy(self, notary, site -> loop.execute(() -> introduced(site)));
     this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
     this.starvation = new Starvation(loop, this::sitesInReach);
+    this.diskStalls = new DiskStalls(self, loop, this::sitesInReach, this::tellNewsToAll);
     this.detector =
         new FailureDetector(
             self,
@@ -110,8 +112,15 @@ public final class Links {
 
   void start() {
     transport.start(inbound);
-    Frame empty = Frame.getDefaultInstance();
-    starvation.watch(() -> sitesInReach().forEach(site -> send(site, empty, Transport.URGENT)));
+    starvation.watch(this::tellNewsToAll);
+  }
+
+  private void tellNewsToAll() {
+    sitesInReach().forEach(site -> send(site, Frame.getDefaultInstance(), Transport.URGENT));
+  }
+
+  DiskStalls diskStalls() {
+    return diskStalls;
   }
 
   private void introduced(String site) {
@@ -147,7 +156,12 @@ public final class Links {
                 || frame.hasProbeReply());
     LoadReport load = bearsLoad ? ownLoad.get() : LoadReport.getDefaultInstance();
     Frame loaded = load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
-    return starvation.isStarvedHere() ? loaded.toBuilder().setStarved(true).build() : loaded;
+    return starvation.isStarvedHere() || diskStalls.isStalledHere()
+        ? loaded.toBuilder()
+            .setStarved(starvation.isStarvedHere())
+            .setDiskStalled(diskStalls.isStalledHere())
+            .build()
+        : loaded;
   }
 
   /** Passes on a frame that its origin has signed, unless the destination is suspected. */
@@ -215,6 +229,9 @@ public final class Links {
         onLoad.accept(route.site(), frame.getLoad());
       }
       starvation.told(route.site(), frame.getStarved());
+      if (!route.site().equals(self)) {
+        diskStalls.told(route.site(), frame.getDiskStalled());
+      }
       detector.received(route, frame);
       listener.received(route, frame);
     }

@@ -116,6 +116,10 @@ public final class Overlay {
     return calls.links();
   }
 
+  public DiskStalls diskStalls() {
+    return links().diskStalls();
+  }
+
   public FailureDetector detector() {
     return links().detector();
   }

@@ -1,5 +1,14 @@
 package org.muster.runtime.files;
 
+import org.muster.core.runtime.Scope;
+import org.muster.core.runtime.Cancellable;
+import com.google.common.io.MoreFiles;
+import com.google.common.collect.Iterables;
+import java.util.function.Consumer;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +58,9 @@ public final class Volumes implements AutoCloseable {
   /** Every peer closes an hour of its audit log at the same moment, and questions come first. */
   private static final int CHORES_NICENESS = 15;
 
+  /** How often {@link #lookForStalls} is to be called. */
+  public static final Duration LOOK_PERIOD = Duration.ofMillis(500);
+
   private static final Duration FINISHING_TIME = Duration.ofSeconds(2);
 
   /**
@@ -66,6 +78,8 @@ public final class Volumes implements AutoCloseable {
   private final List<ExecutorService> threads = new ArrayList<>();
 
   private final List<FileSystemSync> syncers = new ArrayList<>();
+
+  private final Map<Volume, DiskWatch> watches = new ConcurrentHashMap<>();
 
   public Volumes(int sites) {
     grouping = Grouping.of(sites);
@@ -91,6 +105,33 @@ public final class Volumes implements AutoCloseable {
       }
       return volume;
     }
+  }
+
+  /**
+   * Watches the file systems of a folder and of those directly in it, until the result is
+   * cancelled. It blocks.
+   *
+   * @param stalled is told on the executor, at each change, whether any of them is stalled
+   */
+  public Cancellable watch(Path folder, Executor executor, Consumer<Boolean> stalled)
+      throws IOException {
+    Set<DiskWatch> watched = new HashSet<>();
+    for (Path each : Iterables.concat(List.of(folder), MoreFiles.listFiles(folder))) {
+      if (Files.isDirectory(each)) {
+        watched.add(
+            watches.computeIfAbsent(of(each), volume -> new DiskWatch(each, volume.committer())));
+      }
+    }
+    Runnable tell = () -> stalled.accept(watched.stream().anyMatch(DiskWatch::isStalled));
+    Scope scope = new Scope();
+    watched.forEach(watch -> scope.add(watch.listen(() -> executor.execute(tell))));
+    executor.execute(tell);
+    return scope;
+  }
+
+  /** It does not touch a disk. */
+  public void lookForStalls() {
+    watches.values().forEach(DiskWatch::look);
   }
 
   private ExecutorService newThread(String name, int niceness) {
@@ -122,6 +163,7 @@ public final class Volumes implements AutoCloseable {
     // Closing a syncer would wait for a sync that hangs.
     if (hasFinished) {
       syncers.forEach(FileSystemSync::close);
+      watches.values().forEach(DiskWatch::close);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.runtime.loop;
 
+import org.muster.core.runtime.Scope;
+import java.lang.ref.WeakReference;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +60,30 @@ class NettyLoopTest {
           throw new IllegalStateException("expected by the test");
         });
     assertThat(events.isEmpty() || loops.inDoubtFor().isPositive()).isTrue();
+  }
+
+  @Test
+  void cancelledWorkHoldsNothingWhileItWaitsForAHungDisk() {
+    CompletableFuture<Boolean> disk = new CompletableFuture<>();
+    try {
+      for (int thread = 0; thread < 16; thread++) {
+        loop.offload(disk::join, _ -> {});
+      }
+      Scope call = new Scope();
+      WeakReference<byte[]> copy = offloadWithBytes(call);
+      call.cancel();
+
+      System.gc();
+      assertThat(copy.get()).isNull();
+    } finally {
+      disk.complete(true);
+    }
+  }
+
+  private WeakReference<byte[]> offloadWithBytes(Scope call) {
+    byte[] bytes = new byte[100];
+    loop.offload(call, () -> bytes.length, _ -> events.add("done with " + bytes.length));
+    return new WeakReference<>(bytes);
   }
 
   @Test

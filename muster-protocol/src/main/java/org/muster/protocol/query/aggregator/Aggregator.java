@@ -198,6 +198,7 @@ public final class Aggregator implements BlockStore.Listener {
 
   private void collect() {
     sites.askTheRest(rootWantsMoreSites);
+    sites.noteStalledDisks();
     int splitBits = sites.giveCredit();
     if (splitBits > 0) {
       // The requests stay open, so the sites go on computing for the new aggregators.
@@ -377,6 +378,7 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllSeals(Lists.transform(published, SealedRows::seal))
             .addAllFailures(sites.failures())
             .addAllLackingMemory(sites.lackingMemory())
+            .addAllStalled(sites.stalled())
             .setComplete(complete)
             .setNewlySilent(newlySilent)
             .setStillWorking(stillWorking)

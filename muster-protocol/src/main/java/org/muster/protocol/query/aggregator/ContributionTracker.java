@@ -1,5 +1,6 @@
 package org.muster.protocol.query.aggregator;
 
+import org.muster.protocol.overlay.DiskStalls;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -65,6 +66,8 @@ final class ContributionTracker implements Cancellable {
     AWAITED,
     /** It is suspected. Its request stays open. */
     UNREACHABLE,
+    /** It says that its disk has stalled. Its request stays open. */
+    STALLED,
     /** It has given a reason instead of rows, or its rows were not sound. */
     ABSENT,
     /** Its signed rows are in the store. */
@@ -147,6 +150,21 @@ final class ContributionTracker implements Cancellable {
 
   List<String> awaited() {
     return in(State.AWAITED).map(site -> site.name).toList();
+  }
+
+  /** Stops waiting for the sites whose disks have stalled, and waits again for those that resume. */
+  void noteStalledDisks() {
+    DiskStalls disks = job.context().overlay().diskStalls();
+    for (Site site : sites.values()) {
+      if (site.state == State.AWAITED || site.state == State.STALLED) {
+        boolean needsItsDisk = !site.hasReplied && !site.hasOffered;
+        site.state = needsItsDisk && disks.isStalled(site.name) ? State.STALLED : State.AWAITED;
+      }
+    }
+  }
+
+  List<String> stalled() {
+    return in(State.STALLED).map(site -> site.name).toList();
   }
 
   List<String> longSilent() {
@@ -343,6 +361,7 @@ final class ContributionTracker implements Cancellable {
       return switch (state) {
         case ABSENT -> requireNonNull(absence);
         case UNREACHABLE -> MissingSites.of(name, Reason.UNREACHABLE, null);
+        case STALLED -> MissingSites.of(name, Reason.FAILED, null);
         case AWAITED, ARRIVED, TAKEN -> MissingSites.of(name, Reason.LATE, null);
       };
     }
@@ -421,7 +440,7 @@ final class ContributionTracker implements Cancellable {
     }
 
     private void giveUpIfSuspected() {
-      if (state == State.AWAITED && !hasReplied && health.isSuspected(name)) {
+      if ((state == State.AWAITED || state == State.STALLED) && !hasReplied && health.isSuspected(name)) {
         state = State.UNREACHABLE;
         job.reviewSoon();
       }

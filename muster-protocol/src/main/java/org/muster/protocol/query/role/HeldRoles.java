@@ -46,6 +46,10 @@ public final class HeldRoles {
       root.reply(reply.apply(UNABLE.toBuilder().setStarting(true).build()));
       return Optional.empty();
     }
+    if (context.overlay().diskStalls().mustGiveUpRoles()) {
+      root.reply(reply.apply(UNABLE));
+      return Optional.empty();
+    }
     Optional<Query> opened =
         context.signatures().open(signed, root, reply.apply(UNABLE), reply.apply(OUTDATED));
     Appointments appointments = context.appointments();
@@ -73,7 +77,16 @@ public final class HeldRoles {
     job.own(context.lists().hold(job.query(), root.caller()));
     long longest = Timetable.longestWork(job.query());
     job.own(context.loop().schedule(longest - Math.clamp(spentMillis, 0, longest), job::cancel));
+    job.own(context.overlay().diskStalls().watch(() -> heedDisks(job)));
     root.onAbandoned(job::cancel);
     job.reviewSoon();
+  }
+
+  private void heedDisks(Job job) {
+    if (context.overlay().diskStalls().mustGiveUpRoles()) {
+      job.resign(UNABLE.getResigned());
+    } else {
+      job.reviewSoon();
+    }
   }
 }

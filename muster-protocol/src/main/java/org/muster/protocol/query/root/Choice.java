@@ -105,7 +105,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
 
   /** Whether the terms would be unmet even if every site that may yet contribute did so. */
   boolean isHopeless(Terms terms) {
-    return objection(terms, Choice::mayYetContribute).isPresent();
+    return objection(terms, this::mayYetContribute).isPresent();
   }
 
   /** Like {@link #isHopeless}, but assumes that these sites will never contribute. */
@@ -147,10 +147,12 @@ record Choice(List<Offer> offers, Manifest manifest) {
   }
 
   /** Whether waiting could help. A recovering site counts, because it may merely be starting. */
-  private static boolean mayYetContribute(MissingSite site) {
+  private boolean mayYetContribute(MissingSite site) {
     return site.getReason() == Reason.UNREACHABLE
         || site.getReason() == Reason.LATE
-        || site.getReason() == Reason.RECOVERING;
+        || site.getReason() == Reason.RECOVERING
+        || (site.getReason() == Reason.FAILED
+            && offers.stream().anyMatch(offer -> offer.report().getStalledList().contains(site.getSite())));
   }
 
   int members() {

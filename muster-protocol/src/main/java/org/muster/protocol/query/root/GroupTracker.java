@@ -289,6 +289,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (starting.contains(site)) {
       return Reason.RECOVERING;
     }
+    if (job.context().overlay().diskStalls().isStalled(site)) {
+      return Reason.LATE;
+    }
     boolean isHeld =
         put.holders().stream().anyMatch(one -> one.isLive() && !starting.contains(one.site()));
     return isHeld && (isAwaited() || hasStarvedTooLong()) ? Reason.LATE : Reason.UNREACHABLE;

@@ -85,7 +85,7 @@ public final class Roots {
     } else if (rootsByKey.contains(query.getKey(), asker)
         || !context.appointments().agreesOnCells(query)) {
       responder.putOff();
-    } else if (!caughtUp.getAsBoolean()
+    } else if ((!caughtUp.getAsBoolean() || context.overlay().diskStalls().mustGiveUpRoles())
         && !query.getAskingSite().equals(context.overlay().self())) {
       // After a lost disk its roster may lack most members, whom its refusal would not name.
       // The asking peer is the last resort, so it cannot pass its own query on.
