@@ -1,11 +1,10 @@
 package org.muster.peer.api;
 
-import com.google.common.base.Splitter;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -49,7 +49,9 @@ class EventLoopsIT {
 
   private static final Pattern PATH = Pattern.compile("(?:\\d<|\")(/[^>\"]*)");
 
-  /** The kernel's own figures, and the program itself, whose classes are read as they are needed. */
+  /**
+   * The kernel's own figures, and the program itself, whose classes are read as they are needed.
+   */
   private static final String NO_DISK_OF_THE_SITE =
       "/(proc|sys|dev)/.*|.*\\.jar|%s/.*".formatted(Pattern.quote(System.getProperty("java.home")));
 

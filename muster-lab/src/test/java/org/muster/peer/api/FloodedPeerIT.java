@@ -48,7 +48,8 @@ class FloodedPeerIT {
           var _ = analysts.submit(() -> keepAsking(sql, isOver));
         }
         for (int first = 0; first < FLOOD; first += BATCH) {
-          assertThat(client.ingest("flows", BodyPublishers.ofString(flows(first)), "k" + first).rows())
+          assertThat(
+                  client.ingest("flows", BodyPublishers.ofString(flows(first)), "k" + first).rows())
               .isEqualTo(BATCH);
         }
       } finally {

@@ -1,8 +1,8 @@
 package org.muster.peer.api;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The holder of one of this site's tokens. */
 public record Caller(String name, Set<Right> rights) {

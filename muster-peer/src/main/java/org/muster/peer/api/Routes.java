@@ -1,6 +1,5 @@
 package org.muster.peer.api;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.Exchange;

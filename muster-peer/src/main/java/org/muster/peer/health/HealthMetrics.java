@@ -18,10 +18,7 @@ final class HealthMetrics {
     return Stream.concat(
         Stream.of(
             problems(report),
-            gauge(
-                "ready",
-                "1 once the peer has joined and caught up.",
-                report.ready() ? 1 : 0),
+            gauge("ready", "1 once the peer has joined and caught up.", report.ready() ? 1 : 0),
             gauge("members", "Sites in the roster.", report.standing().members()),
             gauge(
                 "clock_ahead_seconds",

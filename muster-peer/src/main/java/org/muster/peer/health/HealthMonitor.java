@@ -1,10 +1,9 @@
 package org.muster.peer.health;
 
-import org.muster.core.runtime.Cancellable;
-import java.util.ArrayList;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.verification.DisputeFiles;
 import org.muster.protocol.ProtocolStack;

@@ -63,7 +63,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable Future<?> timeout;
 
-  HttpConnection(RequestRouter router, HttpServer.Settings settings, Spool spool, ConnectionLimit.Place place) {
+  HttpConnection(
+      RequestRouter router,
+      HttpServer.Settings settings,
+      Spool spool,
+      ConnectionLimit.Place place) {
     this.spool = spool;
     this.router = router;
     this.settings = settings;

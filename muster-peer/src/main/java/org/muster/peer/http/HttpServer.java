@@ -94,14 +94,18 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static void serve(
-      Channel channel, Settings settings, Spool spool, RequestRouter router, ConnectionLimit.Place place) {
+      Channel channel,
+      Settings settings,
+      Spool spool,
+      RequestRouter router,
+      ConnectionLimit.Place place) {
     channel
         .pipeline()
         .addLast(
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
             new RoutingDelay(router),
- new HttpConnection(router, settings, spool, place));
+            new HttpConnection(router, settings, spool, place));
   }
 
   /** Serves one request on this thread, with no socket, and drops the reply. */

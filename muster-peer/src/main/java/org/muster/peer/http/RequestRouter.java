@@ -1,8 +1,8 @@
 package org.muster.peer.http;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 
 /** Decides what becomes of a request, from its headers alone. Runs on the server's thread. */
 public interface RequestRouter {

@@ -69,7 +69,9 @@ final class Spool implements Executor {
     handling.execute(handler);
   }
 
-  /** It blocks. The file is unlinked as soon as it is open, so not even a crash leaves it behind. */
+  /**
+   * It blocks. The file is unlinked as soon as it is open, so not even a crash leaves it behind.
+   */
   FileChannel newFile() throws IOException {
     Path path = folder.resolve("upload-" + UUID.randomUUID());
     return FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);

@@ -1,7 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.core.query.Query;
-import java.util.function.Consumer;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.SslContext;
@@ -12,9 +10,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Release;
 import org.muster.ingest.progress.ListEndings;

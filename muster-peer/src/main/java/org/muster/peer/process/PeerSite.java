@@ -42,7 +42,9 @@ final class PeerSite implements SiteView {
         () ->
             new Status(
                 stack.overlay().self(),
-                stack.isReady() && !questions.isLeaving() && !stack.overlay().diskStalls().isStalledHere(),
+                stack.isReady()
+                    && !questions.isLeaving()
+                    && !stack.overlay().diskStalls().isStalledHere(),
                 stack.recovery().standing() == Standing.RECOVERING || store.hasLostLogs(),
                 stack.overlay().roster()),
         loop::execute);

@@ -163,7 +163,8 @@ class HealthReportTest {
   @Test
   void aFailedCallbackIsReported() {
     assertThat(
-            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2, false, List.of())
+            new HealthReport(
+                    "a", standing, network, storage, answers, Duration.ZERO, 2, false, List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
@@ -207,7 +208,8 @@ class HealthReportTest {
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of())
+    return new HealthReport(
+            "a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of())
         .problems();
   }
 

@@ -104,7 +104,10 @@ final class Placing implements Cancellable {
         isShort() && count < 2 * Math.max(ranks, Placement.COPIES);
         count *= 2) {
       for (String site : placement.nearest(range, count)) {
-        if (isShort() && !overlay.detector().suspects(site) && !overlay.diskStalls().isStalled(site) && asked.add(site)) {
+        if (isShort()
+            && !overlay.detector().suspects(site)
+            && !overlay.diskStalls().isStalled(site)
+            && asked.add(site)) {
           hopedFor.add(site);
           scope.add(
               placement

@@ -178,8 +178,10 @@ final class Replica {
                           : List.of());
           rivals.announce(copy, examined.digest());
           scope.add(replicaStore.write(copy, added, written));
-          // A copy that the disk has begun with outlasts its call, and the room that came with that.
-          scope.add(() -> untilWritten.add(transfers.forReplica().charge(copy.getSerializedSize())));
+          // A copy that the disk has begun with outlasts its call, and the room that came with
+          // that.
+          scope.add(
+              () -> untilWritten.add(transfers.forReplica().charge(copy.getSerializedSize())));
         });
   }
 

@@ -1,32 +1,32 @@
 package org.muster.runtime.files;
 
-import org.muster.core.runtime.Scope;
-import org.muster.core.runtime.Cancellable;
-import com.google.common.io.MoreFiles;
-import com.google.common.collect.Iterables;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
 import org.muster.core.files.Committer;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.FileSystemSync;
 import org.muster.core.files.Syncer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.core.runtime.ThreadPriority;
 import org.muster.runtime.files.GroupCommitter.Gaps;
 

@@ -1,15 +1,15 @@
 package org.muster.runtime.loop;
 
-import org.muster.core.runtime.Scope;
-import java.lang.ref.WeakReference;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.muster.core.runtime.Scope;
 
 class NettyLoopTest {
   private final EventLoops loops = new EventLoops(1);

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.aggregator;
 
-import org.muster.protocol.overlay.DiskStalls;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -32,6 +31,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.health.PeerHealth;
+import org.muster.protocol.overlay.DiskStalls;
 import org.muster.protocol.overlay.Session;
 import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
@@ -152,7 +152,9 @@ final class ContributionTracker implements Cancellable {
     return in(State.AWAITED).map(site -> site.name).toList();
   }
 
-  /** Stops waiting for the sites whose disks have stalled, and waits again for those that resume. */
+  /**
+   * Stops waiting for the sites whose disks have stalled, and waits again for those that resume.
+   */
   void noteStalledDisks() {
     DiskStalls disks = job.context().overlay().diskStalls();
     for (Site site : sites.values()) {
@@ -440,7 +442,9 @@ final class ContributionTracker implements Cancellable {
     }
 
     private void giveUpIfSuspected() {
-      if ((state == State.AWAITED || state == State.STALLED) && !hasReplied && health.isSuspected(name)) {
+      if ((state == State.AWAITED || state == State.STALLED)
+          && !hasReplied
+          && health.isSuspected(name)) {
         state = State.UNREACHABLE;
         job.reviewSoon();
       }

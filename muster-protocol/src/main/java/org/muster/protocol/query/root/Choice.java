@@ -152,7 +152,8 @@ record Choice(List<Offer> offers, Manifest manifest) {
         || site.getReason() == Reason.LATE
         || site.getReason() == Reason.RECOVERING
         || (site.getReason() == Reason.FAILED
-            && offers.stream().anyMatch(offer -> offer.report().getStalledList().contains(site.getSite())));
+            && offers.stream()
+                .anyMatch(offer -> offer.report().getStalledList().contains(site.getSite())));
   }
 
   int members() {
