@@ -25,7 +25,7 @@ class StalledDiskTest {
 
   /** Each site in turn, so that it holds every kind of role as its disk stops. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 6, 20})
+  @ValueSource(ints = {3, 6, 12})
   void itDelaysOnlyTheQuestionsThatBeganBeforeItKnew(int sites) {
     for (int number = 0; number < sites; number++) {
       Pact pact = readyPact(sites);

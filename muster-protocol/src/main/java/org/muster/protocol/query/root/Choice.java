@@ -26,8 +26,12 @@ import org.muster.protocol.query.wire.AggregateReport;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.Round;
 
-/** Seals that share no site, and the manifest that they make. */
-record Choice(List<Offer> offers, Manifest manifest) {
+/**
+ * Seals that share no site, and the manifest that they make.
+ *
+ * @param stalled the sites that have failed only for as long as their disks are stalled
+ */
+record Choice(List<Offer> offers, Manifest manifest, Set<String> stalled) {
   /** The seals of one aggregator, as it had reported them at one moment. */
   record Offer(GroupTracker group, AggregatorAttempt attempt, AggregateReport report) {}
 
@@ -36,13 +40,15 @@ record Choice(List<Offer> offers, Manifest manifest) {
    * and every one that a covered site knew. A newcomer is ready only once a majority knows it, so a
    * manifest that covers a majority names every site that was ready.
    *
-   * @param unsealed gives the reason for a missing member that no report names
+   * @param unsealed gives the reason for a missing member that no report names. It knows of no
+   *     failure but a stalled disk
    */
   static Choice of(
       Roster roster, Audience audience, List<Offer> offered, Function<Member, Reason> unsealed) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
     Map<String, Decline> declines = new HashMap<>();
+    Set<String> stalled = new HashSet<>();
     List<Offer> chosen = new ArrayList<>();
     for (Offer offer : offered) {
       AggregateReport report = offer.report();
@@ -51,6 +57,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
       // Groups cannot overlap. But counting once is a promise, so it does not rest on that.
       if (sites.stream().noneMatch(site -> covered.containsKey(site.getSite()))) {
         chosen.add(offer);
+        stalled.addAll(report.getStalledList());
         sites.forEach(site -> covered.put(site.getSite(), site));
         report.getMissingList().forEach(site -> missing.put(site.getSite(), reasonOf(site)));
         report.getMissingList().stream()
@@ -60,8 +67,12 @@ record Choice(List<Offer> offers, Manifest manifest) {
       }
     }
     for (Member member : audience.among(roster.members())) {
-      if (!covered.containsKey(member.site())) {
-        missing.computeIfAbsent(member.site(), _ -> unsealed.apply(member));
+      if (!covered.containsKey(member.site()) && !missing.containsKey(member.site())) {
+        Reason reason = unsealed.apply(member);
+        missing.put(member.site(), reason);
+        if (reason == Reason.FAILED) {
+          stalled.add(member.site());
+        }
       }
     }
     missing
@@ -82,7 +93,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
             site ->
                 manifest.addMissing(
                     MissingSites.of(site.getKey(), site.getValue(), declines.get(site.getKey()))));
-    return new Choice(List.copyOf(chosen), manifest.build());
+    return new Choice(List.copyOf(chosen), manifest.build(), stalled);
   }
 
   /** The chosen seals, as a round names them. */
@@ -151,9 +162,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
     return site.getReason() == Reason.UNREACHABLE
         || site.getReason() == Reason.LATE
         || site.getReason() == Reason.RECOVERING
-        || (site.getReason() == Reason.FAILED
-            && offers.stream()
-                .anyMatch(offer -> offer.report().getStalledList().contains(site.getSite())));
+        || stalled.contains(site.getSite());
   }
 
   int members() {

@@ -290,7 +290,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       return Reason.RECOVERING;
     }
     if (job.context().overlay().diskStalls().isStalled(site)) {
-      return Reason.LATE;
+      return Reason.FAILED;
     }
     boolean isHeld =
         put.holders().stream().anyMatch(one -> one.isLive() && !starting.contains(one.site()));
