@@ -50,9 +50,9 @@ public final class HealthMonitor {
   private final File stateFolder;
   private final DisputeFiles disputes;
   private final List<CompletableFuture<HealthReport>> awaitingDisk = new ArrayList<>();
-  private Cancellable patience = Cancellable.NOTHING;
   private OnDisk onDisk;
   private boolean isLooking;
+  private volatile Supplier<List<String>> failingWatches = List::of;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Makes the monitor, which blocks. Call this before the stack starts. */
@@ -80,6 +80,11 @@ public final class HealthMonitor {
     onDisk = readDisk();
   }
 
+  /** Standing questions are read after the monitor is made. The supplier must not block. */
+  public void reportWatches(Supplier<List<String>> failing) {
+    failingWatches = failing;
+  }
+
   /** Starts the regular checks. Call it on the peer's loop. */
   public void start() {
     stack
@@ -102,23 +107,26 @@ public final class HealthMonitor {
     loop.execute(
         () -> {
           awaitingDisk.add(report);
-          if (awaitingDisk.size() == 1) {
-            patience = loop.schedule(isDiskStalled() ? 0 : PATIENCE_MILLIS, this::completeReports);
-          }
+          Cancellable patience =
+              loop.schedule(isDiskStalled() ? 0 : PATIENCE_MILLIS, () -> complete(List.of(report)));
+          var _ = report.thenRun(patience::cancel);
           lookAtDisk();
         });
     return report;
   }
 
   private void lookAtDisk() {
-    if (!isLooking) {
+    if (!isLooking && !awaitingDisk.isEmpty()) {
       isLooking = true;
+      // A report that is asked for meanwhile must not be older than its request.
+      List<CompletableFuture<HealthReport>> served = List.copyOf(awaitingDisk);
       loop.offload(
           this::readDisk,
           found -> {
             isLooking = false;
             onDisk = found;
-            completeReports();
+            complete(served);
+            lookAtDisk();
           });
     }
   }
@@ -127,10 +135,8 @@ public final class HealthMonitor {
     return new OnDisk(storage(), disputes.recentSuspects());
   }
 
-  private void completeReports() {
-    patience.cancel();
-    List<CompletableFuture<HealthReport>> waiting = List.copyOf(awaitingDisk);
-    awaitingDisk.clear();
+  private void complete(List<CompletableFuture<HealthReport>> waiting) {
+    awaitingDisk.removeAll(waiting);
     HealthReport report =
         new HealthReport(
             overlay.self(),
@@ -141,7 +147,8 @@ public final class HealthMonitor {
             longestStuck.get(),
             loop.failedCallbacks(),
             isDiskStalled(),
-            onDisk.falsifiers());
+            onDisk.falsifiers(),
+            failingWatches.get());
     waiting.forEach(each -> each.complete(report));
   }
 

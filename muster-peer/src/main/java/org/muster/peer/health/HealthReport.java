@@ -24,7 +24,8 @@ record HealthReport(
     Duration longestStuck,
     long failedCallbacks,
     boolean diskStalled,
-    List<String> falsifiers) {
+    List<String> falsifiers,
+    List<String> failingWatches) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -314,6 +315,13 @@ record HealthReport(
               "Logs are not coming in properly from "
                   + String.join("; ", storage.failingSources())
                   + "."));
+    }
+    if (!failingWatches.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.WATCH_FAILING,
+              "The silence of these standing questions is no all-clear: %s. `muster standing list` says why."
+                  .formatted(String.join("; ", failingWatches))));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

@@ -164,7 +164,15 @@ class HealthReportTest {
   void aFailedCallbackIsReported() {
     assertThat(
             new HealthReport(
-                    "a", standing, network, storage, answers, Duration.ZERO, 2, false, List.of())
+                    "a",
+                    standing,
+                    network,
+                    storage,
+                    answers,
+                    Duration.ZERO,
+                    2, false,
+                    List.of(),
+                    List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
@@ -197,7 +205,8 @@ class HealthReportTest {
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(
-            new HealthReport("a", standing, network, storage, answers, stuck, 0, false, List.of())
+            new HealthReport(
+                    "a", standing, network, storage, answers, stuck, 0, false, List.of(), List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.WORK_STUCK);
@@ -209,7 +218,7 @@ class HealthReportTest {
 
   private List<Problem> problems() {
     return new HealthReport(
-            "a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of())
+            "a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of(), List.of())
         .problems();
   }
 
