@@ -11,10 +11,6 @@ We found these ways by reading the code, so **none is proved to be its cause**.
 | A grouping's kept groups outlived their reservation | 32 MB | They are dropped with it | `GroupedTest` |
 | A partition's groups were uncounted while they were read | 48 MB | All but 4 MB are counted | `GroupedTest` |
 
-**Left.** The accounts are still no proof against running out of heap. These lie in the uncounted 15%, and several jobs together can pass that while the pool is full:
+The runs that jobs take from DuckDB, and replaced dictionaries of addresses, were [counted later](flood-ended-its-victims-peer.md).
 
-- runs of 16 MB that a job takes from DuckDB, and their sorting;
-- a dictionary of addresses that a long job still reads after a batch has replaced it, which is 12 bytes for each source;
-- what [does not wait for the pool](../../docs/limits.md#the-heap).
-
-If they do, [the heap's alarm](../heap-alarm.md) fails those jobs and logs the accounts (`InterruptionTest`). That load has not run at 3,000 sites since.
+**Left.** Some bytes [do not wait for the pool](../../docs/limits.md#the-heap). If they fill the heap, [the heap's alarm](../heap-alarm.md) fails those jobs and logs the accounts (`InterruptionTest`). That load has not run at 3,000 sites since.

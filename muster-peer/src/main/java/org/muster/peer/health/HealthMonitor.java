@@ -3,6 +3,7 @@ package org.muster.peer.health;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.verification.DisputeFiles;
 import org.muster.protocol.ProtocolStack;
@@ -32,6 +34,8 @@ public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final long GAP_MILLIS = 60_000;
 
+  private static final long PATIENCE_MILLIS = 2_000;
+
   private record OnDisk(HealthReport.Storage storage, List<String> falsifiers) {}
 
   private final ProtocolStack stack;
@@ -45,10 +49,13 @@ public final class HealthMonitor {
   private final Supplier<Duration> longestStuck;
   private final File stateFolder;
   private final DisputeFiles disputes;
+  private final List<CompletableFuture<HealthReport>> awaitingDisk = new ArrayList<>();
+  private OnDisk onDisk;
+  private boolean isLooking;
   private volatile Supplier<List<String>> failingWatches = List::of;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
-  /** Makes the monitor. Call this before the stack starts. */
+  /** Makes the monitor, which blocks. Call this before the stack starts. */
   public HealthMonitor(
       NettyLoop loop,
       ProtocolStack stack,
@@ -70,6 +77,7 @@ public final class HealthMonitor {
     this.store = store;
     this.stateFolder = stateFolder.toFile();
     this.disputes = new DisputeFiles(stateFolder);
+    onDisk = readDisk();
   }
 
   /** Standing questions are read after the monitor is made. The supplier must not block. */
@@ -90,26 +98,62 @@ public final class HealthMonitor {
     loop.schedule(GAP_MILLIS, this::logChanges);
   }
 
-  /** Gathers a report. It may be called from any thread. */
+  /**
+   * Gathers a report. If the disk is slow to tell, it has what the disk last told. It may be called
+   * from any thread.
+   */
   CompletableFuture<HealthReport> report() {
     CompletableFuture<HealthReport> report = new CompletableFuture<>();
     loop.execute(
-        () ->
-            loop.offload(
-                () -> new OnDisk(storage(), disputes.recentSuspects()),
-                found ->
-                    report.complete(
-                        new HealthReport(
-                            overlay.self(),
-                            standing(),
-                            network(),
-                            found.storage(),
-                            stack.answerUsage(found.storage().freeBytes()),
-                            longestStuck.get(),
-                            loop.failedCallbacks(),
-                            found.falsifiers(),
-                            failingWatches.get()))));
+        () -> {
+          awaitingDisk.add(report);
+          Cancellable patience =
+              loop.schedule(isDiskStalled() ? 0 : PATIENCE_MILLIS, () -> complete(List.of(report)));
+          var _ = report.thenRun(patience::cancel);
+          lookAtDisk();
+        });
     return report;
+  }
+
+  private void lookAtDisk() {
+    if (!isLooking && !awaitingDisk.isEmpty()) {
+      isLooking = true;
+      // A report that is asked for meanwhile must not be older than its request.
+      List<CompletableFuture<HealthReport>> served = List.copyOf(awaitingDisk);
+      loop.offload(
+          this::readDisk,
+          found -> {
+            isLooking = false;
+            onDisk = found;
+            complete(served);
+            lookAtDisk();
+          });
+    }
+  }
+
+  private OnDisk readDisk() {
+    return new OnDisk(storage(), disputes.recentSuspects());
+  }
+
+  private void complete(List<CompletableFuture<HealthReport>> waiting) {
+    awaitingDisk.removeAll(waiting);
+    HealthReport report =
+        new HealthReport(
+            overlay.self(),
+            standing(),
+            network(),
+            onDisk.storage(),
+            stack.answerUsage(onDisk.storage().freeBytes()),
+            longestStuck.get(),
+            loop.failedCallbacks(),
+            isDiskStalled(),
+            onDisk.falsifiers(),
+            failingWatches.get());
+    waiting.forEach(each -> each.complete(report));
+  }
+
+  private boolean isDiskStalled() {
+    return overlay.diskStalls().isStalledHere();
   }
 
   /** A time that has passed by this site's clock and by nearly all others, if any can be heard. */

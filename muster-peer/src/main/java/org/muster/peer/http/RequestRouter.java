@@ -2,10 +2,16 @@ package org.muster.peer.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 
 /** Decides what becomes of a request, from its headers alone. Runs on the server's thread. */
 public interface RequestRouter {
   Action route(HttpRequest head) throws HttpException;
+
+  /** Completes once {@link #route} has in memory what it needs for this request. */
+  default CompletableFuture<?> prepare(HttpRequest head) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /**
    * What to do once the body, if it is no longer than allowed, has arrived.

@@ -10,9 +10,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Release;
 import org.muster.ingest.progress.ListEndings;
@@ -170,7 +172,16 @@ final class ClientServices {
         parts.networks(),
         parts.statistics()::forLocalQuestions,
         () -> parts.store().hasLostLogs() || stack.recovery().standing() != Standing.INTACT,
-        parts.ledger()::recordLocal);
+        this::auditLocal);
+  }
+
+  /** Behind a stalled disk, the question would hold its lists until the disk resumed. */
+  private void auditLocal(Query query, Consumer<Boolean> mayRun) {
+    if (stack.overlay().diskStalls().isStalledHere()) {
+      mayRun.accept(false);
+    } else {
+      parts.ledger().recordLocal(query, mayRun);
+    }
   }
 
   private void showPolicy() throws IOException {
