@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +34,7 @@ class StandingQuestionsIT {
   private final List<JsonNode> received = new CopyOnWriteArrayList<>();
   private final List<JsonNode> warned = new CopyOnWriteArrayList<>();
   private volatile boolean isWebhookUp = true;
+  private volatile boolean isSigned;
   private HttpServer webhook;
 
   @BeforeEach
@@ -44,6 +46,7 @@ class StandingQuestionsIT {
           boolean accepts = isWebhookUp;
           JsonNode event = JSON.readTree(call.getRequestBody());
           if (accepts) {
+            isSigned = call.getRequestHeaders().containsKey("Muster-Signature");
             (event.path("type").asText().equals("warnings") ? warned : received).add(event);
           }
           call.sendResponseHeaders(accepts ? 200 : 503, -1);
@@ -74,13 +77,16 @@ class StandingQuestionsIT {
     assertThat(muster(peer, "standing", "start", "scans", "--every=1s", "--webhook", url).exit())
         .isZero();
 
-    // Starting it again must keep its webhook.
-    assertThat(muster(peer, "standing", "start", "scans", "--every=1s").exit()).isZero();
+    // Starting it again must keep its webhook, and may give it a secret.
+    Map<String, String> withSecret = new HashMap<>(peer);
+    withSecret.put("MUSTER_WEBHOOK_SECRET", "key");
+    assertThat(muster(withSecret, "standing", "start", "scans", "--every=1s").exit()).isZero();
 
     plantScan(2, "198.51.100.1");
     plantScan(2, "192.0.2.1");
     await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
     assertThat(received).allMatch(event -> event.has("appeared"));
+    assertThat(isSigned).isTrue();
     long copies = RunningPact.total(List.of(home), "answer_copies");
     pact.site(2).process().kill();
     awaitStatus(api, status -> status.at("/last_tick/covered").asInt() == 2);
@@ -196,6 +202,30 @@ class StandingQuestionsIT {
     assertThat(received)
         .map(event -> event.path("appeared").toString())
         .containsExactly("[[\"198.18.0.2\"]]");
+  }
+
+  @Test
+  void aCountLeavesOutARecordDatedAheadInPresentAndPastTicksAlike() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    plantScan(1, "198.18.1.1");
+    plantScan(1, "198.18.1.1", Instant.now().plusSeconds(300));
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        """
+        {"question": {"sql": "SELECT src_ip, count(*) FROM flows WHERE src_ip <<= '198.18.1.0/24' \
+        AND ts > now() - INTERVAL '15 minutes' GROUP BY 1 HAVING count(*) > 0"}}""");
+    api.call(
+        "PUT" + STANDING,
+        "{\"every_ms\": 1000, \"webhook\": \"http://127.0.0.1:%d\"}"
+            .formatted(webhook.getAddress().getPort()));
+    awaitTickAfter(api, Instant.now().plusSeconds(3));
+    plantScan(2, "198.18.1.2", Instant.now().minusSeconds(2));
+    awaitTickAfter(api, Instant.now().plusSeconds(4));
+    api.call("DELETE /v1/saved-questions/scans", "");
+
+    assertThat(received)
+        .map(event -> event.path("appeared") + " " + event.path("changed"))
+        .containsExactly("[[\"198.18.1.1\",1]] []", "[[\"198.18.1.2\",1]] []");
   }
 
   @Test

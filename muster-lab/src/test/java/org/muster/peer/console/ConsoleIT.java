@@ -206,8 +206,10 @@ class ConsoleIT {
   private static void watch() throws IOException {
     browser.click("#watch");
     browser.see("#dialog", "This replaces the question");
+    browser.see("#dialog", "at least once in the length of its window");
     browser.screenshot("07-watch");
     browser.click("#confirm");
+    browser.see("#library-items", "Last news");
     browser.click("#library", "Heron & co");
     browser.see("#dialog article", WORM);
     browser.screenshot("08-reports");

@@ -182,7 +182,7 @@ final class Account {
           if (site.isAway && site.unheardSince == 0) {
             site.unheardSince = toldAt == 0 ? through : toldAt;
           } else if (!site.isAway && site.unheardSince != 0) {
-            site.owed.add(through, through);
+            site.owed.add(through - 1, through - 1);
           }
         });
     toldAt = through;
@@ -230,15 +230,24 @@ final class Account {
         .orElse(0);
   }
 
+  /**
+   * What to give a past tick as the earlier one. A site notes its batch under the time of any tick
+   * that has one, so that must not be a time under which the account still needs an older batch.
+   */
+  long earlierFor(long asOf) {
+    boolean isNeeded = asOf == toldAt || sites.values().stream().anyMatch(site -> site.unheardSince == asOf);
+    return isNeeded ? 0 : Math.min(unheardSince(), asOf - 1);
+  }
+
   /** Notes an answer about times that were owed. */
   void answeredAgain(Span span, Answer answer, WatchShape shape) {
+    boolean wasAsked = earlierFor(span.until()) != 0;
     for (Answer.Covered covered : answer.manifest().covered()) {
       Site site = sites.get(covered.site());
       // A site tells only of records before the tick. It is owed for the later ones already.
-      if (site != null
-          && !site.isAway
+      if (wasAsked && site != null && !site.isAway
           && site.unheardSince != 0
-          && Math.min(site.unheardSince, through) <= span.until()) {
+          && Math.min(site.unheardSince, through - 1) <= span.until()) {
         site.unheardSince = 0;
         oweLateRecords(covered, shape);
       }

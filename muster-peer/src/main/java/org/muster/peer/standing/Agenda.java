@@ -150,7 +150,9 @@ record Agenda(
                 Span swept = new Span(from, Math.min(span.until(), lastSwept));
                 return new Work(Kind.OLD_RECORDS, swept, account.lists.keySet().iterator().next());
               }
-              long asOf = Math.min(account.through, firstTickFor(span.from()));
+              // Sites that have come back cannot tell the latest tick itself what they have stored.
+long latest = account.through - (account.unheardSince() == 0 ? 0 : 1);
+long asOf = Math.max(span.from(), Math.min(latest, firstTickFor(span.from())));
               return new Work(Kind.PAST_TICK, firstRead(span.from(), asOf), asOf);
             });
   }

@@ -81,8 +81,8 @@ final class Reading {
           case NEXT_TICK ->
               isSetBack
                   ? work.asOf() - ReportedRows.HOLD_MILLIS
-                  : account.toldAt == 0 ? work.asOf() : account.toldAt;
-          case PAST_TICK -> Math.min(account.unheardSince(), account.through);
+                  : account.toldAt == 0 ? work.asOf() : Math.min(account.toldAt, work.asOf() - 1);
+          case PAST_TICK -> account.earlierFor(work.asOf());
           default -> 0;
         };
     long from = work.span().from() == Spans.DAWN ? Long.MIN_VALUE : work.span().from();

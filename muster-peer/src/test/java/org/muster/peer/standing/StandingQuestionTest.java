@@ -43,6 +43,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
@@ -777,6 +778,19 @@ class StandingQuestionTest {
     passAndCatchUp(1);
 
     assertThat(posted).map(event -> event.at("/changed/0/1").asInt()).containsExactly(0, 10);
+  }
+
+  @Test
+  @ExpectedFailure("changes-under-churn-are-hidden")
+  void aFallIsFoundThoughEveryAnswerLacksAnotherSite() throws Exception {
+    pact.whileAsked = () -> pact.missing = new String[] {"site-" + pact.asOfs.size()};
+    pact.rows = "['192.0.2.1', 100, 1]";
+    pass(1);
+    pact.rowsAsOf.put(now, pact.rows);
+    pact.rows = "['192.0.2.1', 10, 1]";
+    passAndCatchUp(3);
+
+    assertThat(posted).anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# An entry that left a list between two ticks was never sought
+
+**Fixed.** A false all-clear.
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A feed had an address for three refreshes, all between two ticks. A host had met it the day before.
+
+**Cause.** Only a list's present version was kept.
+
+**Fix.** A list keeps the entries that have left until every watch has read past that version. Ticks read them too, since their records may not have been read yet. If they do not fit, the watch posts `sweep_failed`.
+
+**Test.** `NamedListsTest.anEntryThatHasLeftIsKeptUntilEveryWatchHasReadIt`, and `AlarmsTest`.
+
+**Cost.** An entry that has just left can still raise an alarm, usually for one interval.
