@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -166,11 +167,21 @@ public record Question(
         allChecked);
   }
 
-  /** That answer's question, over the logs until the same instant, for the sites that it lacks. */
-  public Question forThoseMissingFrom(Answer earlier) throws IOException {
-    List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
+  /**
+   * That answer's question, over the logs until the same instant, for the sites that it lacks.
+   *
+   * @param members the names of the present ones, since a site that has left cannot be addressed
+   */
+  public Question forThoseMissingFrom(Answer earlier, Collection<String> members)
+      throws IOException {
+    List<String> missing =
+        earlier.manifest().missing().stream()
+            .map(Answer.Missing::site)
+            .filter(members::contains)
+            .toList();
     if (missing.isEmpty()) {
-      throw new IOException("No site is missing from that answer.");
+      throw new IOException(
+          "No site is missing from that answer, of those that are still members.");
     }
     return withSql(earlier.sql())
         .withAsOf(Instant.parse(earlier.asOf()))

@@ -1,9 +1,12 @@
 package org.muster.cli.asking;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
@@ -17,6 +20,7 @@ import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.StatusLine;
+import org.muster.client.display.TextTable;
 import org.muster.client.lists.ListTable;
 import org.muster.core.files.TextInput;
 import picocli.CommandLine;
@@ -115,7 +119,16 @@ public final class QueryCommand implements Callable<Integer> {
                 .formatted(name, read.path("rows").asInt()));
       }
     }
-    return blank.forThoseMissingFrom(answer).withTables(tables);
+    Set<String> members = client.members().stream().map(MusterClient.Member::site).collect(toSet());
+    for (Answer.Missing each : answer.manifest().missing()) {
+      if (!members.contains(each.site())) {
+        spec.commandLine()
+            .getErr()
+            .println(TextTable.harmless(each.site() + " has left the pact, and is not asked."));
+      }
+    }
+    spec.commandLine().getErr().flush();
+    return blank.forThoseMissingFrom(answer, members).withTables(tables);
   }
 
   /** The SQL that an argument stands for. A dash stands for standard input. */

@@ -87,9 +87,15 @@ const keepDraft = () => void (isOpening || amendEntry({ draft: readForm() }));
 /** With this, "the last hour" is the answer's hour: it has a record at its very start, and none from after its end. */
 const sameInstant = () => ({ as_of: shown.answer.as_of, until_as_of: true });
 
-function askMissing() {
-  const { answer, question } = shown;
-  const names = answer.manifest.missing.map(({ site }) => site);
+/** A site that has left the pact since cannot be addressed. */
+async function askMissing() {
+  const from = shown;
+  const { answer, question } = from;
+  const { members } = await get("/v1/members").catch(() => ({ members: answer.manifest.missing }));
+  if (from !== shown) return;
+  const present = new Set(members.map(({ site }) => site));
+  const names = answer.manifest.missing.map(({ site }) => site).filter((site) => present.has(site));
+  if (!names.length) return showNothingAsked(new Error("The missing sites have left the pact."));
   const require_sites = question.require_sites?.filter((site) => names.includes(site));
   followUp({ ...question, sites: { names }, require_sites, origin: undefined }, sameInstant());
 }
