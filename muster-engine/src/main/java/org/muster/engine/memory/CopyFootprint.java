@@ -54,6 +54,10 @@ final class CopyFootprint {
     return bytes;
   }
 
+  long roomOnHeap() {
+    return Math.max(0, passing.roomOnHeap());
+  }
+
   /** Takes room for an allocation, until {@link #endReservations}. */
   synchronized void reserve(long more) {
     if (more > passing.mostOnHeap() - bytes - publishedBytes - reservedBytes) {

@@ -93,6 +93,7 @@ public final class TableCopy {
   /** Whether a load has just broken off, so that others can add their batches. */
   private boolean gaveWay;
 
+  private volatile RefusedLoad refused = RefusedLoad.NONE;
   private volatile long trimmedAtNanos;
 
   /** The start of the longest window that was served since the last trim. */
@@ -148,11 +149,13 @@ public final class TableCopy {
       Optional<RecentRows> ready = ready(wanted, head);
       boolean isImpatient = loadingSpan || waited.compareTo(MOST_WAIT) >= 0;
       if (ready.isPresent()
+          || refused.bars(wanted, ticker.read(), footprint.roomOnHeap())
           || waited.compareTo(MOST_WAIT_IF_LARGE) >= 0
           || (isImpatient && (bytes() < LARGE_BYTES || reader.isLookUp()))) {
         return ready;
       }
       if (Uninterruptibles.tryLockUninterruptibly(updating, POLL_PERIOD)) {
+        long startNanos = ticker.read();
         try {
           gaveWay = false;
           Optional<RecentRows> rows = bringUpTo(wanted, head, reader);
@@ -160,6 +163,13 @@ public final class TableCopy {
             return rows;
           }
         } catch (NotGranted forNow) {
+          measure();
+          refused =
+              new RefusedLoad(
+                  versionOf(head) > contents.version() ? NOTHING : contents.fromMicros(),
+                  footprint.roomOnHeap(),
+                  ticker.read(),
+                  ticker.read() - startNanos);
           return Optional.empty();
         } finally {
           measure();
@@ -224,7 +234,9 @@ public final class TableCopy {
       return earlier;
     }
     trimIfDue(horizon(head));
-    if (head.cuts().precede(contents.cuts()) || isTooEarly(wanted)) {
+    if (head.cuts().precede(contents.cuts())
+        || isTooEarly(wanted)
+        || refused.bars(wanted, ticker.read(), footprint.roomOnHeap())) {
       return Optional.empty();
     }
     catchUp(head, reader);
@@ -233,9 +245,11 @@ public final class TableCopy {
       if (isTooEarly(wanted)) {
         return Optional.empty();
       }
-      boolean tooLong = wanted < horizon(head) && reader.reachesBefore(horizon(head));
-      if (tooLong || !reachBackTo(wanted, head, reader)) {
+      if (wanted < horizon(head) && reader.reachesBefore(horizon(head))) {
         tooEarly = Optional.of(wanted);
+        return Optional.empty();
+      }
+      if (!reachBackTo(wanted, head, reader)) {
         return Optional.empty();
       }
       if (!gaveWay) {
@@ -389,6 +403,7 @@ public final class TableCopy {
         long bytesBefore = bytes();
         Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink));
         if (rows.isEmpty()) {
+          tooEarly = Optional.of(from);
           dropBefore(start);
           hasRoomForRollUps |= room() > bytes() / 2;
           return false;

@@ -29,11 +29,11 @@ public final class RunRoom implements AutoCloseable {
     this.account = account;
   }
 
-  /** Whether a run of this size may go on growing. It leaves some room to others. */
+  /** Whether a run of this size may go on growing. It takes a third of the room at most. */
   public boolean allows(long runBytes) {
     if (runBytes > coveredBytes
         && account.tryTake(
-            BYTES_PER_BYTE * (runBytes - coveredBytes), Math.min(runBytes, RowSink.RUN_BYTES))) {
+            BYTES_PER_BYTE * (runBytes - coveredBytes), 2 * BYTES_PER_BYTE * runBytes)) {
       coveredBytes = runBytes;
     }
     return runBytes <= coveredBytes;

@@ -27,6 +27,10 @@ class TableCopyTest {
   private static final long ADDRESS_BYTES = 2 * 16L * BATCHES * ROWS_IN_A_BATCH;
 
   private final long nowMicros = System.currentTimeMillis() * 1000;
+
+  /** Reading a batch takes one. */
+  private long nanos;
+
   private final HeapAccounts heap = new HeapAccounts(200 << 20);
   private final MemoryAccount others = heap.open(HeapUse.KEPT_ROWS);
   private final TableCopy copy =
@@ -36,7 +40,12 @@ class TableCopyTest {
           this::countCopy,
           heap.open(HeapUse.KEPT_ROWS).sibling(Long.MAX_VALUE),
           () -> {},
-          Ticker.systemTicker());
+          new Ticker() {
+            @Override
+            public long read() {
+              return nanos;
+            }
+          });
   private final MemoryAccount newest = heap.open(HeapUse.KEPT_ROWS);
 
   @Test
@@ -69,6 +78,23 @@ class TableCopyTest {
     assertThat(others.roomOnHeap()).isEqualTo(others.mostOnHeap());
   }
 
+  @Test
+  void aRefusedLoadIsRepeatedOnlyAfterAPauseOrWithMoreRoom() throws SQLException {
+    others.add(others.roomOnHeap() - ADDRESS_BYTES);
+    assertThat(isServed(BATCHES)).isFalse();
+    long lostNanos = nanos;
+
+    assertThat(isServed(BATCHES)).isFalse();
+    assertThat(nanos).isEqualTo(lostNanos);
+
+    nanos += 20 * lostNanos;
+    assertThat(isServed(BATCHES)).isFalse();
+    assertThat(nanos).isEqualTo(22 * lostNanos);
+
+    others.set(0);
+    assertThat(isServed(BATCHES)).isTrue();
+  }
+
   private void countCopy() {
     newest.set(copy.bytes());
   }
@@ -99,6 +125,7 @@ class TableCopyTest {
           @Override
           public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) {
             for (long batch = sequence; batch < batches; batch++) {
+              nanos++;
               sink.accept(flows(batch * ROWS_IN_A_BATCH));
             }
           }
