@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol's only source of time, randomness and threads.
@@ -46,12 +47,12 @@ public interface Loop {
    */
   default <T> void offload(Scope scope, Supplier<T> work, Consumer<T> done) {
     record Task<T>(Supplier<T> work, Consumer<T> done) {}
-    AtomicReference<Optional<Task<T>>> wanted =
-        new AtomicReference<>(Optional.of(new Task<>(work, done)));
-    scope.add(() -> wanted.set(Optional.empty()));
+    AtomicReference<@Nullable Task<T>> wanted = new AtomicReference<>(new Task<>(work, done));
+    scope.add(() -> wanted.set(null));
+    Supplier<Optional<Task<T>>> ifWanted = () -> Optional.ofNullable(wanted.get());
     offload(
-        () -> wanted.get().map(task -> task.work.get()),
-        result -> wanted.get().ifPresent(task -> task.done.accept(result.orElseThrow())));
+        () -> ifWanted.get().map(task -> task.work.get()),
+        result -> ifWanted.get().ifPresent(task -> task.done.accept(result.orElseThrow())));
   }
 
   /**
