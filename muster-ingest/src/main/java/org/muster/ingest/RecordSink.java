@@ -12,6 +12,17 @@ public interface RecordSink {
   /** Gives the text of the record that the next rows come from, which no option changes. */
   default void begin(Supplier<String> record) {}
 
+  /** The socket's address, the token or the log by which the records come, if that is known. */
+  default String address() {
+    return "";
+  }
+
+  /** Gives the host that the next line names; empty if it names none. */
+  default void writtenBy(String host) {}
+
+  /** Says that a skipped line looked like a firewall's message, under another program's tag. */
+  default void quoted() {}
+
   /** Gives the bytes that tell the next sFlow datagram from all others. */
   default void datagram(Supplier<String> header) {}
 

@@ -17,10 +17,10 @@ public record SenderSettings(
 
   /** What becomes of a line that names no zone, and whose time is far from its arrival. */
   public enum LateLines {
-    /** The zone is stated, or the lines are imported. */
+    /** The zone is stated, or nothing says when the lines came. */
     STORED,
-    /** A followed line's arrival is known only if it is its file's last, so the follower judges. */
-    FOLLOWED,
+    /** A line's arrival is known only if it is its file's last, so the file's reader judges. */
+    IN_A_FILE,
     /** Syslog is seldom late, so such a line is probably of another zone. */
     HELD,
     /** A shipper's backlog is as ordinary as another zone is. */

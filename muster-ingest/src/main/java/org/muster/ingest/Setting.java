@@ -11,7 +11,7 @@ public enum Setting {
       "the word after the time in its lines may be a zone, AM or PM, or a host's name",
       "\"hosts\", if time_zone alone gives the right time"),
   OUT_COUNTERS(
-      "elements 23 and 24 equal 1 and 2, and may be a reply or a repeat",
+      "elements 23 and 24 may be a reply, or the flow of 1 and 2 again",
       "\"repeat\" for a FortiGate, \"reply\" for nProbe or Meraki, or else \"same_flow\""),
   SAMPLING("some of its flows seem to lack their sampling rate", "\"none\", or the rate"),
   ONE_DEVICE(

@@ -33,6 +33,7 @@ import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.files.Replacement;
@@ -210,7 +211,7 @@ public final class ImportCommand implements Callable<Integer> {
         faults.add(
             "No record has the field of --map "
                 + mapping
-                + ". If it is misspelt, correct it and add --replace.");
+                + ". Correct it, or if the field is only rare, add |: to it.");
       }
     }
     if (tally.held() > 0) {
@@ -259,6 +260,7 @@ public final class ImportCommand implements Callable<Integer> {
         Replacement replacement = replace ? new Replacement() : null) {
       Importer importer = new Importer(known, new RemoteSite(client), status::note);
       importer.nameDevice(device);
+      importer.willRead(files);
       if (replacement != null) {
         importer.gatherIn(replacement);
       }
@@ -274,12 +276,16 @@ public final class ImportCommand implements Callable<Integer> {
       for (Path file : files) {
         // No line is later than the file's last change, which gives a syslog line its year.
         Clock clock = Clock.fixed(Files.getLastModifiedTime(file).toInstant(), localZone);
+        LateLines late =
+            zone == null && known.isLineLog() && Files.isRegularFile(file)
+                ? LateLines.IN_A_FILE
+                : LateLines.STORED;
         importer.read(
             file,
             new LineOptions(clock, defaultAction)
                 .withColumns(ColumnMapping.of(columns))
                 .withTwoWay(twoWay)
-                .withSenders(senders.settings(known)));
+                .withSenders(senders.settings(known, late)));
       }
       importer.finish();
       return importer;
@@ -329,7 +335,7 @@ public final class ImportCommand implements Callable<Integer> {
       checkArgument(
           exporter == null || (known == LogFormat.NETFLOW && InetAddresses.isInetAddress(exporter)),
           "--exporter must be an address, and is only for the format netflow");
-      var _ = senders.settings(known);
+      var _ = senders.settings(known, LateLines.STORED);
       return known;
     } catch (IllegalArgumentException unknown) {
       throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");

@@ -55,12 +55,12 @@ final class SenderOptions {
   private boolean exactStarts;
 
   /** Throws {@link IllegalArgumentException} if they are wrong, or are not for this format. */
-  SenderSettings settings(LogFormat format) {
+  SenderSettings settings(LogFormat format, LateLines late) {
     ExporterSettings exporters =
         ExporterSettings.parse(outCounters, sampling, oneDevice, times, exactStarts);
     checkArgument(
         format == LogFormat.NETFLOW || exporters.equals(ExporterSettings.NONE),
         "Only the format netflow takes --out-counters, --sampling, --one-device, --times and --exact-starts");
-    return new SenderSettings(LateLines.STORED, header, Map.of("", exporters));
+    return new SenderSettings(late, header, Map.of("", exporters));
   }
 }

@@ -1,13 +1,17 @@
 package org.muster.ingest.files;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,11 +21,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.Setting;
+import org.muster.ingest.lines.AssumedZone;
 import org.muster.ingest.lines.ImportedTimes;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
@@ -71,6 +77,9 @@ public final class Importer implements RecordSink {
   private final ImportedCaptures captures = new ImportedCaptures();
   private final DifferingBatches differing = new DifferingBatches();
   private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
+  private final Set<Path> files = new LinkedHashSet<>();
+  private @Nullable LineOptions reading;
+  private boolean mapHasMatched;
   private @Nullable Replacement replacement;
   private long withdrawnRows;
 
@@ -103,6 +112,11 @@ public final class Importer implements RecordSink {
   private boolean late;
   private final ImportedTotals totals = new ImportedTotals(this::sendTotals);
   private String text = "";
+
+  /** Of the present record. */
+  private boolean lacksZone;
+
+  private long writtenMillis;
   private int rowsOfText;
   private int copiesOfText;
   private String datagram = "";
@@ -146,6 +160,11 @@ public final class Importer implements RecordSink {
   /** Returns how many old rows a replacement has taken away. */
   public long withdrawnRows() {
     return withdrawnRows;
+  }
+
+  /** Names all the files that will be read, any of which may have a rare field of the map. */
+  public void willRead(List<Path> paths) {
+    files.addAll(paths);
   }
 
   /** Names the device that wrote the files, so that no other's records are taken for copies. */
@@ -204,7 +223,10 @@ public final class Importer implements RecordSink {
     wording = new ListWording();
     bytesOfEarlierFiles = bytesRead();
     unterminated = false;
+    lacksZone = false;
     hasGaps = false;
+    reading = options;
+    files.add(path);
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
     if (format == LogFormat.BLOCKLIST && endings == null) {
@@ -237,6 +259,7 @@ public final class Importer implements RecordSink {
           path
               + ": it shows that some records never reached it. Answers about those times will say so.");
     }
+    checkZone(options.clock().millis());
     boolean cut = (unterminated && format.isLineLog()) || reader.endsInAnOpenValue();
     log.finish(cut);
     supplements.finish(cut && rowsOfText > 0);
@@ -298,6 +321,7 @@ public final class Importer implements RecordSink {
   public void begin(Supplier<String> record) {
     text = record.get();
     wording.begin(text);
+    lacksZone = false;
     rowsOfText = 0;
     copiesOfText = 0;
     beginIn(present(), text);
@@ -334,6 +358,7 @@ public final class Importer implements RecordSink {
       blocklist.add(row);
       return;
     }
+    noteTime(row);
     if (format == LogFormat.SFLOW) {
       // One text stands for all the samples of a raw file, which may grow.
       beginIn(log, text + " " + (rowsOfText + copiesOfText));
@@ -346,8 +371,15 @@ public final class Importer implements RecordSink {
     present().row(row);
   }
 
+  private void noteTime(Row row) {
+    if (row instanceof LogRow record) {
+      writtenMillis = record.timeMillis() + requireNonNullElse(record.durationMillis(), 0);
+    }
+  }
+
   @Override
   public void supplement(Row row) {
+    noteTime(row);
     rowsOfText++;
     beginIn(supplements, text);
     supplements.row(row);
@@ -379,8 +411,25 @@ public final class Importer implements RecordSink {
               "Cannot import %s: %s. Then import it again; no row will count twice."
                   .formatted(about.getFile(), setting.adviceForImport(sender))));
     }
+    if (setting == Setting.TIME_ZONE) {
+      lacksZone = true;
+    } else {
+      advise(setting);
+    }
+  }
+
+  private void advise(Setting setting) {
     if (advised.add(setting)) {
-      problems.accept(about.getFile() + ": " + setting.adviceForImport(sender));
+      problems.accept(about.getFile() + ": " + setting.adviceForImport(""));
+    }
+  }
+
+  /** Gives the file's last record a doubt if it names no zone, and is far from its last change. */
+  private void checkZone(long changedMillis) {
+    Gap doubt = lacksZone ? AssumedZone.ofLastLine(writtenMillis, changedMillis) : null;
+    if (doubt != null) {
+      advise(Setting.TIME_ZONE);
+      (rowsOfText > 0 ? supplements : log).remark(doubt);
     }
   }
 
@@ -533,7 +582,30 @@ public final class Importer implements RecordSink {
     }
   }
 
+  /** Stores no record under a map with a field that none has, since its rows would be wrong. */
+  private void checkMap() {
+    if (mapHasMatched
+        || reading == null
+        || rowsRead == 0
+        || (about.getDryRun() && replacement == null)) {
+      return;
+    }
+    List<String> unmatched = new ArrayList<>(reader.unmatchedMappings());
+    for (Path path : files) {
+      if (!unmatched.isEmpty()) {
+        unmatched.removeAll(lookahead.matchedMappings(path, reading));
+      }
+    }
+    if (!unmatched.isEmpty()) {
+      String why =
+          "Nothing was stored, since no record has the field of --map %s. Correct it, or if the field is only rare, add |: to it.";
+      throw new UncheckedIOException(new IOException(why.formatted(unmatched.getFirst())));
+    }
+    mapHasMatched = true;
+  }
+
   private Admitted send(RecordBatch batch) throws IOException {
+    checkMap();
     // A former log's records have no hashes, so a dry run could say nothing about them.
     Admitted outcome = batch.getOfFormerLog() ? Admitted.getDefaultInstance() : site.send(batch);
     differing.add(outcome.getCopiedBatchesList());

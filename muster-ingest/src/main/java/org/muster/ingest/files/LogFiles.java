@@ -3,6 +3,7 @@ package org.muster.ingest.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import com.google.common.io.MoreFiles;
@@ -13,7 +14,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.TextInput;
 import org.muster.ingest.DropReason;
@@ -21,7 +24,6 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.DelimitedText;
-import org.muster.ingest.lines.JsonLinesParser;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
@@ -47,8 +49,8 @@ public final class LogFiles {
   private boolean mayBeRedated;
   private long fileMillis;
 
-  /** Null until a file of JSON lines has been read. */
-  private @Nullable List<String> unmatchedMappings;
+  private final Map<String, Boolean> mappingMatches = new LinkedHashMap<>();
+  private @Nullable LineParser present;
 
   /** Serves NetFlow as its clock, by which data from an earlier file is late. */
   private long filesRead;
@@ -113,12 +115,18 @@ public final class LogFiles {
     return table != null && table.endsInAnOpenValue();
   }
 
-  /**
-   * Returns each {@code column=field} whose field was in no JSON record of any file. That is no
-   * reason to refuse them, since a field that is spelt rightly may be rare.
-   */
+  /** Returns, for each {@code column=field}, whether any JSON record so far has had the field. */
+  Map<String, Boolean> mappingMatches() {
+    if (present != null) {
+      present
+          .mappingMatches()
+          .forEach((mapping, has) -> mappingMatches.merge(mapping, has, Boolean::logicalOr));
+    }
+    return mappingMatches;
+  }
+
   List<String> unmatchedMappings() {
-    return requireNonNullElse(unmatchedMappings, List.of());
+    return List.copyOf(Maps.filterValues(mappingMatches(), matched -> !matched).keySet());
   }
 
   /** Reports NetFlow data whose template or options were in none of the files. */
@@ -128,6 +136,8 @@ public final class LogFiles {
 
   private void readLines(LineReader lines, Path file, LineOptions options) throws IOException {
     LineParser parser = format.newParser(String.valueOf(file.getFileName()), options);
+    var _ = mappingMatches();
+    present = parser;
     long count = 0;
     for (String line = lines.next(); line != null; line = lines.next()) {
       long number = ++count;
@@ -141,11 +151,6 @@ public final class LogFiles {
     }
     if (parser.isInsideRecord()) {
       throw new IOException("it ends inside a record");
-    }
-    if (parser instanceof JsonLinesParser json) {
-      List<String> ofFile = json.unmatchedMappings();
-      unmatchedMappings =
-          requireNonNullElse(unmatchedMappings, ofFile).stream().filter(ofFile::contains).toList();
     }
   }
 

@@ -1,9 +1,11 @@
 package org.muster.ingest.files;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -47,6 +49,13 @@ final class Lookahead {
       parse(path, options, scout);
       reader.learnFrom(scout);
     }
+  }
+
+  /** Returns each {@code column=field} whose field some record of the file has. */
+  Set<String> matchedMappings(Path path, LineOptions options) {
+    LogFiles parser = new LogFiles(format, new Discarding());
+    parse(path, options, parser);
+    return Maps.filterValues(parser.mappingMatches(), matched -> matched).keySet();
   }
 
   /** Reads the file only for the sake of the options, which hear of its times. */

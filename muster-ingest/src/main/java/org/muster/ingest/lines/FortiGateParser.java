@@ -24,6 +24,7 @@ public final class FortiGateParser extends LineParser {
 
   private static final Pattern DATE = Pattern.compile("date=\"?\\d{4}-");
   private static final Pattern DATE_AND_TIME = Pattern.compile("date=\\S{10,12}[ ,]time=");
+  private static final Pattern DEVICE = Pattern.compile("devname=\"?([\\w.-]{1,255}+)");
   private static final Pattern FIRST_DATE = Pattern.compile("\\bdate=");
   private static final Pattern PAIR =
       Pattern.compile("\\b(\\w++)=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,]*+))");
@@ -51,6 +52,15 @@ public final class FortiGateParser extends LineParser {
   @Override
   Pattern mark() {
     return LOG_ID;
+  }
+
+  @Override
+  String hostOf(String line) {
+    Matcher name = DEVICE.matcher(line);
+    int at = line.indexOf("devname=");
+    return at >= 0 && name.region(at, line.length()).lookingAt()
+        ? name.group(1)
+        : super.hostOf(line);
   }
 
   @Override

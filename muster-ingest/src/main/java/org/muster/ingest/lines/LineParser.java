@@ -35,7 +35,6 @@ public abstract class LineParser {
   private static final int MOST_REPEATS = 100_000;
 
   private SenderMemory memory = new SenderMemory();
-  private volatile boolean lastWasAMessage;
 
   /** Has a new parser go on from what earlier ones have learned of the sender, and returns it. */
   public final LineParser knowing(SenderMemory learned) {
@@ -64,7 +63,13 @@ public abstract class LineParser {
         sink.afterPiece(whole);
       }
       if (!whole.isBlank()) {
-        ParsedRecord.parse(() -> bare, place, sink, parsed -> read(whole, parsed));
+        String host = mark() == null ? "" : hostOf(whole);
+        sink.writtenBy(host);
+        ParsedRecord.parse(
+            () -> bare,
+            place,
+            sink,
+            parsed -> read(whole, new SenderMemory.Writer(sink.address(), host), parsed));
       }
     }
   }
@@ -118,7 +123,7 @@ public abstract class LineParser {
         || SyslogTag.mayBeQuoted(start);
   }
 
-  private void read(String line, ParsedRecord parsed) {
+  private void read(String line, SenderMemory.Writer writer, ParsedRecord parsed) {
     Pattern pattern = mark();
     if (pattern == null) {
       parse(line, parsed);
@@ -129,9 +134,13 @@ public abstract class LineParser {
     int second = SyslogHeaders.next(line, 1, isMessage ? mark.end() : line.length());
     boolean mayBeJoined = second > 0 && !memory.relays.isRelayed(line, second, hashCode(), parsed);
     if (isMessage) {
+      memory.noteLine(writer, true);
       unwrap(line, mark.end(), parsed);
     } else {
-      readOther(line, parsed);
+      readOther(line, writer, parsed);
+    }
+    if (isMessage && !parsed.hasRows() && isQuoted(line.substring(0, mark.start()))) {
+      parsed.quoted();
     }
     // Such a line is not held, since the words after another program's tag may be a stranger's.
     if (mayBeJoined && isMessage && !parsed.hasRows() && isForeign(line.substring(0, second + 1))) {
@@ -140,21 +149,21 @@ public abstract class LineParser {
   }
 
   /** Parses a line that lacks the mark of a firewall's message. */
-  private void readOther(String line, ParsedRecord parsed) {
+  private void readOther(String line, SenderMemory.Writer writer, ParsedRecord parsed) {
     Matcher repeats = BARE_REPEATS.matcher(line);
-    if (lastWasAMessage && repeats.find()) {
+    if (repeats.find() && memory.mayRepeatAMessage(writer)) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
           "repeats without their text; have the daemon write each message",
           Long.parseLong(repeats.group(1)));
     }
-    lastWasAMessage = false;
+    memory.noteLine(writer, false);
     parse(line, parsed);
   }
 
   /** Parses a line without what a syslog daemon has put round the firewall's message. */
   private void unwrap(String line, int markEnd, ParsedRecord parsed) {
-    lastWasAMessage = true;
+
     StringBuilder bare = new StringBuilder(line);
     int times = 1;
     Matcher data = STRUCTURED_DATA.matcher(line).region(0, markEnd);
@@ -186,6 +195,16 @@ public abstract class LineParser {
   /** Returns what a message has just once; null if two joined lines cannot pass for one. */
   @Nullable Pattern mark() {
     return null;
+  }
+
+  /** Returns the host that wrote a line, or else nothing. */
+  String hostOf(String line) {
+    return SyslogHeaders.host(line);
+  }
+
+  /** Returns whether what comes before a message's mark makes it another program's words. */
+  boolean isQuoted(String preamble) {
+    return SyslogTag.isQuotedByAProcess(preamble);
   }
 
   /** Returns text that every mark begins with, which is far cheaper to seek than a pattern is. */

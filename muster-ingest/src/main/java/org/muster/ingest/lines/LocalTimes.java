@@ -59,7 +59,7 @@ final class LocalTimes {
   /** Checks a time that was read in the peer's own zone against its arrival, and returns it. */
   static long checkZone(long millis, LineOptions options, ParsedRecord parsed) {
     LateLines late = options.senders().lateLines();
-    if (late == LateLines.FOLLOWED) {
+    if (late == LateLines.IN_A_FILE) {
       parsed.needs(Setting.TIME_ZONE);
     } else if (late != LateLines.STORED) {
       Gap doubt = AssumedZone.doubt(millis, options.clock().millis());

@@ -48,7 +48,7 @@ public final class NetfilterParser extends LineParser {
     }
     String preamble = line.substring(0, start.start());
     NetfilterPrefix prefix = NetfilterPrefix.of(preamble);
-    if (prefix.precedesTheDecision() || SyslogTag.isQuotedByAProgram(preamble)) {
+    if (prefix.precedesTheDecision() || isQuoted(preamble)) {
       parsed.skipped();
       return;
     }
@@ -70,6 +70,11 @@ public final class NetfilterParser extends LineParser {
             line.substring(start.start()),
             action,
             prefix.rule()));
+  }
+
+  @Override
+  boolean isQuoted(String preamble) {
+    return SyslogTag.isQuotedByAProgram(preamble);
   }
 
   @Override

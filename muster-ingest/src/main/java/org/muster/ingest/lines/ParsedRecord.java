@@ -88,6 +88,10 @@ final class ParsedRecord {
     }
   }
 
+  void quoted() {
+    sink.quoted();
+  }
+
   void remark(Remark remark) {
     sink.remark(remark);
   }

@@ -1,12 +1,22 @@
 package org.muster.ingest.lines;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What a sender's lines have shown, and its later lines need. It outlasts the parser of one batch
  * or one configuration. Lines may be read twice, as a refused batch's are. Thread-safe.
  */
 public final class SenderMemory {
+  private static final int MOST_WRITERS = 10_000;
+
+  /** Each has a daemon of its own, which counts the repeats of its own last line. */
+  record Writer(String address, String host) {}
+
+  /** Those whose last line was not a firewall's message. */
+  private final Set<Writer> afterOtherLines = ConcurrentHashMap.newKeySet();
+
   final Relays relays = new Relays();
   final CutMessages cuts = new CutMessages();
   final AsaConnections connections;
@@ -24,6 +34,19 @@ public final class SenderMemory {
    */
   public SenderMemory forAnotherReading() {
     return new SenderMemory(connections);
+  }
+
+  void noteLine(Writer writer, boolean isMessage) {
+    if (isMessage) {
+      afterOtherLines.remove(writer);
+    } else if (afterOtherLines.size() < MOST_WRITERS) {
+      afterOtherLines.add(writer);
+    }
+  }
+
+  /** Returns whether the writer's last line was a firewall's message, or is not known. */
+  boolean mayRepeatAMessage(Writer writer) {
+    return !afterOtherLines.contains(writer);
   }
 
   /** Returns the part that later lines cannot show again. */

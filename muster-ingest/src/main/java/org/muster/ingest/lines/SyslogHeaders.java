@@ -46,7 +46,30 @@ final class SyslogHeaders {
   /** No time with its priority is longer. */
   private static final int LONGEST_TIME = 30;
 
+  /** A name or an address. A tag ends in a colon, and a counter has only digits. */
+  private static final Pattern HOST =
+      Pattern.compile(
+          " ++(?!\\d++ |last message )(\\w[\\w.-]{0,254}+|[\\p{XDigit}:]{3,39}+(?<!:))(?= )");
+
   private SyslogHeaders() {}
+
+  /** Returns the host of a line's header, or of the one that a relay has put its own before. */
+  static String host(String line) {
+    Matcher host = HOST.matcher(line);
+    int time = SyslogTime.end(line);
+    if (time == 0 || !host.region(time, line.length()).lookingAt()) {
+      return "";
+    }
+    String outer = host.group(1);
+    int next = host.end() + 1;
+    if (nextClock(line, next, Math.min(line.length(), next + LONGEST_TIME)) < 0) {
+      return outer;
+    }
+    int inner = SyslogTime.end(line.substring(next));
+    return inner > 0 && host.region(next + inner, line.length()).lookingAt()
+        ? host.group(1)
+        : outer;
+  }
 
   /** Returns where a second line begins before the given place, or -1. */
   static int before(String line, int end) {

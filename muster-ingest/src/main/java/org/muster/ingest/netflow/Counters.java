@@ -128,6 +128,17 @@ record Counters(Volume deltas, Volume totals) {
             || record.get(Element.OUT_PACKETS) > fragments);
   }
 
+  /** Returns whether the same packets may have gone out, with a tunnel's headers or without. */
+  static boolean mayDifferByATunnel(DataRecord record) {
+    long packets = record.get(Element.PACKETS);
+    long shed = record.get(Element.BYTES) - record.get(Element.OUT_BYTES);
+    return record.get(Element.BYTES) != 0
+        && (shed < 0
+            ? record.get(Element.OUT_PACKETS) >= packets
+            : record.get(Element.OUT_PACKETS) == packets)
+        && shed <= LONGEST_ENCAPSULATION_BYTES * (double) Math.max(1, packets);
+  }
+
   /** Returns whether the record describes both directions, as RFC 5103 and Cisco's firewalls do. */
   static boolean areTwoWay(DataRecord record) {
     return record.has(Element.INITIATOR_BYTES)

@@ -145,6 +145,11 @@ final class DataSets {
       sink.skipped();
       return;
     }
+    if (FlowRecords.isOfAnotherProtocol(record)) {
+      // It was once malformed, and so has a number in its file.
+      sink.skippedInPlace();
+      return;
+    }
     Header header = message.header();
     Replies.Reading reply =
         replies.read(header, template, record, options.settingsOf(header).outCounters());

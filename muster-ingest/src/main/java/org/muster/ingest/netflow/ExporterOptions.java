@@ -103,6 +103,10 @@ final class ExporterOptions {
     return stated.of(header.exporter().sender());
   }
 
+  boolean isOneDevice(Exporter exporter) {
+    return Boolean.TRUE.equals(stated.of(exporter.sender()).oneDevice());
+  }
+
   static String rateSubject(Sender sender) {
     return subject("rate", sender);
   }

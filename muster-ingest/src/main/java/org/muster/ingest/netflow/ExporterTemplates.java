@@ -2,6 +2,8 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers exporters' templates. Beyond a limit, the least recently used is forgotten. */
@@ -13,13 +15,15 @@ final class ExporterTemplates {
 
   /**
    * Several exporters may share an address, and then only their ports differ. But a port changes
-   * when its exporter restarts, so the latest template from any port is kept too, under port 0.
+   * when its exporter restarts, so the latest template from any port is kept too, under port 0. It
+   * is lent only on proof, since another device may have another layout under its number.
    */
   private record PortKey(Key key, int port) {}
 
-  private record Learned(Template template, long era) {}
+  private record Learned(Template template, long era, int port) {}
 
   private final Runs runs;
+  private final BiPredicate<Sender, Sender> areOneDevice;
   private final Cache<PortKey, Learned> templates =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -30,13 +34,22 @@ final class ExporterTemplates {
   private final Cache<Sender.Socket, Boolean> sendersOfOptions = Numbering.bounded();
   private long changes;
 
-  ExporterTemplates(Runs runs) {
+  /**
+   * @param areOneDevice whether a port may borrow the other's templates
+   */
+  ExporterTemplates(Runs runs, BiPredicate<Sender, Sender> areOneDevice) {
     this.runs = runs;
+    this.areOneDevice = areOneDevice;
   }
 
   /** Returns the template, unless it has not come in the sender's present run. */
   @Nullable Template find(Sender sender, int id) {
-    Learned known = ofAnyRun(sender, id);
+    return find(sender, id, lender -> areOneDevice.test(sender, lender));
+  }
+
+  /** Likewise, but borrows from the ports that pass this test. */
+  @Nullable Template find(Sender sender, int id, Predicate<Sender> lends) {
+    Learned known = ofAnyRun(sender, id, lends);
     return known == null || runs.isOutdated(known.era(), sender) ? null : known.template();
   }
 
@@ -47,15 +60,19 @@ final class ExporterTemplates {
 
   /** Returns the last template of this number, in whichever run. */
   @Nullable Template last(Sender sender, int id) {
-    Learned known = ofAnyRun(sender, id);
+    Learned known = ofAnyRun(sender, id, lender -> areOneDevice.test(sender, lender));
     return known == null ? null : known.template();
   }
 
-  private @Nullable Learned ofAnyRun(Sender sender, int id) {
+  private @Nullable Learned ofAnyRun(Sender sender, int id, Predicate<Sender> lends) {
     Key key = new Key(sender.exporter(), id);
     Learned latest = templates.getIfPresent(new PortKey(key, 0));
     Learned own = templates.getIfPresent(new PortKey(key, sender.port()));
-    return own != null ? own : latest;
+    return own != null
+            || latest == null
+            || !lends.test(new Sender(sender.exporter(), latest.port()))
+        ? own
+        : latest;
   }
 
   /** Returns whether the port has sent a template of anything but options, in any domain. */
@@ -74,16 +91,17 @@ final class ExporterTemplates {
 
   void learn(Exporter exporter, int port, Template template) {
     Key key = new Key(exporter, template.id());
-    remember(new PortKey(key, port), template, runs.era());
-    remember(new PortKey(key, 0), template, runs.era());
+    Learned learned = new Learned(template, runs.era(), port);
+    remember(new PortKey(key, port), learned);
+    remember(new PortKey(key, 0), learned);
   }
 
-  private void remember(PortKey key, Template template, long era) {
+  private void remember(PortKey key, Learned learned) {
     if (key.port() != 0) {
-      (template.options() ? sendersOfOptions : sendersOfFlows)
+      (learned.template().options() ? sendersOfOptions : sendersOfFlows)
           .put(new Sender(key.key().exporter(), key.port()).socket(), true);
     }
-    Learned learned = new Learned(template, era);
+
     if (!learned.equals(templates.asMap().put(key, learned))) {
       changes++;
     }
@@ -105,6 +123,7 @@ final class ExporterTemplates {
                     .setDomain(known.key().exporter().domain())
                     .setPort(known.port())
                     .setEra(learned.era())
+                    .setLender(learned.port())
                     .setOptions(learned.template().options())
                     .setRecord(learned.template().record()));
   }
@@ -116,7 +135,8 @@ final class ExporterTemplates {
           Template.parse(
               entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions());
       remember(
-          new PortKey(new Key(exporter, template.id()), entry.getPort()), template, entry.getEra());
+          new PortKey(new Key(exporter, template.id()), entry.getPort()),
+          new Learned(template, entry.getEra(), entry.getLender()));
     }
   }
 }

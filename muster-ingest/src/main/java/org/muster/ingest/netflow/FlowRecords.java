@@ -26,6 +26,7 @@ final class FlowRecords {
   private static final ImmutableSet<Long> NAT_SESSION_DELETED = ImmutableSet.of(2L, 5L, 7L);
 
   // Values of biflowDirection, which say what the record's source is.
+  static final int FROM_EITHER = 0;
   private static final int FROM_INITIATOR = 1;
   private static final int FROM_RESPONDER = 2;
   private static final int FROM_OUTSIDE_THE_PERIMETER = 3;
@@ -74,6 +75,16 @@ final class FlowRecords {
     return isInterim && !Counters.havePlainDeltas(record);
   }
 
+  /** Returns whether its template has nothing of IP, as that of a switch's ARP frames has not. */
+  static boolean isOfAnotherProtocol(DataRecord record) {
+    return !record.has(Element.SOURCE_V4)
+        && !record.has(Element.SOURCE_V6)
+        && !record.has(Element.DESTINATION_V4)
+        && !record.has(Element.DESTINATION_V6)
+        && !record.has(Element.PROTOCOL)
+        && !record.has(Element.DESTINATION_PORT);
+  }
+
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   static Meaning read(Header header, DataRecord record, Applied options, boolean outIsReply) {
     // Some templates have both families, and fill the unused one with zeros.
@@ -85,11 +96,15 @@ final class FlowRecords {
     FlowTimes times = FlowTimes.of(record, header, options.bootMillis());
     Integer flags = smallIf(protocol == Protocols.TCP, record, Element.TCP_FLAGS);
     long source = sourceOf(record, options);
-    // In a record of one direction, only a SYN without any ACK shows who began.
-    Boolean reply =
-        (source == FROM_INITIATOR || source == FROM_RESPONDER)
-            ? Boolean.valueOf(source == FROM_RESPONDER)
-            : TcpFlags.replyOfFlow(flags);
+    Integer flagsBack = smallIf(protocol == Protocols.TCP, record, Element.REVERSE_TCP_FLAGS);
+    // Only a SYN without any ACK shows who began, and it outweighs what a record's order implies.
+    Boolean reply = TcpFlags.replyOfFlow(flags);
+    if (reply == null && TcpFlags.replyOfFlow(flagsBack) != null) {
+      reply = true;
+    } else if (source == FROM_INITIATOR || source == FROM_RESPONDER) {
+      reply = source == FROM_RESPONDER;
+    }
+
     Flow flow =
         new Flow(
             times.startMillis(),
@@ -107,7 +122,7 @@ final class FlowRecords {
             options.rate());
     return new Meaning(
         flow,
-        smallIf(protocol == Protocols.TCP, record, Element.REVERSE_TCP_FLAGS),
+        flagsBack,
         Counters.of(record, outIsReply),
         record.get(Element.FIREWALL_EVENT) == FLOW_DENIED);
   }
@@ -120,7 +135,7 @@ final class FlowRecords {
       return record.get(Element.BIFLOW_DIRECTION);
     }
     return requireNonNullElse(
-        options.biflowDirection(), Counters.areTwoWay(record) ? FROM_INITIATOR : 0);
+        options.biflowDirection(), Counters.areTwoWay(record) ? FROM_INITIATOR : FROM_EITHER);
   }
 
   private static IpAddress address(DataRecord record, Element element, boolean ipv6) {

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.hash.Hashing;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.packets.SequenceGaps;
 import org.muster.ingest.totals.RunningTotal;
@@ -51,6 +52,9 @@ final class MessageStream {
   private Stretch stretch;
   private int lastSequence;
 
+  /** The latest message, if the stream has had flows in this run of the peer, or in this file. */
+  private @Nullable Header last;
+
   /**
    * RFC 7011 numbers a message by the records before it. softflowd counts the message's own flows
    * too, and no options. This is positive if the latest messages have done so.
@@ -90,8 +94,24 @@ final class MessageStream {
     return header.sequence() + numbersOf(header, count, 0).count();
   }
 
+  @Nullable Header last() {
+    return last;
+  }
+
+  void heard(Header header, Count count) {
+    if (last != null || count.flows() > 0) {
+      last = header;
+    }
+  }
+
+  /** Returns how many numbers lie between the last message and this one. */
+  int numbersBefore(Header header) {
+    return distanceTo(header) - Math.max(0, numbers.last().count());
+  }
+
   boolean isNext(Header header, Count count) {
-    return numbers.isNext(following(header, count, votesAfter(header, count)));
+    return (count.whole() || inclusiveVotes <= 0)
+        && numbers.isNext(following(header, count, votesAfter(header, count)));
   }
 
   boolean isRestart(Header header) {
@@ -146,6 +166,7 @@ final class MessageStream {
   }
 
   void endFile() {
+    last = null;
     numbers.endFile();
   }
 

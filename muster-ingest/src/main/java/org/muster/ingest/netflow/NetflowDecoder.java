@@ -11,10 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -122,7 +123,7 @@ public final class NetflowDecoder {
     this.sink = sink;
     this.collector = collector;
     runs = new Runs(collector != null);
-    templates = new ExporterTemplates(runs);
+    templates = new ExporterTemplates(runs, this::areOneDevice);
     announcements = new Announcements(runs);
     replies = new Replies();
     sampled = new SampledExporters(sink);
@@ -191,9 +192,13 @@ public final class NetflowDecoder {
     waiting.giveUpBefore(beforeMillis);
   }
 
-  /** Spans the data sets that still wait for their templates. */
-  public Optional<Gap> awaitingTemplates() {
-    return waiting.asGap();
+  /**
+   * Returns the gaps that later messages may fill: of data that waits for its template, and of
+   * numbers that a new stream has passed over before this time.
+   */
+  public List<Gap> openGaps(long beforeMillis) {
+    return Stream.concat(waiting.asGap().stream(), numbering.breaksBefore(beforeMillis).stream())
+        .toList();
   }
 
   /** Reports the messages that were missed before this time, and have not come since. */
@@ -367,12 +372,9 @@ public final class NetflowDecoder {
         }
       }
     } finally {
-      data.replaceAll(
-          set ->
-              set.template() != null
-                  ? set
-                  : new DataSet(set.id(), templates.find(header.sender(), set.id()), set.bytes()));
-      read(header, data, place, now);
+      List<DataSet> known =
+          withTemplates(header, data, lender -> areOneDevice(header.sender(), lender));
+      read(header, borrowing(header, known), place, now);
     }
   }
 
@@ -391,6 +393,30 @@ public final class NetflowDecoder {
       }
     }
     return bytes.getShort(bytes.position());
+  }
+
+  private boolean areOneDevice(Sender one, Sender other) {
+    return numbering.areOneStream(one, other) || options.isOneDevice(one.exporter());
+  }
+
+  /** Gives the sets another port's templates, if their message then goes on with its numbers. */
+  private List<DataSet> borrowing(Header header, List<DataSet> data) {
+    if (data.stream().allMatch(set -> set.template() != null)) {
+      return data;
+    }
+    Count count = countOf(withTemplates(header, data, _ -> true));
+    return withTemplates(header, data, lender -> numbering.goesOnFrom(lender, header, count));
+  }
+
+  private List<DataSet> withTemplates(Header header, List<DataSet> data, Predicate<Sender> lends) {
+    return data.stream()
+        .map(
+            set ->
+                set.template() != null
+                    ? set
+                    : new DataSet(
+                        set.id(), templates.find(header.sender(), set.id(), lends), set.bytes()))
+        .toList();
   }
 
   private void templateSet(Header header, int id, ByteBuffer set, Supplier<String> place) {

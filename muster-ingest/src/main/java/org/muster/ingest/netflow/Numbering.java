@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.netflow.MessageStream.Count;
+import org.muster.store.batches.Gap;
 
 /**
  * Sorts messages into streams by their sequence numbers. That shows where messages were lost, where
@@ -22,6 +23,7 @@ final class Numbering {
 
   private final Consumer<SequenceLoss> gaps;
   private final Consumer<Sender> whenSeparate;
+  private final Breaks breaks;
   private final Cache<Sender, MessageStream> streams = bounded();
   private final Cache<Sender, List<MessageStream>> resting = bounded();
   private final Cache<Exporter, Sender> latest = bounded();
@@ -33,6 +35,7 @@ final class Numbering {
    */
   Numbering(Consumer<SequenceLoss> gaps, Consumer<Sender> whenSeparate) {
     this.gaps = gaps;
+    breaks = new Breaks(gaps);
     this.whenSeparate = whenSeparate;
   }
 
@@ -57,6 +60,9 @@ final class Numbering {
       }
     }
     boolean isBelow = own.disown(header);
+    if (isBelow) {
+      breaks.excuse(own);
+    }
     if (isBelow || own.distanceTo(previous) > 0) {
       rest(sender, own);
       streams.invalidate(sender);
@@ -96,10 +102,19 @@ final class Numbering {
       }
     }
     if (stream == null || stream.isRestart(header)) {
+      MessageStream before = stream != null ? stream : theirs;
       stream = new MessageStream(header, count, gaps);
+      if (before == null && !restingAt(sender).isEmpty()) {
+        before = restingAt(sender).getFirst();
+      }
+      if (before != null && (own != null || !isSeparate(sender))) {
+        breaks.began(before, stream, header, count, nowMillis);
+      }
     } else {
       stream.add(header, count, nowMillis);
+      breaks.wentOn(stream, header, count);
     }
+    stream.heard(header, count);
     if (!stream.equals(own)) {
       streams.put(sender, stream);
       if (own != null) {
@@ -108,6 +123,16 @@ final class Numbering {
       }
     }
     return stream;
+  }
+
+  /** Returns whether a message that has yet to be added takes another port's very next number. */
+  boolean goesOnFrom(Sender other, Header header, Count count) {
+    MessageStream theirs = streams.getIfPresent(other);
+    MessageStream own = streams.getIfPresent(header.sender());
+    return theirs != null
+        && theirs.isNext(header, count)
+        && !isSeparate(header.sender())
+        && (own == null || !own.isNext(header, count));
   }
 
   /** Returns whether one port has gone on with the other's numbers. */
@@ -127,10 +152,17 @@ final class Numbering {
   /** Reports the messages that were missed before this time, and have not come since. */
   void giveUpBefore(long millis) {
     all().forEach(stream -> stream.giveUpBefore(millis));
+    breaks.giveUpBefore(millis);
+  }
+
+  /** See {@link Breaks#noticedBefore}. */
+  List<Gap> breaksBefore(long millis) {
+    return breaks.noticedBefore(millis);
   }
 
   void endFile() {
     all().forEach(MessageStream::endFile);
+    breaks.giveUpBefore(Long.MAX_VALUE);
   }
 
   long changes() {

@@ -44,6 +44,8 @@ final class Replies {
     SAME_FLOW,
     EQUAL_OR_REPEATED,
     POSSIBLE,
+    /** They stand alone, and so make the record's own row, though they may be its reply. */
+    ALONE,
     CERTAIN
   }
 
@@ -97,8 +99,8 @@ final class Replies {
     } else if (stated == OutCounters.REPLY || (stated == null && isProved(key, exporter, record))) {
       presence = Presence.CERTAIN;
     } else if (differ) {
-      // Counts that stand alone make the record's own row, so they cannot be a further one.
-      presence = onlyOut ? Presence.NONE : Presence.POSSIBLE;
+      boolean hasLeft = stated != null || record.has(Element.FLOW_DIRECTION);
+      presence = !onlyOut ? Presence.POSSIBLE : hasLeft ? Presence.NONE : Presence.ALONE;
     } else {
       presence = Presence.EQUAL_OR_REPEATED;
     }
@@ -108,7 +110,8 @@ final class Replies {
   private boolean isProved(long template, Exporter exporter, DataRecord record) {
     boolean isProof =
         Counters.haveOwnOutCounts(record)
-            && (!exporter.isIpfix() || Counters.haveMoreOutThanIn(record));
+            && (Counters.haveMoreOutThanIn(record)
+                || (!exporter.isIpfix() && !Counters.mayDifferByATunnel(record)));
     // What release 0.2.0 took for proof in IPFIX may have been a tunnel.
     long proof = exporter.isIpfix() ? ~template : template;
     if (isProof && proved.asMap().putIfAbsent(proof, true) == null) {
@@ -130,6 +133,11 @@ final class Replies {
     }
     switch (reading.presence()) {
       case NONE -> {}
+      case ALONE -> {
+        sink.lacks(reading.sender(), Setting.OUT_COUNTERS);
+        long start = request.timeMillis();
+        sink.remark(new Gap(Table.FLOWS, start, start, GapCause.ASSUMED_DIRECTION, null));
+      }
       case EQUAL_OR_REPEATED -> keep(reading, replyTo(request, record), sink);
       case POSSIBLE ->
           sink.remark(

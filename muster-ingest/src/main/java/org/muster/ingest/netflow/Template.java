@@ -3,6 +3,7 @@ package org.muster.ingest.netflow;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
@@ -15,10 +16,20 @@ import org.muster.ingest.packets.CheckedReads;
  * @param options its records describe the exporter, and are not flows
  * @param fields none, if this withdraws the template
  * @param shortestRecord fewer bytes than this at the end of a set are padding
+ * @param sortsAddresses its two-way records have the lower address as their source, whoever began
  * @param record the template as it was sent
  */
 record Template(
-    int id, boolean options, List<Field> fields, int shortestRecord, ByteString record) {
+    int id,
+    boolean options,
+    List<Field> fields,
+    int shortestRecord,
+    boolean sortsAddresses,
+    ByteString record) {
+  /** The reverse bytes, packets and class of service, as softflowd alone lists them. */
+  private static final String SOFTFLOWDS_REVERSE_FIELDS =
+      "8001000400007279" + "8002000400007279" + "8005000100007279";
+
   static final int FIRST_ID = 256;
 
   private static final int VARIABLE_LENGTH = 0xffff;
@@ -65,7 +76,9 @@ record Template(
           DropReason.BAD_TEMPLATE, "template " + id + " has empty records");
     }
     ByteString record = ByteString.copyFrom(set.slice(start, set.position() - start));
-    return new Template(id, options, List.copyOf(fields), shortest, record);
+    boolean sorts =
+        HexFormat.of().formatHex(record.toByteArray()).contains(SOFTFLOWDS_REVERSE_FIELDS);
+    return new Template(id, options, List.copyOf(fields), shortest, sorts, record);
   }
 
   /** Of version 9's scopes, only these two narrow what an options record applies to. */
@@ -96,6 +109,9 @@ record Template(
 
   void read(ByteBuffer set, DataRecord into) {
     into.clear(id);
+    if (sortsAddresses) {
+      into.set(Element.BIFLOW_DIRECTION, FlowRecords.FROM_EITHER);
+    }
     for (Field field : fields) {
       Element element = field.element();
       int length = field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length();

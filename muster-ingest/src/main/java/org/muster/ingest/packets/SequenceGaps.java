@@ -61,6 +61,20 @@ public final class SequenceGaps {
     oldestRowMillis = first.timeMillis();
   }
 
+  /**
+   * Returns the numbers of a new run, which counts from 1, and may have lost its first messages.
+   */
+  public SequenceGaps restartAt(Message first, long nowMillis) {
+    giveUpBefore(Long.MAX_VALUE);
+    SequenceGaps next = new SequenceGaps(sender, first, numbersRecords, gaps);
+    if (first.first() > 1) {
+      next.holes.put(
+          Range.closedOpen(1L - first.first(), 0L),
+          new Hole(oldestRowMillis, first.timeMillis(), nowMillis));
+    }
+    return next;
+  }
+
   /** The message with the highest numbers so far. */
   public Message last() {
     return last;

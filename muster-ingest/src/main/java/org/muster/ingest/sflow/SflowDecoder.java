@@ -167,14 +167,13 @@ public final class SflowDecoder {
             .asLong();
     sink.numbered(name, datagram.first(), 1, datagram.timeMillis());
     SequenceGaps numbers = agents.get(agent);
-    if (numbers != null && !numbers.isRestart(datagram)) {
+    if (numbers == null) {
+      agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
+    } else if (numbers.isRestart(datagram)) {
+      agents.put(agent, numbers.restartAt(datagram, datagram.timeMillis()));
+    } else {
       numbers.add(datagram, datagram.timeMillis());
-      return;
     }
-    if (numbers != null) {
-      numbers.giveUpBefore(Long.MAX_VALUE);
-    }
-    agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
   }
 
   /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */

@@ -16,11 +16,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a source's senders on disk, so that one that dies while the peer is down is missed. It
- * shows each silence in manifests while that lasts, and stores it as a gap when it ends.
+ * shows each of their gaps in manifests while that lasts, and stores it when it ends.
  */
 final class ExporterFile implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ExporterFile.class);
-  static final Duration SAVE_EVERY = Duration.ofSeconds(10);
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final String name;
@@ -29,16 +30,18 @@ final class ExporterFile implements Closeable {
   private final Origin origin;
   private final Runnable stopShowing;
   private @Nullable Poller saving;
+  private long saveAtNanos = System.nanoTime();
   private SavedExporters saved = SavedExporters.getDefaultInstance();
 
   /** Call it before the listener listens. */
   ExporterFile(Disk disk, SourceStatus listener, SiteStore store) {
     this(disk, fileOf(listener.name()), listener, store);
     saving =
-        new Poller(new SourceStatus("exporters of " + listener.name()), SAVE_EVERY, this::save);
+        new Poller(
+            new SourceStatus("exporters of " + listener.name()), LOOK_EVERY, this::saveIfDue);
   }
 
-  /** For a source that follows files, whose own thread calls {@link #save}. */
+  /** For a source that follows files, whose own thread calls {@link #saveIfDue}. */
   static ExporterFile ofWriters(Disk disk, SourceStatus source, SiteStore store) {
     source.exporters().watchAnyNumber();
     // A path may be too long for a file's name.
@@ -57,8 +60,8 @@ final class ExporterFile implements Closeable {
     } catch (IOException unreadable) {
       LOG.warn("{} learns its exporters anew: {}", listener.name(), unreadable.toString());
     }
-    exporters.expect(saved);
-    stopShowing = store.unstoredGaps().show(exporters::silences);
+    exporters.restore(saved);
+    stopShowing = store.unstoredGaps().show(exporters::gaps);
   }
 
   static boolean remembersAny(Disk disk, String source) {
@@ -73,19 +76,26 @@ final class ExporterFile implements Closeable {
     return source.replaceAll("\\W", "-");
   }
 
-  /** The file says that a silence has ended only after the store has its gap. */
-  synchronized boolean save() throws IOException {
-    SavedExporters present = exporters.regulars();
-    List<Gap> ended = exporters.endedSilences();
+  boolean saveIfDue() throws IOException {
+    if (exporters.hasNews() || System.nanoTime() - saveAtNanos >= 0) {
+      saveAtNanos = System.nanoTime() + SAVE_EVERY.toNanos();
+      save();
+    }
+    return false;
+  }
+
+  /** The file says that a gap has ended only after the store has it. */
+  private synchronized void save() throws IOException {
+    SavedExporters present = exporters.save();
+    List<Gap> ended = exporters.endedGaps();
     if (!ended.isEmpty()) {
-      store.transact(null, transaction -> transaction.appendGaps(ended, origin));
+      store.transact(null, transaction -> transaction.appendGaps(Exporters.joined(ended), origin));
       exporters.stored(ended);
     }
     if (!present.equals(saved)) {
       disk.write(name, present.toByteString());
       saved = present;
     }
-    return false;
   }
 
   @Override

@@ -1,42 +1,38 @@
 package org.muster.ingest.sources;
 
+import static java.util.Comparator.comparing;
+
 import com.google.common.base.Ticker;
-import com.google.common.collect.Ordering;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import org.muster.ingest.RecordSink;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.SequenceLoss;
+import org.muster.ingest.sources.Delivery.Way;
+import org.muster.ingest.sources.SenderRecord.Finding;
+import org.muster.ingest.sources.SenderRecord.Name;
 import org.muster.store.batches.Gap;
-import org.muster.store.batches.GapCause;
 
 /**
- * Watches each address that sends records to one listener, each token that ships one format, or the
- * writer of each log of a followed source, so that none falls silent unnoticed.
+ * The {@link SenderRecord}s of one source. A gap is shown while a record gives it, and is kept for
+ * the store once that no longer does. Thread-safe.
  */
 public final class Exporters {
   /** UDP's senders are easily forged. Newcomers are left out, since a silent one must not be. */
-  private static final int MOST_WATCHED = 1_000;
+  private static final int MOST_ADDRESSES = 1_000;
 
-  /** An exporter has no usual pause until it has sent in this many different seconds. */
-  private static final int BURSTS_TO_LEARN = 5;
-
-  static final Duration SHORTEST_SILENCE = Duration.ofMinutes(1);
-
-  private static final int PAUSES_TO_SILENCE = 3;
-  private static final long SECOND = Duration.ofSeconds(1).toNanos();
-  private static final long MINUTE = Duration.ofMinutes(1).toNanos();
-  private static final long HOUR = Duration.ofHours(1).toNanos();
-  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
-  private static final long DAY = Duration.ofDays(1).toNanos();
-  private static final long WEEK = Duration.ofDays(7).toNanos();
+  private static final int MOST_HOSTS = 10_000;
+  private static final int MOST_ENDED = 1_000;
 
   /**
    * What is known of one exporter.
@@ -44,6 +40,7 @@ public final class Exporters {
    * @param number stands for the address where that must not be shown
    * @param lostDatagrams by the sequence numbers of NetFlow v9 and sFlow
    * @param lostRecords by those of NetFlow v5 and IPFIX, which number records instead
+   * @param hosts those that its lines name, each with its name for an address
    */
   public record Report(
       String address,
@@ -54,15 +51,21 @@ public final class Exporters {
       Duration usualPause,
       boolean silent,
       long lostDatagrams,
-      long lostRecords) {}
+      long lostRecords,
+      List<Report> hosts) {}
 
   private final Ticker ticker;
   private final InstantSource clock;
-  private int mostWatched = MOST_WATCHED;
-  private final Map<String, Watch> watched = new LinkedHashMap<>();
-  private int numbered;
+  private int mostAddresses = MOST_ADDRESSES;
 
-  /** The silences that have ended, and that the store has not taken yet. */
+  /** An address comes before its hosts. */
+  private final Map<Name, SenderRecord> senders = new LinkedHashMap<>();
+
+  private int hosts;
+  private int numbered;
+  private boolean hasNews;
+
+  /** The gaps that have ended, and that the store has not taken yet. */
   private final List<Gap> ended = new ArrayList<>();
 
   Exporters(Ticker ticker, InstantSource clock) {
@@ -72,253 +75,231 @@ public final class Exporters {
 
   /** For the writers of files, whose names no stranger can forge. */
   synchronized void watchAnyNumber() {
-    mostWatched = Integer.MAX_VALUE;
+    mostAddresses = Integer.MAX_VALUE;
   }
 
-  /** Returns a sink that passes everything on, and counts the records as this sender's. */
-  RecordSink from(String address, RecordSink sink) {
-    return new ForwardingSink(() -> sink, () -> noteRecords(address, 1));
+  /** Notes what has just come by a socket, on this connection or else on 0. */
+  void note(Delivery delivery, long connection) {
+    note(delivery, Way.SOCKET, clock.millis(), connection);
   }
 
-  synchronized void noteRecords(String address, long count) {
+  void note(Delivery delivery, Way way, long arrivalMillis) {
+    note(delivery, way, arrivalMillis, 0);
+  }
+
+  private synchronized void note(Delivery delivery, Way way, long arrivalMillis, long connection) {
     long now = ticker.read();
-    Watch watch = watched.get(address);
-    if (watch == null && watched.size() < mostWatched) {
-      watch = new Watch(address, ++numbered, now);
-      watched.put(address, watch);
+    delivery
+        .parts()
+        .forEach(
+            (host, part) -> {
+              boolean mayBeNew = way != Way.BACKLOG || part.quoted > 0;
+              SenderRecord whole = find(new Name(delivery.address(), ""), null, mayBeNew);
+              if (whole == null) {
+                return;
+              }
+              // Most hosts of a relay may be no firewalls.
+              mayBeNew &= part.records + part.quoted > 0;
+              SenderRecord named =
+                  host.isEmpty() ? null : find(new Name(delivery.address(), host), whole, mayBeNew);
+              if (named != null) {
+                change(whole, now, each -> each.count(part, way, now));
+              }
+              SenderRecord writer = named == null ? whole : named;
+              if (writer.isCutOff()) {
+                disconnect(writer.connection());
+              }
+              long before = writer.connection();
+              change(
+                  writer,
+                  now,
+                  each -> {
+                    each.count(part, way, now);
+                    each.judge(part, arrivalMillis, connection);
+                  });
+              hasNews |= writer.connection() != before;
+              Optional.ofNullable(writer.endStop(part, arrivalMillis)).ifPresent(this::end);
+            });
+  }
+
+  private @Nullable SenderRecord find(Name name, @Nullable SenderRecord whole, boolean mayBeNew) {
+    SenderRecord known = senders.get(name);
+    boolean hasRoom = whole == null ? senders.size() - hosts < mostAddresses : hosts < MOST_HOSTS;
+    if (known == null && mayBeNew && hasRoom) {
+      known = new SenderRecord(name, whole == null ? ++numbered : 0, whole, ticker, clock);
+      senders.put(name, known);
+      hosts += whole == null ? 0 : 1;
     }
-    if (watch != null) {
-      if (watch.isSilent(now)) {
-        end(watch);
-      }
-      watch.noteRecords(now, count);
+    return known;
+  }
+
+  /** Changes a record, and keeps each of its gaps that it gives no longer. */
+  private void change(SenderRecord sender, long now, Consumer<SenderRecord> change) {
+    List<Finding> before = sender.findings(now);
+    boolean owed = sender.mayOweAGap();
+    change.accept(sender);
+    hasNews |= sender.mayOweAGap() != owed;
+    if (!before.isEmpty()) {
+      List<Gap> after = gapsOf(sender.findings(now)).toList();
+      gapsOf(before)
+          .filter(gap -> after.stream().noneMatch(lasting -> encloses(lasting, gap)))
+          .forEach(this::end);
     }
   }
 
-  /** Notes records that were written earlier. They end a silence, and teach no usual pause. */
-  synchronized void noteBacklog(String address, long count) {
-    Watch watch = watched.get(address);
-    if (watch != null) {
-      long now = ticker.read();
-      if (watch.isSilent(now)) {
-        end(watch);
+  private static Stream<Gap> gapsOf(List<Finding> findings) {
+    return findings.stream().flatMap(finding -> finding.gaps().stream());
+  }
+
+  private static boolean encloses(Gap outer, Gap inner) {
+    return outer.cause() == inner.cause() && outer.and(inner).equals(outer);
+  }
+
+  /** Says that a connection's sender has closed it, or has been heard on another. */
+  synchronized void disconnect(long connection) {
+    changeAllOn(connection, SenderRecord::disconnect);
+  }
+
+  /** Says that a connection has ended without its sender's knowledge. */
+  synchronized void cutOff(long connection) {
+    changeAllOn(connection, SenderRecord::cutOff);
+  }
+
+  private void changeAllOn(long connection, Consumer<SenderRecord> change) {
+    long now = ticker.read();
+    for (SenderRecord sender : senders.values()) {
+      if (sender.connection() == connection) {
+        change(sender, now, change);
+        hasNews = true;
       }
-      watch.lastBurst = now;
-      watch.noteRecords(now, count);
     }
   }
 
-  /** Forgets all senders, since their source is removed. Their silences until now stay gaps. */
+  /** Forgets all senders, since their source is removed. Their gaps until now stay. */
   synchronized void retireAll() {
+    forget(_ -> true);
+  }
+
+  private void forget(Predicate<SenderRecord> isGone) {
     long now = ticker.read();
-    watched.values().stream().filter(watch -> watch.isSilent(now)).forEach(this::end);
-    watched.clear();
+    for (SenderRecord sender : List.copyOf(senders.values())) {
+      boolean isHost = !sender.name.host().isEmpty();
+      if (isGone.test(sender) || !senders.containsKey(new Name(sender.name.address(), ""))) {
+        gapsOf(sender.findings(now)).forEach(this::end);
+        senders.remove(sender.name);
+        hosts -= isHost ? 1 : 0;
+      }
+    }
   }
 
   /** A store that takes nothing for long must not make the list grow without end. */
-  private void end(Watch watch) {
-    Gap silence = watch.silence();
-    ended.add(ended.size() < MOST_WATCHED ? silence : ended.removeLast().and(silence));
+  private void end(Gap gap) {
+    hasNews = true;
+    ended.add(gap);
+    if (ended.size() > MOST_ENDED) {
+      PendingGaps byCause = new PendingGaps();
+      ended.forEach(byCause::add);
+      ended.clear();
+      ended.addAll(byCause.all());
+    }
   }
 
-  /** Returns the silences that no batch has yet: those that last, and those that have ended. */
-  synchronized List<Gap> silences() {
-    long now = ticker.read();
+  /** Returns the gaps that no batch has yet: those that last, and those that have ended. */
+  synchronized List<Gap> gaps() {
     List<Gap> all = new ArrayList<>(ended);
-    watched.values().stream()
-        .filter(watch -> watch.isSilent(now))
-        .map(Watch::silence)
-        .reduce(Gap::and)
-        .ifPresent(all::add);
-    return all;
+    long now = ticker.read();
+    for (SenderRecord sender : senders.values()) {
+      sender.findings(now).forEach(finding -> all.addAll(finding.gaps()));
+    }
+    return joined(all);
   }
 
-  synchronized List<Gap> endedSilences() {
+  /** Joins those of one cause that overlap, as the gaps of a relay and of its hosts do. */
+  static List<Gap> joined(List<Gap> gaps) {
+    List<Gap> joined = new ArrayList<>();
+    for (Gap gap :
+        gaps.stream().sorted(comparing(Gap::cause).thenComparingLong(Gap::fromMillis)).toList()) {
+      boolean overlaps =
+          !joined.isEmpty()
+              && joined.getLast().cause() == gap.cause()
+              && joined.getLast().toMillis() >= gap.fromMillis();
+      joined.add(overlaps ? joined.removeLast().and(gap) : gap);
+    }
+    return joined;
+  }
+
+  synchronized List<Gap> endedGaps() {
     return List.copyOf(ended);
   }
 
-  synchronized void stored(List<Gap> silences) {
-    ended.removeAll(silences);
+  synchronized void stored(List<Gap> gaps) {
+    ended.removeAll(gaps);
   }
 
   synchronized void noteLoss(SequenceLoss loss) {
-    Watch watch = watched.get(loss.sender());
-    if (watch != null && loss.gap().records() == null) {
-      watch.lostDatagrams += loss.numbers();
-    } else if (watch != null) {
-      watch.lostRecords += loss.numbers();
+    SenderRecord sender = senders.get(new Name(loss.sender(), ""));
+    if (sender != null) {
+      sender.noteLoss(loss);
     }
   }
 
-  /** In the order of their first records. One that has been silent for a week is forgotten. */
+  /** In the order of their first records. */
   public synchronized List<Report> reports() {
     long now = ticker.read();
-    for (Watch watch : List.copyOf(watched.values())) {
-      if (now - watch.lastRecord > (watch.isRegular() ? WEEK : HOUR)) {
-        watched.remove(watch.address);
-        if (watch.isSilent(now)) {
-          end(watch);
-        }
-      }
-    }
-    return watched.values().stream().map(watch -> watch.report(now)).toList();
+    forget(sender -> sender.isForgotten(now));
+    ListMultimap<String, Report> ofHosts = ArrayListMultimap.create();
+    senders.values().stream()
+        .filter(sender -> !sender.name.host().isEmpty())
+        .forEach(host -> ofHosts.put(host.name.address(), host.report(now, List.of())));
+    return senders.values().stream()
+        .filter(sender -> sender.name.host().isEmpty())
+        .map(whole -> whole.report(now, List.copyOf(ofHosts.get(whole.name.address()))))
+        .toList();
   }
 
-  synchronized SavedExporters regulars() {
-    SavedExporters.Builder saved = SavedExporters.newBuilder();
-    for (Watch watch : watched.values()) {
-      if (watch.isRegular()) {
-        Report report = watch.report(ticker.read());
-        saved
-            .addExportersBuilder()
-            .setAddress(report.address())
-            .setUsualPauseSeconds(report.usualPause().toSeconds())
-            .setSilentHours(report.sinceLastRecord().toHours())
-            .setHeardMillis(
-                watch.heardMillis - (report.silent() ? 0 : watch.heardMillis % HOUR_MILLIS))
-            .setSilent(report.silent());
-      }
-    }
-    return saved.build();
+  /** Returns whether a crash would now lose a gap, so that saving must not wait. */
+  synchronized boolean hasNews() {
+    return hasNews;
   }
 
-  /** The time for which nobody listened does not count as their silence. */
-  synchronized void expect(SavedExporters saved) {
-    for (SavedExporters.Exporter exporter : saved.getExportersList()) {
-      long lastHeard = ticker.read() - exporter.getSilentHours() * HOUR;
-      Watch watch = new Watch(exporter.getAddress(), ++numbered, lastHeard);
-      watch.assumePause(exporter.getUsualPauseSeconds() * SECOND);
-      watch.wasSilent = exporter.getSilent();
-      watch.heardMillis =
-          exporter.getHeardMillis() != 0
-              ? exporter.getHeardMillis()
-              : watch.heardMillis - (exporter.getSilentHours() + 1) * HOUR_MILLIS;
-      watched.put(exporter.getAddress(), watch);
+  synchronized SavedExporters save() {
+    hasNews = false;
+    long now = ticker.read();
+    forget(sender -> sender.isForgotten(now));
+    return SavedExporters.newBuilder()
+        .addAllExporters(
+            senders.values().stream()
+                .filter(SenderRecord::isWorthSaving)
+                .map(SenderRecord::save)
+                .toList())
+        .build();
+  }
+
+  synchronized void restore(SavedExporters saved) {
+    for (SavedExporters.Exporter each :
+        FormerExporters.convert(saved, clock.millis()).getExportersList()) {
+      SenderRecord whole = find(new Name(each.getAddress(), ""), null, true);
+      SenderRecord sender =
+          whole == null ? null : find(new Name(each.getAddress(), each.getHost()), whole, true);
+      if (sender != null) {
+        sender.restore(each);
+      }
     }
   }
 
-  Optional<String> trouble() {
-    List<Report> silent = reports().stream().filter(Report::silent).toList();
-    return silent.stream()
-        .findFirst()
-        .map(
-            first ->
-                "its exporter %s has sent no record for %d s, though it usually pauses for %d s at most%s"
-                    .formatted(
-                        first.address(),
-                        first.sinceLastRecord().toSeconds(),
-                        first.usualPause().toSeconds(),
-                        silent.size() > 1
-                            ? ", and /v1/sources names " + (silent.size() - 1) + " more"
-                            : ""));
-  }
-
-  /** Its times are the ticker's nanoseconds. */
-  private final class Watch {
-    private final String address;
-    private final int number;
-
-    /** The two longest pauses of each day in the last week, by when they ended. */
-    private final TreeMap<Long, Long> pauses = new TreeMap<>();
-
-    /** By the wall clock, when its last burst began. */
-    private long heardMillis = clock.millis();
-
-    /** It was silent when the peer stopped, and has sent nothing since. */
-    private boolean wasSilent;
-
-    private long records;
-    private long bursts = 1;
-    private long lastBurst;
-    private long lastRecord;
-    private long minuteStart;
-    private long inThisMinute;
-    private long inLastMinute;
-    private long lostDatagrams;
-    private long lostRecords;
-
-    Watch(String address, int number, long now) {
-      this.address = address;
-      this.number = number;
-      lastBurst = now;
-      lastRecord = now;
-      minuteStart = now;
-    }
-
-    void assumePause(long usual) {
-      // A pause is usual once it has come twice.
-      pauses.put(lastBurst - usual, usual);
-      pauses.put(lastBurst, usual);
-      bursts = BURSTS_TO_LEARN;
-    }
-
-    void noteRecords(long now, long count) {
-      if (now - lastBurst >= SECOND) {
-        notePause(now);
-      }
-      turnMinute(now);
-      inThisMinute += count;
-      records += count;
-      wasSilent = false;
-      lastRecord = now;
-    }
-
-    private void notePause(long now) {
-      pauses.headMap(now - WEEK).clear();
-      pauses.put(now, now - lastBurst);
-      Collection<Long> ofToday = pauses.tailMap(now - Math.floorMod(now, DAY)).values();
-      if (ofToday.size() > 2) {
-        ofToday.remove(Collections.min(ofToday));
-      }
-      lastBurst = now;
-      heardMillis = clock.millis();
-      bursts++;
-    }
-
-    private void turnMinute(long now) {
-      long minutes = (now - minuteStart) / MINUTE;
-      if (minutes > 0) {
-        inLastMinute = minutes == 1 ? inThisMinute : 0;
-        inThisMinute = 0;
-        minuteStart += minutes * MINUTE;
-      }
-    }
-
-    boolean isRegular() {
-      return bursts >= BURSTS_TO_LEARN;
-    }
-
-    boolean isSilent(long now) {
-      long silence = now - lastRecord;
-      return wasSilent
-          || (silence > SHORTEST_SILENCE.toNanos()
-              && isRegular()
-              && silence > PAUSES_TO_SILENCE * usualPause());
-    }
-
-    /** Flows are dated by their start, so those that it has not sent may be an hour older. */
-    Gap silence() {
-      return new Gap(null, heardMillis, clock.millis(), GapCause.SILENT_SENDER, null)
-          .reachingBack(Gap.LONGEST_LAG.toMillis());
-    }
-
-    /** The second longest, so that a quiet night is usual and a single outage is not. */
-    private long usualPause() {
-      return pauses.isEmpty() ? 0 : Ordering.natural().greatestOf(pauses.values(), 2).getLast();
-    }
-
-    Report report(long now) {
-      turnMinute(now);
-      return new Report(
-          address,
-          number,
-          records,
-          inLastMinute,
-          Duration.ofNanos(now - lastRecord),
-          Duration.ofNanos(usualPause()),
-          isSilent(now),
-          lostDatagrams,
-          lostRecords);
-    }
+  synchronized Optional<String> trouble() {
+    long now = ticker.read();
+    forget(sender -> sender.isForgotten(now));
+    var problems =
+        senders.values().stream()
+            .flatMap(sender -> sender.findings(now).stream())
+            .map(Finding::problem)
+            .filter(Objects::nonNull)
+            .toList();
+    String more =
+        problems.size() > 1
+            ? ", and its senders have " + (problems.size() - 1) + " more problems"
+            : "";
+    return problems.stream().findFirst().map(first -> first.get() + more);
   }
 }

@@ -59,6 +59,7 @@ final class FileFollower implements Closeable {
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
 
   private final Path live;
+  private final String writer;
   private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
@@ -127,6 +128,7 @@ final class FileFollower implements Closeable {
     writable = new WritableFiles(live, left, followed.writersOf);
     senders = status.exporters();
     this.live = live;
+    writer = Rotations.undatedNameOf(live);
     this.store = store;
     this.status = status;
     this.quietTime = quietTime;
@@ -594,7 +596,7 @@ final class FileFollower implements Closeable {
     strayWaits = !isLive && watchFromBehind();
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
-    FollowedFile.Batch batch = file.read(ending, history, status);
+    FollowedFile.Batch batch = file.read(ending, history, status, writer);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       startOver();
       return true;
@@ -611,11 +613,11 @@ final class FileFollower implements Closeable {
     boolean finished = ending && batch.atEnd() && !goesOn;
     if (!batch.records().isEmpty()) {
       store(file, batch.records(), finished);
-      noteSignOfLife(log, batch);
     } else if (isLive && !file.progress().hasLast() && !history.position().hasFile()) {
       history.recognize(log);
       history.watch(log.start().fingerprint());
     }
+    noteSignOfLife(log, batch);
     List<Gap> gaps = file.takeGaps(history);
     if (!gaps.isEmpty()) {
       history.noteMalformed(log);
@@ -677,10 +679,10 @@ final class FileFollower implements Closeable {
       OpenLog log = file.log();
       log.check();
       boolean ending = hasRested(log);
-      FollowedFile.Batch batch = file.read(ending, history, status);
+      FollowedFile.Batch batch = file.read(ending, history, status, writer);
       // Only a record moves the bookmark, from which the next step goes on.
       while (batch.records().isEmpty() && !batch.atEnd()) {
-        batch = file.read(ending, history, status);
+        batch = file.read(ending, history, status, writer);
       }
       if (log.wasRewritten()) {
         return true;
@@ -701,12 +703,12 @@ final class FileFollower implements Closeable {
 
   /** Only lines that have just been written show how often their writer usually writes. */
   private void noteSignOfLife(OpenLog log, FollowedFile.Batch batch) throws IOException {
-    String writer = Rotations.undatedNameOf(live);
-    long ageMillis = opener.options().clock().millis() - log.writtenMillis();
-    if (batch.atEnd() && ageMillis < Exporters.SHORTEST_SILENCE.toMillis()) {
-      senders.noteRecords(writer, batch.records().size());
-    } else {
-      senders.noteBacklog(writer, batch.records().size());
+    if (!batch.delivery().parts().isEmpty()) {
+      long written = log.writtenMillis();
+      long ageMillis = opener.options().clock().millis() - written;
+      boolean isFresh = batch.atEnd() && ageMillis < SenderRecord.SHORTEST_SILENCE.toMillis();
+      senders.note(
+          batch.delivery(), isFresh ? Delivery.Way.WRITTEN : Delivery.Way.BACKLOG, written);
     }
   }
 

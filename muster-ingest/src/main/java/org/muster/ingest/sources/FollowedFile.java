@@ -28,7 +28,7 @@ final class FollowedFile implements Closeable {
    *
    * @param atEnd they reach to the end of what has been written
    */
-  record Batch(List<FileRecord> records, boolean atEnd) {}
+  record Batch(List<FileRecord> records, boolean atEnd, Delivery delivery) {}
 
   private final LogReading reading;
   private final FileProgress.Builder progress;
@@ -78,16 +78,17 @@ final class FollowedFile implements Closeable {
    * @param ending nothing more will be written, so the last line need not have its newline
    * @param history knows the malformed lines that have their gap already
    */
-  Batch read(boolean ending, FileHistory history, SourceStatus status) throws IOException {
-    reading.reportTo(status);
-    return nextBatch(ending, history);
+  Batch read(boolean ending, FileHistory history, SourceStatus status, String writer)
+      throws IOException {
+    return nextBatch(ending, history, reading.reportTo(status, writer));
   }
 
   Map<String, Boolean> mappingMatches() {
     return reading.mappingMatches();
   }
 
-  private Batch nextBatch(boolean ending, FileHistory history) throws IOException {
+  private Batch nextBatch(boolean ending, FileHistory history, Delivery delivery)
+      throws IOException {
     long gapsFrom = history.malformedOffsetIn(log().start());
     List<HalfLine> halves = history.halfLinesIn(log().start());
     List<FileRecord> records = new ArrayList<>();
@@ -101,7 +102,7 @@ final class FollowedFile implements Closeable {
         if (!records.isEmpty()) {
           records.add(reading.checkZone(records.removeLast()));
         }
-        return new Batch(records, true);
+        return new Batch(records, true, delivery);
       }
       FileRecord record = line.record();
       if (line.place().getOffset() < gapsFrom) {
@@ -121,7 +122,7 @@ final class FollowedFile implements Closeable {
         advance(line, record);
       }
     }
-    return new Batch(records, false);
+    return new Batch(records, false, delivery);
   }
 
   private static boolean begins(HalfLine half, Line line) {

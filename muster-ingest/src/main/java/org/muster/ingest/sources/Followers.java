@@ -111,7 +111,6 @@ final class Followers implements Closeable {
     private @Nullable Poller poller;
     private volatile boolean isClosed;
     private long listAtNanos = System.nanoTime();
-    private long saveAtNanos = System.nanoTime();
 
     Running(FollowedPath source) {
       this.source = source;
@@ -163,10 +162,7 @@ final class Followers implements Closeable {
       ExporterFile file =
           parts.register(ExporterFile.ofWriters(writers, statusOf(source, false), logs.store()));
       return () -> {
-        if (System.nanoTime() - saveAtNanos >= 0) {
-          saveAtNanos = System.nanoTime() + ExporterFile.SAVE_EVERY.toNanos();
-          var _ = file.save();
-        }
+        var _ = file.saveIfDue();
         return reading.run();
       };
     }

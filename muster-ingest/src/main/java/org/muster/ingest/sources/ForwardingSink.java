@@ -7,44 +7,49 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.batches.HeldRecord;
 import org.muster.store.batches.Remark;
 
-/**
- * Passes on what a listener's decoder finds.
- *
- * @param atRecord runs for each record that is to be stored or held
- * @param atLoss runs for each malformed one that leaves a gap
- */
-record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord, Runnable atLoss)
-    implements RecordSink {
-  ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) {
-    this(target, atRecord, () -> {});
+/** Passes on what the parser or decoder of a running source finds. */
+class ForwardingSink implements RecordSink {
+  private final Supplier<RecordSink> target;
+
+  ForwardingSink(Supplier<RecordSink> target) {
+    this.target = target;
+  }
+
+  @Override
+  public void begin(Supplier<String> record) {
+    target.get().begin(record);
+  }
+
+  @Override
+  public void afterPiece(String line) {
+    target.get().afterPiece(line);
   }
 
   @Override
   public void row(Row row) {
-    atRecord.run();
     target.get().row(row);
   }
 
   @Override
   public void remark(Remark remark) {
-    if (remark instanceof HeldRecord) {
-      atRecord.run();
-    }
     target.get().remark(remark);
   }
 
   @Override
   public void runningTotal(RunningTotal total) {
-    atRecord.run();
     target.get().runningTotal(total);
   }
 
   @Override
   public void lost(SequenceLoss loss) {
     target.get().lost(loss);
+  }
+
+  @Override
+  public void numbered(long exporter, int number, int count, long sentMillis) {
+    target.get().numbered(exporter, number, count, sentMillis);
   }
 
   @Override
@@ -59,9 +64,6 @@ record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord, Runnable a
 
   @Override
   public void malformed(String place, MalformedException problem) {
-    if (problem.missingRecords() > 0) {
-      atLoss.run();
-    }
     target.get().malformed(place, problem);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
 import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.AssumedZone;
@@ -145,6 +146,7 @@ final class LogReading implements Closeable {
   final OpenLog log;
   private final LineParser parser;
   private final CountingDraft draft = new CountingDraft();
+  private RecordSink sink = draft;
   private long lines;
   private boolean lacksNewline;
 
@@ -155,8 +157,12 @@ final class LogReading implements Closeable {
     parser.accept(place.getHeader(), log.path()::toString, new RecordDraft());
   }
 
-  void reportTo(SourceStatus status) {
+  /** Has the lines from now on counted, and returns what they show of their senders. */
+  Delivery reportTo(SourceStatus status, String writer) {
     draft.status = status;
+    Delivery delivery = new Delivery(writer, draft);
+    sink = delivery;
+    return delivery;
   }
 
   Map<String, Boolean> mappingMatches() {
@@ -184,9 +190,9 @@ final class LogReading implements Closeable {
     draft.lostInLine = 0;
     draft.lineLacksZone = false;
     if (whole != null) {
-      parser.accept(text, this::where, draft);
+      parser.accept(text, this::where, sink);
     } else {
-      parser.acceptUnterminated(text, this::where, draft);
+      parser.acceptUnterminated(text, this::where, sink);
     }
     lacksNewline = whole == null;
     return new Line(place, text, draft.end(lacksNewline));
@@ -200,11 +206,9 @@ final class LogReading implements Closeable {
     if (!draft.lineLacksZone || last.rows().isEmpty() || log.isCompressed()) {
       return last;
     }
-    long stated = 1_000 * last.writtenSeconds();
-    long arrival = log.writtenMillis();
-    Gap doubt = AssumedZone.doubt(stated, arrival);
-    // A file that is later than any zone explains was copied.
-    if (doubt == null || Math.abs(arrival - stated) > AssumedZone.FURTHEST_MILLIS) {
+    Gap doubt = AssumedZone.ofLastLine(1_000 * last.writtenSeconds(), log.writtenMillis());
+    if (doubt == null) {
+
       return last;
     }
     if (draft.status != null) {

@@ -59,7 +59,7 @@ final class NetflowCollector {
     this.fileName = fileName;
     decoder =
         new NetflowDecoder(
-            new ForwardingSink(() -> sink, () -> {}),
+            new ForwardingSink(() -> sink),
             subject -> rereadings.forEach(each -> each.settled(subject)));
     boolean stale = false;
     try {
@@ -90,7 +90,8 @@ final class NetflowCollector {
     return new DatagramReceiver.Handler() {
       @Override
       public void received(InetSocketAddress sender, ByteBuffer datagram) {
-        source.together(() -> decode(source.from(sender.getAddress()), sender, datagram));
+        source.together(
+            () -> source.receive(sender.getAddress(), into -> decode(into, sender, datagram)));
       }
 
       @Override
@@ -138,7 +139,7 @@ final class NetflowCollector {
     decoder.giveUpWaiting(nowMillis() - TEMPLATE_PATIENCE.toMillis());
     decoder.giveUpOnOptions(nowMillis());
     decoder.reportGaps(nowMillis() - SequenceGaps.PATIENCE_MILLIS);
-    source.undecoded(decoder.awaitingTemplates().stream().toList());
+    source.undecoded(decoder.openGaps(nowMillis() - SequenceGaps.PATIENCE_MILLIS));
   }
 
   private synchronized void saveChanges() {

@@ -20,8 +20,10 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
@@ -154,9 +156,11 @@ final class RowQueue implements RecordSink, Closeable {
     }
   }
 
-  /** Returns the sink for one sender's records. */
-  RecordSink from(InetAddress sender) {
-    return status.exporters().from(sender.getHostAddress(), this);
+  /** Queues what a datagram gives, and notes it as its sender's. */
+  void receive(InetAddress sender, Consumer<RecordSink> reading) {
+    Delivery delivery = new Delivery(sender.getHostAddress(), this);
+    reading.accept(delivery);
+    status.exporters().note(delivery, 0);
   }
 
   @Override
@@ -240,6 +244,7 @@ final class RowQueue implements RecordSink, Closeable {
 
   private void offered(Row row, boolean taken) {
     long time = ((LogRow) row).timeMillis();
+    unstored.learn(time, row instanceof Flow flow && flow.durationMillis() != null);
     account(new Gap(row.table(), time, time, causeIf(taken), 1L));
   }
 

@@ -21,13 +21,17 @@ final class SflowCollector implements DatagramReceiver.Handler {
     this.queue = queue;
     sink = queue;
     this.clock = clock;
-    decoder = new SflowDecoder(new ForwardingSink(() -> sink, () -> {}), queue::lost);
+    decoder = new SflowDecoder(new ForwardingSink(() -> sink), queue::lost);
   }
 
   @Override
   public void received(InetSocketAddress sender, ByteBuffer datagram) {
-    sink = queue.from(sender.getAddress());
-    decoder.decode(sender.getAddress().getHostAddress(), datagram, queue.arrivalMillis(clock));
+    queue.receive(
+        sender.getAddress(),
+        into -> {
+          sink = into;
+          decoder.decode(into.address(), datagram, queue.arrivalMillis(clock));
+        });
   }
 
   @Override

@@ -83,10 +83,11 @@ public final class Shipment {
 
   private final SourceStatus status;
   private final RecordDraft sink = new Sink();
+  private final Delivery delivery;
   private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
   private final List<String> problems = new ArrayList<>();
   private long malformed;
-  private long skipped;
+
   private long rows;
 
   /** That of the line which is being parsed. */
@@ -106,6 +107,7 @@ public final class Shipment {
     this.shipper = shipper;
     this.members = members;
     status = shipper.status();
+    delivery = new Delivery(shipper.name(), sink);
     arrival = options.clock();
     statedTimes = new StatedTimes(options);
     LogFormat format = shipper.format();
@@ -212,12 +214,10 @@ public final class Shipment {
       return new Stored(receipt, true);
     }
 
-    if (rows > 0) {
-      status.exporters().noteRecords(shipper.name(), rows);
-    }
+    status.exporters().note(delivery, Delivery.Way.SHIPPED, arrival.millis());
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
-    status.shippers().note(shipper.name(), rows, skipped, malformed);
+
     return new Stored(receipt, false);
   }
 
@@ -248,7 +248,7 @@ public final class Shipment {
             new MalformedException(DropReason.BAD_SYNTAX, "text follows the array"));
       }
     } catch (JsonProcessingException broken) {
-      sink.malformed("record " + (count + 1) + " and all after it", notJson(broken));
+      delivery.malformed("record " + (count + 1) + " and all after it", notJson(broken));
     }
   }
 
@@ -262,9 +262,9 @@ public final class Shipment {
         wrapper = new Wrapper(record);
         line = wrapper.line(members.line());
       }
-      parser.accept(line, () -> unit + number, sink);
+      parser.accept(line, () -> unit + number, delivery);
     } catch (MalformedException problem) {
-      sink.malformed(unit + number, problem);
+      delivery.malformed(unit + number, problem);
     }
     if (malformed > malformedBefore) {
       OptionalLong stated = statedTimes.of(line);
@@ -338,7 +338,7 @@ public final class Shipment {
 
     @Override
     public void skipped() {
-      skipped++;
+
       status.tally().addSkipped();
     }
 

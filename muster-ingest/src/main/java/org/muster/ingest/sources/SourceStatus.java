@@ -43,7 +43,7 @@ public final class SourceStatus {
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private final Exporters exporters;
-  private final ShipperYields shippers;
+
   private final UnmatchedMappings unmatched = new UnmatchedMappings();
   private final Cache<Lack, Boolean> lacks;
   private volatile @Nullable String trouble;
@@ -78,7 +78,7 @@ public final class SourceStatus {
             .expireAfterWrite(LOSS_IS_REPORTED_FOR)
             .ticker(ticker)
             .build();
-    shippers = new ShipperYields(ticker, LOSS_IS_REPORTED_FOR);
+
     storedAtNanos = ticker.read();
     periodStartNanos = storedAtNanos;
   }
@@ -97,10 +97,6 @@ public final class SourceStatus {
     return exporters;
   }
 
-  ShipperYields shippers() {
-    return shippers;
-  }
-
   /** Returns what keeps the source from working at present. It quotes no log line. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble)
@@ -108,8 +104,7 @@ public final class SourceStatus {
         .or(this::settingsToAdd)
         .or(() -> continuous ? lackOfRows() : Optional.empty())
         .or(exporters::trouble)
-        .or(unmatched::trouble)
-        .or(shippers::trouble);
+        .or(unmatched::trouble);
   }
 
   private Optional<String> settingsToAdd() {

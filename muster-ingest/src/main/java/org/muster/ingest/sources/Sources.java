@@ -238,7 +238,7 @@ public final class Sources implements Closeable {
       public void close() {
         running.remove(whole);
         queue.retire();
-        status.exporters().silences().forEach(queue::remark);
+        status.exporters().gaps().forEach(queue::remark);
         try {
           parts.close();
         } catch (IOException e) {

@@ -22,13 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
-import org.muster.ingest.RecordSink;
 import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
@@ -74,6 +74,10 @@ final class SyslogServer implements Closeable {
   private volatile ListeningAddress listener;
   private volatile SyslogParsers parsers;
   private volatile LineOptions options;
+
+  /** The next start takes its open connections for broken. */
+  private volatile boolean isClosing;
+
   private final RowQueue queue;
   private final Rereading rereading;
   private final Closer closer = Closer.create();
@@ -158,31 +162,33 @@ final class SyslogServer implements Closeable {
 
   @Override
   public void close() throws IOException {
+    isClosing = true;
     connections.keySet().forEach(closer::register);
     closer.close();
   }
 
   private void read(InetSocketAddress sender, ByteBuffer datagram) {
-    UTF_8
-        .decode(datagram)
-        .toString()
-        .replace("\0", "")
-        .lines()
-        .forEach(
-            line ->
-                parsers.acceptDatagramLine(
-                    sender, line, dating(line, queue.from(sender.getAddress()))));
+    for (String line : UTF_8.decode(datagram).toString().replace("\0", "").lines().toList()) {
+      Delivery delivery = deliveryOf(line, sender.getAddress().getHostAddress());
+      parsers.acceptDatagramLine(sender, line, delivery);
+      queue.status().exporters().note(delivery, 0);
+    }
   }
 
   /** If the message is malformed, the gap that counts it at its arrival reaches its own time. */
-  private RecordSink dating(String message, RecordSink sink) {
-    return new ForwardingSink(
-        () -> sink,
-        () -> {},
-        () -> {
-          long now = System.currentTimeMillis();
-          long stated = new StatedTimes(options).of(message).orElse(now);
-          queue.remark(new Gap(null, Math.min(stated, now), now, GapCause.MALFORMED, 0L));
+  private Delivery deliveryOf(String message, String sender) {
+    return new Delivery(
+        sender,
+        new ForwardingSink(() -> queue) {
+          @Override
+          public void malformed(String place, MalformedException problem) {
+            if (problem.missingRecords() > 0) {
+              long now = System.currentTimeMillis();
+              long stated = new StatedTimes(options).of(message).orElse(now);
+              queue.remark(new Gap(null, Math.min(stated, now), now, GapCause.MALFORMED, 0L));
+            }
+            super.malformed(place, problem);
+          }
         });
   }
 
@@ -258,7 +264,10 @@ final class SyslogServer implements Closeable {
   private void serve(Socket socket) {
     String sender = socket.getInetAddress().getHostAddress();
     LineParser parser = parsers.forConnection();
-    RecordSink sink = queue.from(socket.getInetAddress());
+    Exporters senders = queue.status().exporters();
+    // It must differ from those that earlier runs have saved.
+    long connection = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    boolean isFinished = false;
     LineReader lines = null;
     try (socket) {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
@@ -272,13 +281,17 @@ final class SyslogServer implements Closeable {
           Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
         if (!listener.admits(socket.getInetAddress(), queue)) {
+          isFinished = true;
           return;
         }
         parser = parser.readsHeaders() ? parser : parsers.forConnection();
         if (fits(message, sender)) {
-          parser.accept(message, () -> sender, dating(message, sink));
+          Delivery delivery = deliveryOf(message, sender);
+          parser.accept(message, () -> sender, delivery);
+          senders.note(delivery, connection);
         }
       }
+      isFinished = true;
     } catch (MalformedException e) {
       queue.malformed(sender, e);
     } catch (SSLException broken) {
@@ -290,10 +303,17 @@ final class SyslogServer implements Closeable {
       // Syslog has no acknowledgements, so there is nothing to do but let the sender dial again.
     } finally {
       connections.remove(socket);
+      if (isFinished) {
+        senders.disconnect(connection);
+      } else if (!isClosing) {
+        senders.cutOff(connection);
+      }
     }
     String rest = lines == null ? null : lines.rest();
     if (rest != null && fits(rest, sender)) {
-      parser.acceptUnterminated(rest, () -> sender, sink);
+      Delivery delivery = deliveryOf(rest, sender);
+      parser.acceptUnterminated(rest, () -> sender, delivery);
+      senders.note(delivery, isFinished ? 0 : connection);
     }
   }
 

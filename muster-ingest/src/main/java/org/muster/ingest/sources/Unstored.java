@@ -78,12 +78,17 @@ final class Unstored {
   /** Call it once the record is in the queue, so that no round takes its time without it. */
   synchronized void queued(Gap record) {
     queued.add(record);
-    lagMillis =
-        Math.clamp(
-            System.currentTimeMillis() - record.fromMillis(),
-            lagMillis,
-            LONGEST_LEARNED_LAG.toMillis());
-    long lead = record.toMillis() - System.currentTimeMillis();
+  }
+
+  /**
+   * Notes how far a row's time is from its arrival. A held record's time tells nothing.
+   *
+   * @param mayLastLong its sender reports flows at their ends, and so may yet report a long one
+   */
+  synchronized void learn(long timeMillis, boolean mayLastLong) {
+    long lead = timeMillis - System.currentTimeMillis();
+    long lag = Math.max(-lead, mayLastLong ? Gap.LONGEST_LAG.toMillis() : 0);
+    lagMillis = Math.clamp(lag, lagMillis, LONGEST_LEARNED_LAG.toMillis());
     if (lead <= LONGEST_LEARNED_LAG.toMillis()) {
       leadMillis = Math.max(leadMillis, lead);
     }

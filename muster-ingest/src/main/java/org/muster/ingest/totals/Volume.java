@@ -25,9 +25,16 @@ public record Volume(long packets, long bytes, long packetsBack, long bytesBack)
     return (packets | bytes | packetsBack | bytesBack) == 0;
   }
 
-  /** Returns the flow with these counts, and its reply if anything came back. */
+  /**
+   * Returns the flow with these counts, and its reply if anything came back. A side that sent
+   * nothing has no row, unless it is known to have begun.
+   */
   public List<Flow> rowsOf(Flow flow, @Nullable Integer tcpFlagsBack) {
-    return flow.withCounts(packets, bytes).withReply(packetsBack, bytesBack, tcpFlagsBack);
+    List<Flow> both =
+        flow.withCounts(packets, bytes).withReply(packetsBack, bytesBack, tcpFlagsBack);
+    return (packets | bytes) == 0 && !Boolean.FALSE.equals(flow.reply())
+        ? List.of(both.getLast())
+        : both;
   }
 
   Volume plus(Volume other) {

@@ -22,11 +22,13 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
@@ -44,8 +46,10 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
+import org.muster.ingest.SenderSettings;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.ZeekLog;
+import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.store.Retention;
 import org.muster.store.SampleRows;
@@ -80,6 +84,47 @@ class ImporterTest {
 
     assertThat(count(store, Table.FIREWALL)).isEqualTo(2);
     assertThat(problems).singleElement().asString().startsWith(file + ":4: proto");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5, 1", "48, 0"})
+  void aLastLineWithoutAZoneIsJudgedByTheFilesLastChange(
+      int hoursLater, int doubts, @TempDir Path own) throws Exception {
+    Instant written = Instant.parse("2027-01-04T11:00:00Z");
+    Path file =
+        Files.writeString(
+            own.resolve("log"),
+            "Jan  4 11:00:00 fw kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=1 \n");
+    LineOptions options =
+        new LineOptions(Clock.fixed(written.plusSeconds(3_600L * hoursLater), ZoneOffset.UTC), null)
+            .withSenders(new SenderSettings(SenderSettings.LateLines.IN_A_FILE, null, Map.of()));
+    try (SiteStore site = SiteStore.open(own.resolve("store"), "site")) {
+      List<String> advice = new ArrayList<>();
+      new Importer(LogFormat.NETFILTER, new LocalSite(site), advice::add).read(file, options);
+      assertThat(advice).hasSize(doubts);
+      assertThat(FirewallLog.gapsAt(site, written.plusSeconds(3_600L * hoursLater)))
+          .hasSize(doubts);
+    }
+  }
+
+  @Test
+  void nothingIsStoredUnderAMapWithAFieldThatNoFileHas(@TempDir Path own) throws Exception {
+    String flow =
+        "{\"ts\":1799000000,\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":9%s}\n";
+    Path without = Files.writeString(own.resolve("without"), flow.formatted(""));
+    Path with = Files.writeString(own.resolve("with"), flow.formatted(",\"dport\":22"));
+    LineOptions options =
+        Findings.OPTIONS.withColumns(ColumnMapping.of(Map.of("dst_port", "dport")));
+    try (SiteStore site = SiteStore.open(own.resolve("store"), "site")) {
+      Importer alone = new Importer(LogFormat.JSONL, new LocalSite(site), _ -> {});
+      assertThatThrownBy(() -> alone.read(without, options)).hasMessageContaining("dst_port=dport");
+      assertThat(site.head().sequence()).isZero();
+
+      Importer both = new Importer(LogFormat.JSONL, new LocalSite(site), _ -> {});
+      both.willRead(List.of(without, with));
+      both.read(without, options);
+      assertThat(both.tally().stored()).isOne();
+    }
   }
 
   @Test

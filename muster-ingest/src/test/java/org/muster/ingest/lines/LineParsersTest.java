@@ -104,6 +104,41 @@ class LineParsersTest {
   }
 
   @Test
+  void repeatsWithoutTheirTextAreOfTheirOwnHostsLastLine() {
+    SenderMemory memory = new SenderMemory();
+    Findings found = new Findings();
+    for (String line :
+        List.of(
+            "east kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=1",
+            "west dhcpd[77]: DHCPACK",
+            "east last message repeated 5 times",
+            "west last message repeated 6 times",
+            "north last message repeated 7 times")) {
+      LogFormat.NETFILTER
+          .newParser("", Findings.OPTIONS)
+          .knowing(memory)
+          .accept("Jan  4 11:00:00 " + line, () -> line, found);
+    }
+    assertThat(found.problems)
+        .map(problem -> problem.split(" ", -1)[0])
+        .containsExactly("east", "north");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "<4>Jan  4 11:00:00 fw-1.example kernel: x, fw-1.example",
+    "<4>1 2027-01-04T11:00:00Z FW filterlog 9 - - x, FW",
+    "Jan 04 2027 11:00:00 UTC asa : %ASA-4-1, asa",
+    "Jan  4 11:00:00 relay Jan  4 11:00:00 2001:db8::1 kernel: x, 2001:db8::1",
+    "Jan  4 11:00:00 filterlog[9]: x, ''",
+    "Jan  4 11:00:00 123456 kernel: x, ''",
+    "Jan  4 11:00:00 last message repeated 2 times, ''"
+  })
+  void aLineNamesItsHost(String line, String host) {
+    assertThat(SyslogHeaders.host(line)).isEqualTo(host);
+  }
+
+  @Test
   void aZeekHeaderSaysNothingAboutJsonRecords() throws IOException {
     LineParser parser = new ZeekParser("syslog", false);
     Findings found = new Findings();

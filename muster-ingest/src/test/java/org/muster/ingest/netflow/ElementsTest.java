@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
 import static org.muster.ingest.Exports.optionSets;
+import static org.muster.ingest.Exports.set;
 import static org.muster.ingest.Exports.version9;
 import static org.muster.ingest.Exports.version9FlowSets;
 import static org.muster.ingest.Exports.version9OptionSets;
+import static org.muster.ingest.Exports.words;
 import static org.muster.ingest.netflow.ExportForms.NOON;
 
 import com.google.common.base.Splitter;
@@ -113,11 +115,12 @@ class ElementsTest {
   @CsvSource({
     "1=900 2=10 23=5000000 24=3500, 10/900 back 3500/5000000",
     "1=5000000 2=3500 23=900 24=10, 3500/5000000 back 10/900",
-    "1=70 2=1 23=200 24=1, 1/70 back 1/200",
+    "1=70 2=1 23=500 24=1, 1/70 back 1/500",
+    "1=700 2=7 23=800 24=6, 7/700 back 6/800",
     "1=900 2=10 23=900 24=10, 10/900",
     "1=900 2=10 23=0 24=0, 10/900",
     "1=0 2=0 23=900 24=10 61=1, 10/900",
-    "1=0 2=0 23=900 24=10, 0/0 back 10/900"
+    "1=0 2=0 23=900 24=10, back 10/900"
   })
   void inVersion9TheOutCountersAreTheReplyUnlessTheyRepeatTheOthers(String record, String counts) {
     decode(version9(NOON, 0, 0, version9FlowSets(fields(record))));
@@ -148,11 +151,55 @@ class ElementsTest {
   }
 
   @Test
+  void inVersion9WhatATunnelExplainsIsHeld() {
+    for (int out : new int[] {1_240, 760}) {
+      decode(version9(NOON, sent++, 0, version9FlowSets(Map.of(1, 1_000, 2, 10, 23, out, 24, 10))));
+    }
+    assertThat(counts()).isEqualTo("10/1000 10/1000");
+    assertThat(found.held).map(HeldRecord::cause).hasSize(2).containsOnly(HoldCause.POSSIBLE_REPLY);
+  }
+
+  @Test
+  void aBareSynOutweighsTheOrderOfATwoWayRecord() {
+    decode(ipfix(NOON, 0, 0, flowSets(Map.of(1, 0, 2, 0, 6, 0, -1, 40, -2, 1, -6, 2))));
+    assertThat(counts()).isEqualTo("back 1/40");
+    assertThat(flows().map(Flow::reply)).containsExactly(false);
+  }
+
+  @Test
+  void softflowdsTwoWayRecordsDoNotSayWhoBegan() {
+    byte[] fields =
+        HexFormat.of()
+            .parseHex(
+                "01000009"
+                    + "00080004000c0004"
+                    + "0001000400020004"
+                    + "00040001"
+                    + "00060001"
+                    + "8001000400007279"
+                    + "8002000400007279"
+                    + "8005000100007279");
+    byte[] record =
+        Bytes.concat(words(1, 2, 900, 9), new byte[] {6, 27}, words(500, 5), new byte[1]);
+    decode(ipfix(NOON, 0, 0, set(2, fields), set(256, record)));
+    assertThat(counts()).isEqualTo("9/900 back 5/500");
+    assertThat(flows().map(Flow::reply)).containsOnlyNulls();
+  }
+
+  @Test
+  void aTemplateWithNothingOfIpIsSkipped() {
+    Map<Integer, Integer> arp = Map.of(256, 0x806, 2, 1);
+    decode(ipfix(NOON, 0, 0, Exports.template(2, arp), Exports.data(256, arp)));
+    assertThat(flows()).isEmpty();
+    assertThat(found.skipped).isOne();
+  }
+
+  @Test
   void inVersion9AnyReplyShowsThatEqualCountsAreNoRepeat() {
-    for (int out : new int[] {800, 900}) {
+    for (int out : new int[] {500, 900}) {
       decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 900, 23, out))));
     }
-    assertThat(counts()).isEqualTo("0/900 back 0/800 0/900 back 0/900");
+    assertThat(counts()).isEqualTo("0/900 back 0/500 0/900 back 0/900");
   }
 
   @Test
@@ -257,10 +304,10 @@ class ElementsTest {
   }
 
   @Test
-  void inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft() {
+  void inIpfixALoneReplyBeforeAnyOtherIsStoredWithADoubt() {
     decode(ipfix(NOON, 0, 0, flowSets(Map.of(1, 0, 23, 900))));
     assertThat(counts()).isEqualTo("0/900");
-    assertThat(found.remarks).isEmpty();
+    assertThat(found.gaps()).containsExactly(GapCause.ASSUMED_DIRECTION);
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
+import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.Setting;
@@ -100,7 +101,24 @@ class ExporterOptionsTest {
     for (int port = 1; port <= 3; port++) {
       send(port, set(256, words(10, 20, 30)));
     }
-    assertThat(flows().map(Flow::bytes)).containsExactly(30L, 10L, 10L);
+    assertThat(found.rows).as("the third port's layout is not known").hasSize(2);
+    send(3, set(2, words(256 << 16 | 3, 8 << 16 | 4, 1 << 16 | 4, 12 << 16 | 4)));
+    assertThat(flows().map(Flow::bytes)).containsExactly(30L, 10L, 20L);
+  }
+
+  @ParameterizedTest(name = "it takes the next number: {0}")
+  @ValueSource(booleans = {true, false})
+  void aPortBorrowsATemplateIfItsNumbersOrASettingShowOneDevice(boolean goesOn) {
+    send(1, flowSets(Map.of(BYTES, 1)));
+    if (goesOn) {
+      sequences.put(2, nextSequence(1));
+    } else {
+      decoder.use(Findings.stating("one_device=true"));
+    }
+    for (int bytes = 2; bytes <= 3; bytes++) {
+      send(2, Exports.data(256, Exports.flow(Map.of(BYTES, bytes))));
+    }
+    assertThat(flows().map(Flow::bytes)).containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -277,7 +295,7 @@ class ExporterOptionsTest {
   }
 
   private void hasOnlyDoubts(int count, GapCause cause, Setting lacked) {
-    decoder.finish();
+    finish();
     assertThat(found.gaps()).hasSize(count).containsOnly(cause);
     assertThat(found.lacked).contains(lacked);
     found.remarks.removeIf(Gap.class::isInstance);
@@ -330,8 +348,17 @@ class ExporterOptionsTest {
     return flows().map(flow -> flow.timeMillis() / 1_000 - NOON);
   }
 
-  private Stream<Flow> flows() {
+  /** A port that takes over at a high number of its own has passed over the lower ones. */
+  private void finish() {
     decoder.finish();
+    if (sequences.size() > 1) {
+      found.remarks.removeIf(
+          each -> each instanceof Gap gap && gap.cause() == GapCause.SEQUENCE_GAP);
+    }
+  }
+
+  private Stream<Flow> flows() {
+    finish();
     assertThat(found.problems).isEmpty();
     assertThat(found.remarks).isEmpty();
     return found.rows.stream().map(Flow.class::cast);

@@ -39,6 +39,7 @@ class SequenceNumbersTest {
     "restarted, 900@0 901@1 0@70 1@71, 0",
     "restarted from a high number, -400000000@0 0@70 1@71, 0",
     "lost after a restart, 900@0 0@70 2@71, 1",
+    "the first overtaken after a restart, 900@0 2@70 0@70 1@70 3@71, 0",
     "restarted with its clock set back, 900@500 0@0 2@1, 1",
     "wrapped, -2@0 -1@1 0@2 1@3, 0",
     "lost as it wrapped, -2@0 1@3, 2",
@@ -60,6 +61,49 @@ class SequenceNumbersTest {
         .map(Gap::records)
         .containsExactlyInAnyOrder(
             lost == 0 ? new Long[0] : new Long[] {3 * lost, null, 2 * lost, null});
+  }
+
+  @ParameterizedTest(name = "from port {0}, at number {1}")
+  @CsvSource({"1, 20, 1", "2, 20, 1", "2, 950, 1", "2, 901, 0", "2, 0, 0"})
+  void aNewStreamThatNeitherGoesOnNorStartsAtZeroIsAGap(int port, int number, int lost) {
+    boolean hasBooted = number < 900;
+    for (int version : new int[] {5, 9, 10}) {
+      decode(1, message(version, 0, 900, 86_400));
+      decode(port, message(version, 70, number, hasBooted ? 30 : 86_470));
+    }
+    assertThat(decoder.openGaps(1)).as("shown before they are sure").hasSize(3 * lost);
+    assertThat(gaps()).hasSize(3 * lost).allMatch(gap -> gap.toMillis() / 1_000 == NOON + 70);
+  }
+
+  @Test
+  void aSecondDeviceAtAnAddressIsNoGap() {
+    for (int version : new int[] {5, 9, 10}) {
+      decode(1, message(version, 0, 900, 86_400));
+      decode(2, message(version, 1, 5_000, 500_000));
+    }
+    assertThat(decoder.openGaps(1)).as("IPFIX has no boot time").hasSize(1);
+    decode(1, message(10, 2, 901, 0));
+    assertThat(gaps()).isEmpty();
+  }
+
+  @Test
+  void anSflowAgentThatIsFirstHeardLateAfterARebootIsAGap() {
+    SflowDecoder sflow = new SflowDecoder(found, found::lost);
+    sflow.decode("switch", ByteBuffer.wrap(SflowDatagrams.numbered(900, 9_000_000)), 0);
+    sflow.decode("switch", ByteBuffer.wrap(SflowDatagrams.numbered(20, 30_000)), 70_000);
+    sflow.reportGaps(Long.MAX_VALUE);
+    assertThat(gaps()).containsExactly(new Gap(null, 0, 70_000, GapCause.SEQUENCE_GAP, null));
+  }
+
+  private static byte[] message(int version, int second, int number, int uptimeSeconds) {
+    if (version == 10) {
+      return flows(NOON + second, number, 1);
+    }
+    byte[] message =
+        version == 5
+            ? version5(NOON + second, number, 0, 1)
+            : version9(NOON + second, number, 0, version9FlowSets(Map.of(1, 60)));
+    return ByteBuffer.wrap(message).putInt(4, 1_000 * uptimeSeconds).array();
   }
 
   @Test

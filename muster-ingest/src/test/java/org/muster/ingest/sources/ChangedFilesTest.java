@@ -1639,7 +1639,7 @@ class ChangedFilesTest {
   })
   void aLastLineThatIsFarFromItsFilesTimeMayBeOfAnotherZone(
       int minutes, String end, boolean isInDoubt) throws Exception {
-    options = options.withSenders(new SenderSettings(LateLines.FOLLOWED, null, Map.of()));
+    options = options.withSenders(new SenderSettings(LateLines.IN_A_FILE, null, Map.of()));
     restart();
     Files.writeString(
         live,

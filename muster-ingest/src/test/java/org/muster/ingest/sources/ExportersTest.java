@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -42,6 +43,46 @@ class ExportersTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  @Test
+  void aRestartKeepsTheLongestPause(@TempDir Path folder) throws IOException {
+    Disk disk = new FileDisk(folder);
+    for (int run = 0; run < 2; run++) {
+      status = new SourceStatus("netflow", true, ticker);
+      try (var _ = new ExporterFile(disk, status, store)) {
+        sendEveryHalfMinute(6, "192.0.2.1");
+        seconds += 600;
+        sendEveryHalfMinute(1, "192.0.2.1");
+      }
+    }
+    assertThat(status.exporters().reports().getFirst().usualPause()).hasSeconds(630);
+  }
+
+  @Test
+  void whatStateFormat7SavedIsStillWatched(@TempDir Path folder) throws IOException {
+    Disk disk = new FileDisk(folder);
+    // The address 192.0.2.1, with a usual pause of 100 s.
+    disk.write("netflow", ByteString.fromHex("0a0d0a093139322e302e322e311064"));
+    try (var _ = new ExporterFile(disk, status, store)) {
+      sendEveryHalfMinute(10, "192.0.2.2");
+      assertThat(status.trouble()).isEmpty();
+      sendEveryHalfMinute(1, "192.0.2.2");
+      assertThat(status.trouble().orElseThrow()).contains("192.0.2.1", "pauses for 100 s");
+    }
+  }
+
+  @Test
+  void anAddressWhoseLinesGiveNoRowIsNamedUntilOneDoes() {
+    sendEveryHalfMinute(1, "192.0.2.2");
+    Delivery other = new Delivery("192.0.2.1", new RowList(null));
+    for (int line = 0; line < 20; line++) {
+      other.skipped();
+    }
+    status.exporters().note(other, 0);
+    assertThat(status.trouble().orElseThrow()).contains("192.0.2.1 give a row");
+    sendEveryHalfMinute(1, "192.0.2.1");
+    assertThat(status.trouble()).isEmpty();
   }
 
   @Test
@@ -151,10 +192,10 @@ class ExportersTest {
       seconds += 30;
       for (String sender : senders) {
         IpAddress host = IpAddress.parse(sender);
-        status
-            .exporters()
-            .from(sender, new RowList(null))
-            .row(new FirewallEvent(1_799_064_000_000L, host, host, 1, 2, 6, "drop", null, null));
+        Delivery delivery = new Delivery(sender, new RowList(null));
+        delivery.row(
+            new FirewallEvent(System.currentTimeMillis(), host, host, 1, 2, 6, "drop", null, null));
+        status.exporters().note(delivery, 0);
         status.stored(1);
       }
     }

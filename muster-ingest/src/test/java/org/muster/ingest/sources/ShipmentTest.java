@@ -356,7 +356,9 @@ class ShipmentTest {
   @Test
   void aSoundShipperDoesNotHideOneWhoseRecordsGiveNoRow() throws IOException {
     ship("some other log", LogFormat.NETFILTER, null, at(now));
-    status.shippers().note("b", 100, 0, 0);
+    Shipper sound = new Shipper("b", LogFormat.NETFILTER, status, memory);
+    new Shipment(PACKET.formatted(9).getBytes(UTF_8), sound, "b", at(now), null)
+        .store(store, new RequestKey("b", null), false);
     assertThat(status.trouble()).get().asString().contains("the token a ");
     ship(PACKET.formatted(1), LogFormat.NETFILTER, null, at(now));
     assertThat(status.trouble()).isEmpty();

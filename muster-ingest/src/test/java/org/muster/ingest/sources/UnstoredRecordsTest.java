@@ -88,6 +88,48 @@ class UnstoredRecordsTest {
     store.close();
   }
 
+  @ParameterizedTest(name = "the sender had closed its connection: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStopsGapLastsUntilAConnectedSenderIsHeardAgain(boolean hadClosed) throws Exception {
+    listen(LogFormat.NETFILTER);
+    try (Socket stream = new Socket(address.getAddress(), address.getPort())) {
+      stream.getOutputStream().write(lineOf("east"));
+      if (hadClosed) {
+        stream.shutdownOutput();
+      }
+      await().until(() -> SampleRows.count(store, Table.FIREWALL) == 1);
+      stop();
+    }
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFILTER);
+    send(lineOf("west"));
+    await().until(() -> SampleRows.count(store, Table.FIREWALL) == 2);
+    long unheard = System.currentTimeMillis();
+    send(lineOf("east"));
+    await().until(() -> SampleRows.count(store, Table.FIREWALL) == 3);
+
+    assertThat(causesAt(unheard)).isEqualTo(hadClosed ? List.of() : List.of("not_listening"));
+    assertThat(causesAt(System.currentTimeMillis())).isEmpty();
+  }
+
+  private static byte[] lineOf(String host) {
+    return "<4>%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=1\n"
+        .formatted(Instant.now(), host)
+        .getBytes(UTF_8);
+  }
+
+  @Test
+  void aStopMayLoseFlowsThatAreLongerThanAnySoFar() throws Exception {
+    listen(LogFormat.NETFLOW);
+    send(Exports.ipfix(now, 0, 0, Exports.flowSets(Map.of(START_SECONDS, now - 1, 151, now))));
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * (now - 1_200))).containsExactly("not_listening");
+    assertThat(causesAt(1_000L * (now - 3_700))).isEmpty();
+  }
+
   @Test
   void whatAFullDiskKeepsOutIsAGapAtOnceAndAfterACrash() throws Exception {
     stop();

@@ -60,5 +60,15 @@ public final class SourceCalls {
         .put("silent", exporter.silent())
         .put("lost_datagrams", exporter.lostDatagrams())
         .put("lost_records", exporter.lostRecords());
+    ArrayNode hosts = entry.putArray("hosts");
+    for (Exporters.Report host : exporter.hosts()) {
+      hosts
+          .addObject()
+          .put("name", host.address())
+          .put("records", host.records())
+          .put("seconds_since_last_record", host.sinceLastRecord().toSeconds())
+          .put("usual_pause_seconds", host.usualPause().toSeconds())
+          .put("silent", host.silent());
+    }
   }
 }

@@ -156,7 +156,7 @@ public record LogSource(
   }
 
   public SenderSettings senders() {
-    LateLines unstated = listen != null ? LateLines.HELD : LateLines.FOLLOWED;
+    LateLines unstated = listen != null ? LateLines.HELD : LateLines.IN_A_FILE;
     return settings(timeZone == null ? unstated : LateLines.STORED, header, exporters);
   }
 

@@ -259,6 +259,17 @@ paths:
                               silent: {type: boolean}
                               lost_datagrams: {type: integer, description: Of NetFlow v9 and sFlow.}
                               lost_records: {type: integer, description: Of NetFlow v5 and IPFIX.}
+                              hosts:
+                                type: array
+                                description: The hosts that its lines name.
+                                items:
+                                  type: object
+                                  properties:
+                                    name: {type: string}
+                                    records: {type: integer}
+                                    seconds_since_last_record: {type: integer}
+                                    usual_pause_seconds: {type: integer}
+                                    silent: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/batches:
     get:
