@@ -45,6 +45,9 @@ public interface RecordSink {
     remark(gap);
   }
 
+  /** Says that the input states a loss, just now or since the record before. */
+  default void notCaptured() {}
+
   /** Takes a gap that a sender's sequence numbers show. */
   default void lost(SequenceLoss loss) {
     missing(loss.gap());

@@ -140,7 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
   private static final class FileOrInput implements ITypeConverter<Path> {
     @Override
     public Path convert(String name) {
-      return Path.of(name.equals("-") ? "/dev/stdin" : name);
+      return name.equals("-") ? Importer.STANDARD_INPUT : Path.of(name);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.muster.ingest.files;
 
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.CountingInputStream;
@@ -52,7 +55,8 @@ import org.muster.store.errors.BadRowException;
 
 /** Decodes files where they lie, and sends their records to a peer. */
 public final class Importer implements RecordSink {
-  private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
+  public static final Path STANDARD_INPUT = Path.of("/dev/stdin");
+ private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
 
   /** The kind of the log that has the rows to which a default action gave their verdict. */
   static final String SUPPLEMENTS = "supplements";
@@ -117,6 +121,11 @@ public final class Importer implements RecordSink {
   private boolean lacksZone;
 
   private long writtenMillis;
+
+  /** Of the present file's rows. */
+  private LongSummaryStatistics times = new LongSummaryStatistics();
+
+  private boolean lostRecords;
   private int rowsOfText;
   private int copiesOfText;
   private String datagram = "";
@@ -226,6 +235,8 @@ public final class Importer implements RecordSink {
     lacksZone = false;
     hasGaps = false;
     reading = options;
+ times = new LongSummaryStatistics();
+ lostRecords = false;
     files.add(path);
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
@@ -234,7 +245,9 @@ public final class Importer implements RecordSink {
       siteHasAList = marks != null;
       endings = new ListEndings(marks == null ? "" : marks);
     }
-    try (InputStream in = Files.newInputStream(path)) {
+    // Another user's pipe cannot be opened by its name.
+    boolean isPipedIn = path.equals(STANDARD_INPUT) && !Files.isRegularFile(path);
+    try (InputStream in = isPipedIn ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
@@ -280,6 +293,11 @@ public final class Importer implements RecordSink {
     if (format != LogFormat.BLOCKLIST
         && blocklist.rows() == listedBefore
         && (rowsRead > rowsBefore || hasGaps)) {
+      // A table may be sorted by anything, so a lost row's neighbours do not date it.
+      if (lostRecords && format.isTable() && times.getCount() > 0) {
+        long lag = Gap.LONGEST_LAG.toMillis();
+        log.missing(new Gap(null, times.getMin(), times.getMax() + lag, GapCause.MALFORMED, 0L));
+      }
       log.sendGaps(Files.getLastModifiedTime(path).toMillis());
     }
     differing.finishFile();
@@ -373,6 +391,7 @@ public final class Importer implements RecordSink {
 
   private void noteTime(Row row) {
     if (row instanceof LogRow record) {
+ times.accept(record.timeMillis());
       writtenMillis = record.timeMillis() + requireNonNullElse(record.durationMillis(), 0);
     }
   }
@@ -397,7 +416,12 @@ public final class Importer implements RecordSink {
   }
 
   @Override
-  public void missing(Gap gap) {
+  public void notCaptured() {
+    hasGaps = true;
+    log.notCaptured();
+  }
+
+  @Override public void missing(Gap gap) {
     hasGaps = true;
     log.missing(gap);
   }
@@ -498,6 +522,7 @@ public final class Importer implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     wording.malformed(problem);
+ lostRecords |= problem.missingRecords() > 0;
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));

@@ -76,6 +76,8 @@ public final class AsaParser extends LineParser {
                   + " -> %2$s/(?<destination>%2$s)\\((?<to>[\\w-]++)\\)")
               .formatted(PROTOCOL, WORD, NOTES));
 
+  private static final Pattern HITS = Pattern.compile(" hit-cnt (\\d{1,9}) \\(?\\d++-second interval");
+
   /** The messages that report a refused packet, by their number. */
   private static final ImmutableMap<String, Pattern> DENIALS =
       ImmutableMap.of(
@@ -139,7 +141,20 @@ public final class AsaParser extends LineParser {
       }
       case "106100", "106102", "106103" -> {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
-        parsed.row(event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));
+        FirewallEvent event = event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
+        parsed.row(event);
+        Matcher interval = HITS.matcher(text);
+        if (interval.find() && Integer.parseInt(interval.group(1)) > 1) {
+          // A flow's first interval counts the first hit again, and the line does not say which it is.
+          long second = event.timeMillis();
+          parsed.assume(new Gap(Table.FIREWALL, second, second, GapCause.POSSIBLY_REPEATED, null), null);
+          parsed.repeat(Integer.parseInt(interval.group(1)));
+        }
+      }
+      // It has too many refused flows to keep track of, and logs no further ones.
+      case "106101" -> {
+        parsed.notCaptured();
+        parsed.skipped();
       }
       default -> {
         Pattern denial = DENIALS.get(number);

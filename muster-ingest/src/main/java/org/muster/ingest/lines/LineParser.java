@@ -31,9 +31,6 @@ public abstract class LineParser {
 
   private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated (\\d{1,9})");
 
-  /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
-  private static final int MOST_REPEATS = 100_000;
-
   private SenderMemory memory = new SenderMemory();
 
   /** Has a new parser go on from what earlier ones have learned of the sender, and returns it. */
@@ -158,6 +155,9 @@ public abstract class LineParser {
           Long.parseLong(repeats.group(1)));
     }
     memory.noteLine(writer, false);
+    if (LossNotices.isOne(line)) {
+      parsed.notCaptured();
+    }
     parse(line, parsed);
   }
 
@@ -181,18 +181,12 @@ public abstract class LineParser {
       bare.replace(data.start(1), message, "-");
     }
     if (times > 0) {
-      parsed.repeat(Math.min(times, MOST_REPEATS));
+      parsed.repeat(times);
       parse(bare.toString(), parsed);
-    }
-    if (times > MOST_REPEATS) {
-      throw new MalformedException(
-          DropReason.TOO_LONG,
-          "of " + times + " repeats, " + MOST_REPEATS + " were stored",
-          times - MOST_REPEATS);
     }
   }
 
-  /** Returns what a message has just once; null if two joined lines cannot pass for one. */
+/** Returns what a message has just once; null if two joined lines cannot pass for one. */
   @Nullable Pattern mark() {
     return null;
   }

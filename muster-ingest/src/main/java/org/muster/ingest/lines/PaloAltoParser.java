@@ -119,7 +119,8 @@ public final class PaloAltoParser extends LineParser {
     } else {
       FirewallEvent denial = denial(fields, verdict(action), statedOffset(line, fields), parsed);
       long repeats = Math.max(1, fields.numberOrZero("repeatcnt"));
-      Collections.nCopies((int) Math.min(repeats, MOST_REPEATS), denial).forEach(parsed::row);
+      parsed.row(denial);
+ parsed.repeat((int) Math.min(repeats, MOST_REPEATS));
       if (repeats > MOST_REPEATS) {
         throw new MalformedException(
             DropReason.TOO_LONG, "only " + MOST_REPEATS + " repeats were stored");

@@ -21,6 +21,9 @@ import org.muster.store.batches.Remark;
 
 /** Gathers one record's rows, so that they are all held if any part of it is in doubt. */
 final class ParsedRecord {
+  /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
+  private static final int MOST_REPEATS = 100_000;
+
   private final RecordSink sink;
   private final List<Row> rows = new ArrayList<>(2);
   private Supplier<String> text;
@@ -29,7 +32,7 @@ final class ParsedRecord {
   private String subject = "";
   private @Nullable Setting lacked;
   private final List<Gap> assumptions = new ArrayList<>(0);
-  private int times = 1;
+  private long times = 1;
 
   private ParsedRecord(Supplier<String> text, RecordSink sink) {
     this.text = text;
@@ -56,7 +59,12 @@ final class ParsedRecord {
     } catch (IllegalArgumentException | ArithmeticException e) {
       problem = new MalformedException(DropReason.BAD_VALUE, e.getMessage());
     }
-    record.passOn();
+    long excess = record.times - MOST_REPEATS;
+    if (problem == null && excess > 0) {
+      String why = "of " + record.times + " repeats, " + MOST_REPEATS + " were stored";
+      problem = new MalformedException(DropReason.TOO_LONG, why, excess);
+    }
+    record.passOn((int) Math.min(record.times, MOST_REPEATS));
     if (problem != null) {
       sink.malformed(place.get(), problem);
     }
@@ -79,13 +87,16 @@ final class ParsedRecord {
 
   /** Says that the record stands for so many equal ones. */
   void repeat(int count) {
-    times = count;
+    times *= count;
   }
 
-  void skipped() {
-    for (int i = 0; i < times; i++) {
-      sink.skipped();
+void skipped() {
+    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) { sink.skipped();
     }
+  }
+
+  void notCaptured() {
+    sink.notCaptured();
   }
 
   void quoted() {
@@ -132,13 +143,12 @@ final class ParsedRecord {
     return !rows.isEmpty();
   }
 
-  private void passOn() {
+  private void passOn(int copies) {
     if (lacked != null && hasRows()) {
       sink.lacks("", lacked);
     }
     if (doubt == null) {
-      for (int i = 0; i < times; i++) {
-        rows.forEach(sink::row);
+      for (int i = 0; i < copies; i++) { rows.forEach(sink::row);
         if (supplement != null) {
           sink.supplement(supplement);
         }
@@ -147,7 +157,7 @@ final class ParsedRecord {
       if (supplement != null) {
         rows.add(supplement);
       }
-      List<Row> all = ImmutableList.copyOf(Iterables.concat(Collections.nCopies(times, rows)));
+      List<Row> all = ImmutableList.copyOf(Iterables.concat(Collections.nCopies(copies, rows)));
       sink.remark(new HeldRecord(doubt, subject, text.get(), all));
     }
     if (hasRows()) {

@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,6 +30,8 @@ public class RecordDraft implements RecordSink {
 
   /** Malformed records since the last good one. */
   private long unread;
+
+ private boolean statesALoss;
 
   /** When the latest record so far was written; 0 if that is not known. */
   private long writtenMillis;
@@ -71,7 +74,11 @@ public class RecordDraft implements RecordSink {
   }
 
   @Override
-  public void missing(Gap gap) {
+  public void notCaptured() {
+    statesALoss = true;
+  }
+
+  @Override public void missing(Gap gap) {
     missing.add(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
   }
 
@@ -97,19 +104,22 @@ public class RecordDraft implements RecordSink {
    */
   public final List<Gap> takeGaps(long untilMillis) {
     if (unread > 0) {
-      missing.add(
-          new Gap(
-                  null,
-                  writtenMillis,
-                  Math.max(writtenMillis, untilMillis),
-                  GapCause.MALFORMED,
-                  unread)
-              .reachingBack(lagMillis + Gap.LONGEST_LAG.toMillis()));
+      missing.add(gapUntil(untilMillis, GapCause.MALFORMED, unread));
     }
-    List<Gap> taken = List.copyOf(missing);
+    if (statesALoss) {
+      missing.add(gapUntil(untilMillis, GapCause.NOT_CAPTURED, null));
+    }
+    statesALoss = false;
+
+List<Gap> taken = List.copyOf(missing);
     missing.clear();
     unread = 0;
     return taken;
+  }
+
+  private Gap gapUntil(long millis, GapCause cause, @Nullable Long records) {
+    return new Gap(null, writtenMillis, Math.max(writtenMillis, millis), cause, records)
+        .reachingBack(lagMillis + Gap.LONGEST_LAG.toMillis());
   }
 
   public final long nextNumber() {
@@ -143,12 +153,24 @@ public class RecordDraft implements RecordSink {
     return record;
   }
 
+  /**
+   * Returns the later of two records' times. One that no zone explains says nothing about the
+   * records around it, so it counts only if both are such, or the first is 0.
+   */
+  public static long newerOf(long millis, long nextMillis) {
+    long later = Math.max(millis, nextMillis);
+    long earlier = Math.min(millis, nextMillis);
+    long horizon = System.currentTimeMillis() + Duration.ofHours(26).toMillis();
+    return later > horizon && earlier > 0 && earlier <= horizon ? earlier : later;
+  }
+
   private FileRecord withGapsBefore(FileRecord record) {
     if (record.possibleRows().isEmpty() || record.table() == Table.BLOCKLIST) {
       return record;
     }
-    long written = Math.max(writtenMillis, record.writtenSeconds() * 1_000 + 999);
+    long written = newerOf(writtenMillis, record.writtenSeconds() * 1_000 + 999);
     lagMillis = Math.max(lagMillis, written - record.timeMillis());
+ writtenMillis = Math.min(writtenMillis, written);
     boolean hasGaps = remarks.addAll(takeGaps(written));
     writtenMillis = written;
     return hasGaps

@@ -1,5 +1,7 @@
 package org.muster.ingest.progress;
 
+import java.util.Collection;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -47,6 +49,9 @@ public final class ShippedRecords {
   }
 
   private final long sender;
+
+  /** Stands for all senders that differ only in their tokens. */
+  private final long anyToken;
   private final long arrivalMillis;
   private final boolean areWrapped;
   private final List<Shipped> records = new ArrayList<>();
@@ -56,18 +61,21 @@ public final class ShippedRecords {
   private List<Shipped> preceding = List.of();
 
   /**
-   * @param sender records of different senders are never compared
+   * @param sender records without a time are compared only with its own
+   * @param anyToken the others are compared with all that have this name
    * @param arrivalMillis the time that the parser gives a line which has none
    * @param areWrapped the shipper has put each line in an object, which may tell equal lines apart
    */
-  public ShippedRecords(String sender, long arrivalMillis, boolean areWrapped) {
+  public ShippedRecords(String sender, String anyToken, long arrivalMillis, boolean areWrapped) {
     this.sender = FileRecord.hash("shipper " + sender);
-    this.arrivalMillis = arrivalMillis;
+    this.anyToken = FileRecord.hash("shippers " + anyToken);
+ this.arrivalMillis = arrivalMillis;
     this.areWrapped = areWrapped;
   }
 
   private ShippedRecords(ShippedRecords whole, int start, int end) {
     sender = whole.sender;
+ anyToken = whole.anyToken;
     arrivalMillis = whole.arrivalMillis;
     areWrapped = whole.areWrapped;
     preceding = whole.records.subList(0, start);
@@ -111,6 +119,18 @@ public final class ShippedRecords {
     Mark whole =
         new Mark(isKnownByArrival ? record.writtenSeconds() : stamp, FileRecord.hash(shipped));
     records.add(new Shipped(record, lasting == null ? List.of(whole) : List.of(whole, lasting)));
+  }
+
+  /** Says that the last record is also a repeat if it has the same members, apart from these. */
+  public void knowAsJson(String shipped, Collection<String> ignored) {
+    JsonDigest.of(shipped, ignored)
+        .ifPresent(
+            digest -> {
+              Shipped last = records.removeLast();
+              List<Mark> marks = new ArrayList<>(last.marks());
+              marks.add(new Mark(digest.stamp(), digest.hash()));
+              records.add(new Shipped(last.record(), marks));
+            });
   }
 
   /** Adds a line whose place in its file is known, and which so repeats no line from elsewhere. */
@@ -167,15 +187,17 @@ public final class ShippedRecords {
     }
     Set<Long> stamps = marks().map(Mark::stamp).collect(toSet());
     Long2IntMap earlier = counts(0);
-    new ShippedHashes(transaction, sender)
+    var ranges = Matches.ranges(stamps.stream().mapToLong(Long::longValue), 1);
+    for (long owner : new long[] {sender, anyToken}) {
+    new ShippedHashes(transaction, owner)
         .forEach(
             stamps,
-            Matches.ranges(stamps.stream().mapToLong(Long::longValue), 1),
+            ranges,
             hash -> {
               if (earlier.containsKey(hash)) {
                 earlier.mergeInt(hash, 1, Integer::sum);
               }
-            });
+            });}
     // An equal record of a preceding part has added its own hash, and has used up an earlier one.
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
@@ -235,7 +257,12 @@ public final class ShippedRecords {
           remarks.addAll(admitted.remarks());
         }
       }
-      hashes.add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
+      Map<Boolean, List<ShippedHashes.Group>> byHavingATime =
+          hashesOf(ofTable.getValue()).stream().collect(groupingBy(group -> group.stamp() > Stamps.NONE));
+      for (Map.Entry<Boolean, List<ShippedHashes.Group>> groups : byHavingATime.entrySet()) {
+        new ShippedHashes(transaction, groups.getKey() ? anyToken : sender)
+            .add(transaction.nextSequence(), groups.getValue());
+      }
       transaction.append(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin));
     }
   }

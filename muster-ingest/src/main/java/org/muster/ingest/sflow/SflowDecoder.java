@@ -1,5 +1,8 @@
 package org.muster.ingest.sflow;
 
+import org.muster.core.plan.Table;
+import org.muster.store.batches.GapCause;
+import org.muster.store.batches.Gap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.cache.CacheBuilder;
@@ -66,6 +69,20 @@ public final class SflowDecoder {
           .maximumSize(MOST_AGENTS)
           .<Agent, SequenceGaps>build()
           .asMap();
+
+  /** One of an agent's interfaces, or whatever else it samples by itself. */
+  private record DataSource(@Nullable Agent agent, long id) {}
+
+  private record Drops(long count, long timeMillis) {}
+
+  private final Map<DataSource, Drops> drops =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(10L * MOST_AGENTS)
+          .<DataSource, Drops>build()
+          .asMap();
+
+  private @Nullable Agent present;
 
   /** Whether the present datagram has come before. */
   private boolean isCopy;
@@ -150,9 +167,8 @@ public final class SflowDecoder {
         };
     Agent agent =
         new Agent(sender, ByteString.copyFrom(CheckedReads.take(datagram, agentBytes + 4)));
-    number(
-        agent,
-        new SequenceGaps.Message(
+    present = agent;
+ number(agent, new SequenceGaps.Message(
             word(datagram), 1, CheckedReads.unsigned(datagram, 4), timeMillis));
     return CheckedReads.unsigned(datagram, 4);
   }
@@ -196,11 +212,20 @@ public final class SflowDecoder {
    * Returns a sample's row, or empty if its packet is not IP. A sample may describe its packet in
    * several records, and only one of them counts. The packet's own header is preferred.
    */
-  private static Optional<Flow> flowSample(ByteBuffer sample, boolean expanded, long timeMillis) {
-    CheckedReads.skip(sample, expanded ? 12 : 8); // The sequence number and the data source.
+  private Optional<Flow> flowSample(ByteBuffer sample, boolean expanded, long timeMillis) {
+    CheckedReads.skip(sample, 4); // The sequence number.
+    DataSource source = new DataSource(present, CheckedReads.unsigned(sample, expanded ? 8 : 4));
     int rate = word(sample);
-    CheckedReads.skip(sample, expanded ? 24 : 16); // The pool, the drops and the two interfaces.
-    Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
+    CheckedReads.skip(sample, 4); // The pool.
+    Drops now = new Drops(CheckedReads.unsigned(sample, 4), timeMillis);
+    Drops before = isCopy ? null : drops.put(source, now);
+    if (before != null && now.count() > before.count()) {
+      long dropped = now.count() - before.count();
+      sink.missing(new Gap(Table.FLOWS, before.timeMillis(), timeMillis, GapCause.NOT_CAPTURED, dropped));
+    }
+    CheckedReads.skip(sample, expanded ? 16 : 8); // The two interfaces.
+
+Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
     Optional<Flow> fromHeader = Optional.empty();
     Optional<Flow> fromSummary = Optional.empty();
     for (long left = CheckedReads.unsigned(sample, 4); left > 0; left--) {

@@ -211,6 +211,6 @@ final class FollowedFile implements Closeable {
         .setLast(line.place())
         .setLastHash(hash)
         .setRecords(record.number() + 1)
-        .setNewestMillis(Math.max(progress.getNewestMillis(), record.timeMillis()));
+        .setNewestMillis(RecordDraft.newerOf(progress.getNewestMillis(), record.timeMillis()));
   }
 }

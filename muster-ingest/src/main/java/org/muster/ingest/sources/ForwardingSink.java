@@ -43,7 +43,11 @@ class ForwardingSink implements RecordSink {
   }
 
   @Override
-  public void lost(SequenceLoss loss) {
+  public void notCaptured() {
+    target.get().notCaptured();
+  }
+
+  @Override public void lost(SequenceLoss loss) {
     target.get().lost(loss);
   }
 

@@ -144,7 +144,12 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   @Override
-  public void lost(SequenceLoss loss) {
+  public void notCaptured() {
+    long now = System.currentTimeMillis();
+    remark(new Gap(null, now, now, GapCause.NOT_CAPTURED, null));
+  }
+
+  @Override public void lost(SequenceLoss loss) {
     status.exporters().noteLoss(loss);
     remark(loss.gap());
   }

@@ -97,12 +97,12 @@ public final class Shipment {
 
   /**
    * @param body lines, or a JSON array of objects
-   * @param sender names those whose batches may repeat each other's records
+   * @param key the idempotency key, if any. Batches under different ones repeat nothing
    * @param options their clock must stand still, at the batch's arrival
    * @param members null if the records are not wrapped
    */
   public Shipment(
-      byte[] body, Shipper shipper, String sender, LineOptions options, @Nullable Members members)
+      byte[] body, Shipper shipper, String key, LineOptions options, @Nullable Members members)
       throws IOException {
     this.shipper = shipper;
     this.members = members;
@@ -117,7 +117,7 @@ public final class Shipment {
         Wrapper.STAMPS.stream()
             .filter(stamp -> read.stream().noneMatch(stamp::equalsIgnoreCase))
             .toList();
-    records = new ShippedRecords(sender, arrival.millis(), members != null);
+    records = new ShippedRecords(shipper.under(key), format + " " + key, arrival.millis(), members != null);
     parser =
         format
             .newParser("", options.asLive().datedBy(this::timeOfUndatedLine))
@@ -293,6 +293,7 @@ public final class Shipment {
       records.addAt(offset, parsed, record, line);
     } else if (wrapper == null) {
       records.add(parsed, record, unstamped(record));
+ if (record.stripLeading().startsWith("{")) { records.knowAsJson(record, unreadStamps); }
     } else {
       records.add(parsed, record, lineLacksTime ? record : line);
     }

@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -101,6 +102,36 @@ class LineParsersTest {
     resumed.accept(ZeekLog.line(1).strip(), () -> "here", found);
     assertThat(found.rows).hasSize(rows);
     assertThat(found.problems).isEmpty();
+  }
+
+  @Test
+  void anAccessListsHitsAreEachARow() {
+    Findings found =
+        ofAsa(
+            "%ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt 500 300-second interval [0x1, 0x0]");
+    assertThat(found.rows).hasSize(500);
+  }
+
+  @Test
+  @ExpectedFailure("ftd-events-are-skipped")
+ void anFtdsConnectionEventIsARowOrAGap() {
+    Findings found =
+        ofAsa("%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
+    assertThat(found.rows.size() + found.remarks.size() + found.problems.size()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("open-connection-is-in-no-answer")
+ void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
+    Findings found =
+        ofAsa("%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
+    assertThat(found.rows.size() + found.remarks.size() + found.totals.size()).isPositive();
+  }
+
+  private static Findings ofAsa(String message) {
+    Findings found = new Findings();
+    LogFormat.ASA.newParser("", Findings.OPTIONS).accept("Jan  4 11:00:00 fw : " + message, () -> "", found);
+    return found;
   }
 
   @Test

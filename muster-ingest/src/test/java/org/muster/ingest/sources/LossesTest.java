@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -106,6 +107,55 @@ class LossesTest {
     }
     assertThat(gaps(new Period(began, began + 1)))
         .hasSize(reason == DropReason.TLS || reason == DropReason.SENDER_NOT_ALLOWED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'rsyslogd: imudp: 800 messages lost due to rate-limiting (200 allowed within 5 seconds)', true",
+    "'rsyslogd[7]: imjournal: begin to drop messages due to rate-limiting', true",
+    "'systemd-journald[7]: Missed 12 kernel messages', true",
+    "'systemd-journald[7]: Suppressed 90 messages from ulogd2.service', true",
+    "'systemd-journald[7]: Suppressed 90 messages from nginx.service', false",
+    "'rsyslogd: imuxsock[pid: 9, name: sshd] from <fw:sshd>: 9 messages lost due to rate-limiting', false",
+    "'sshd[9]: Invalid user rsyslogd: 9 messages lost due to rate-limiting', false"
+  })
+  void aDaemonsNoticeOfAFirewallsLostLinesIsAGap(String notice, boolean isLoss) throws Exception {
+    String line = FirewallLog.line("fw", 0, 1);
+    Files.writeString(log, line + line.replaceFirst("kernel: .*", notice) + FirewallLog.line("fw", 5, 2));
+    follow();
+    assertThat(gaps(Period.ALWAYS)).map(CoveredSite.Gap::getCause).isEqualTo(isLoss ? List.of("not_captured") : List.of());
+  }
+
+  @Test
+  void aLineFromTheFutureDatesNoGap() throws Exception {
+    Instant now = Instant.now();
+    String line = "%s fw kernel: DROP IN= OUT= SRC=%s DST=::2 PROTO=1 \n";
+    Files.writeString(
+        log,
+        line.formatted(now, "::1")
+            + line.formatted(now.plus(Duration.ofDays(3_000)), "::1")
+            + line.formatted(now, "x")
+            + line.formatted(now.plusSeconds(1), "::1"));
+    follow();
+    assertThat(FirewallLog.gapsAt(store, now)).containsExactly("malformed");
+    assertThat(FirewallLog.gapsAt(store, now.plus(Duration.ofDays(7)))).isEmpty();
+    assertThat(FirewallLog.gapsAt(store, now.minus(Duration.ofDays(7)))).isEmpty();
+  }
+
+  @Test
+  void aTablesBadRowMayBeOfAnyOfItsTimes() throws Exception {
+    Instant start = Instant.ofEpochSecond(START_SECONDS);
+    Instant noon = start.plus(Duration.ofHours(12));
+    String row = "%s,%s,::2,6,drop\n";
+    Files.writeString(
+        log,
+        "ts,src_ip,dst_ip,proto,action\n"
+            + row.formatted(noon, "x")
+            + row.formatted(start, "::1")
+            + row.formatted(start.plus(Duration.ofDays(1)), "::1"));
+    importAll(LogFormat.CSV, log);
+    assertThat(FirewallLog.gapsAt(store, noon)).containsExactly("malformed");
+    assertThat(missingRecords()).isOne();
   }
 
   @Test

@@ -57,6 +57,29 @@ class ShipmentTest {
   }
 
   @Test
+  void aRepeatIsHeldUnderAnotherToken() throws IOException {
+    String line = yesterday + " fw " + PACKET.formatted(1);
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    Shipper renewed = new Shipper("b", LogFormat.NETFILTER, status, memory);
+    Receipt again =
+        new Shipment(line.getBytes(UTF_8), renewed, "a", at(now), null)
+            .store(store, new RequestKey("b", null), false)
+            .receipt();
+    assertThat(again.heldRecords()).isOne();
+  }
+
+  @Test
+  void aRepeatIsKnownByItsMembersInAnyOrder() throws IOException {
+    String rest = "\"ts\":\"%s\",\"proto\":6,\"bytes\":60".formatted(yesterday);
+    String ends = "\"src_ip\":\"::%d\",\"dst_ip\":\"::%d\"";
+    ship("{" + rest + "," + ends.formatted(1, 2) + "}", LogFormat.JSONL, null, at(now));
+    String again = "{ " + ends + ", " + rest + "}\n";
+    Receipt receipt = ship(again.formatted(1, 2) + again.formatted(2, 1), LogFormat.JSONL, null, at(now));
+    assertThat(receipt.heldRecords()).isOne();
+    assertThat(receipt.rows()).isOne();
+  }
+
+  @Test
   void aFloodIsStoredInPartsThatAreNoRepeatsOfEachOtherAndOnceThoughItIsRetried() throws Exception {
     String repeated =
         PACKET.replace("kernel: ", "kernel: message repeated 90000 times: [ ") + "]\n";

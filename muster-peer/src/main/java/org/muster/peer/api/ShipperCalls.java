@@ -80,7 +80,7 @@ public final class ShipperCalls implements Routes.Endpoint {
     // Shippers send no key of their own, or always the same one, so a retry is known by its
     // content.
     Optional<String> key = exchange.header("Idempotency-Key");
-    String sender = List.of(call.caller().name(), format, key.orElse("")).toString();
+    
     List<Optional<String>> reading = new ArrayList<>();
     for (String name : List.of("field", "map", "time_zone", "default_action")) {
       reading.add(exchange.parameter(name));
@@ -94,8 +94,8 @@ public final class ShipperCalls implements Routes.Endpoint {
             return () -> exchange.reply(refusal);
           }
           Shipper shipper = shippers.apply(call.caller().name(), format);
-          Shipment shipment = new Shipment(bytes, shipper, sender, options, members);
-          String content = sender + Hashing.sha256().hashBytes(bytes);
+          Shipment shipment = new Shipment(bytes, shipper, key.orElse(""), options, members);
+          String content = shipper.under(key.orElse("")) + Hashing.sha256().hashBytes(bytes);
           HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
           Shipment.Stored stored;
           try {
