@@ -27,18 +27,8 @@ public final class Procedures {
       new Procedure<>(
           "deltas", DeltaGroup.parser(), DeltaGroupReply.parser(), RenewalPolicy.NORMAL);
 
-  public static final Procedure<GatewayRequest, Empty> GATEWAY =
-      new Procedure<>("gateway", GatewayRequest.parser(), Empty.parser(), RenewalPolicy.PATIENT);
-
-  /** From a gateway to an aggregator. */
-  public static final Procedure<Chunk, Empty> CARRIED =
-      new Procedure<>("carried", Chunk.parser(), Empty.parser(), RenewalPolicy.NORMAL);
-
   public static final Procedure<ReduceRequest, ReduceReport> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
-
-  public static final Procedure<StepSet, StepSet> DRAW =
-      new Procedure<>("draw", StepSet.parser(), StepSet.parser(), RenewalPolicy.CLOSE);
 
   public static final Procedure<CheckRequest, CheckReport> CHECK =
       new Procedure<>("check", CheckRequest.parser(), CheckReport.parser(), RenewalPolicy.CLOSE);
