@@ -116,10 +116,11 @@ class RealLogsIT {
     try (LoneSite peer = new LoneSite(folder, "")) {
       Result misspelt = at(peer, "import", "--format=jsonl", "--map=dst_port=dprot", tcp, icmp);
       assertThat(misspelt.exit()).isOne();
-      assertThat(misspelt.err()).contains("No record has the field of --map dst_port=dprot");
+      assertThat(misspelt.err()).contains("no record has the field of --map dst_port=dprot");
+      assertThat(peer.ask("SELECT count(*) FROM flows")).isEqualTo("0");
 
       String right = "--map=dst_port=port|dport,reply=answer|:false,rule=";
-      assertThat(at(peer, "import", "--format=jsonl", right, "--replace", tcp, icmp).exit())
+      assertThat(at(peer, "import", "--format=jsonl", right, icmp, tcp).exit())
           .isZero();
       assertThat(peer.ask("SELECT sum(dst_port) + count(*) FROM flows")).isEqualTo("445");
     }

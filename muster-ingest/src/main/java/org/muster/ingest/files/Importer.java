@@ -1,11 +1,10 @@
 package org.muster.ingest.files;
 
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
-import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.CountingInputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,8 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -56,7 +58,7 @@ import org.muster.store.errors.BadRowException;
 /** Decodes files where they lie, and sends their records to a peer. */
 public final class Importer implements RecordSink {
   public static final Path STANDARD_INPUT = Path.of("/dev/stdin");
- private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
+  private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
 
   /** The kind of the log that has the rows to which a default action gave their verdict. */
   static final String SUPPLEMENTS = "supplements";
@@ -82,6 +84,10 @@ public final class Importer implements RecordSink {
   private final DifferingBatches differing = new DifferingBatches();
   private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
   private final Set<Path> files = new LinkedHashSet<>();
+
+  /** The finished logs, with their files' last changes. */
+  private final Map<ImportedLog, Long> unsentGaps = new LinkedHashMap<>();
+
   private @Nullable LineOptions reading;
   private boolean mapHasMatched;
   private @Nullable Replacement replacement;
@@ -235,8 +241,8 @@ public final class Importer implements RecordSink {
     lacksZone = false;
     hasGaps = false;
     reading = options;
- times = new LongSummaryStatistics();
- lostRecords = false;
+    times = new LongSummaryStatistics();
+    lostRecords = false;
     files.add(path);
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
@@ -247,7 +253,8 @@ public final class Importer implements RecordSink {
     }
     // Another user's pipe cannot be opened by its name.
     boolean isPipedIn = path.equals(STANDARD_INPUT) && !Files.isRegularFile(path);
-    try (InputStream in = isPipedIn ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(path)) {
+    try (InputStream in =
+        isPipedIn ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
@@ -264,7 +271,7 @@ public final class Importer implements RecordSink {
               + ": the last line has no newline, and was taken as whole. If the file is cut, import it again when it is complete.");
     }
 
-    if (format.isLineLog() && rowsRead == rowsBefore) {
+    if ((format.isLineLog() || lostRecords) && rowsRead == rowsBefore) {
       problems.accept(path + ": no line of it gave a row");
     }
     if (hasGaps) {
@@ -288,17 +295,22 @@ public final class Importer implements RecordSink {
               .setMayBeRedated(reader.mayBeRedated())
               .build());
     }
-    // A file that gives no row has not been imported, as its operator is told. A list's bad
-    // rows are a gap of that list alone, which goes with it.
-    if (format != LogFormat.BLOCKLIST
-        && blocklist.rows() == listedBefore
-        && (rowsRead > rowsBefore || hasGaps)) {
+    // A list's bad rows are a gap of that list alone, which goes with it.
+    if (format != LogFormat.BLOCKLIST && blocklist.rows() == listedBefore) {
+
       // A table may be sorted by anything, so a lost row's neighbours do not date it.
       if (lostRecords && format.isTable() && times.getCount() > 0) {
         long lag = Gap.LONGEST_LAG.toMillis();
         log.missing(new Gap(null, times.getMin(), times.getMax() + lag, GapCause.MALFORMED, 0L));
       }
-      log.sendGaps(Files.getLastModifiedTime(path).toMillis());
+      unsentGaps.put(log, Files.getLastModifiedTime(path).toMillis());
+    }
+    // A command that gives no row has imported nothing, as its operator is told.
+    if (rowsRead > blocklist.rows() || hasGaps) {
+      for (Map.Entry<ImportedLog, Long> unsent : unsentGaps.entrySet()) {
+        unsent.getKey().sendGaps(unsent.getValue());
+      }
+      unsentGaps.clear();
     }
     differing.finishFile();
   }
@@ -391,7 +403,7 @@ public final class Importer implements RecordSink {
 
   private void noteTime(Row row) {
     if (row instanceof LogRow record) {
- times.accept(record.timeMillis());
+      times.accept(record.timeMillis());
       writtenMillis = record.timeMillis() + requireNonNullElse(record.durationMillis(), 0);
     }
   }
@@ -421,7 +433,8 @@ public final class Importer implements RecordSink {
     log.notCaptured();
   }
 
-  @Override public void missing(Gap gap) {
+  @Override
+  public void missing(Gap gap) {
     hasGaps = true;
     log.missing(gap);
   }
@@ -522,7 +535,7 @@ public final class Importer implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     wording.malformed(problem);
- lostRecords |= problem.missingRecords() > 0;
+    lostRecords |= problem.missingRecords() > 0;
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));

@@ -5,9 +5,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
+import java.util.StringJoiner;
 import org.muster.store.database.DuckDbSettings;
 
 /** Turns Parquet into CSV, so that both are held to the same rules. */
@@ -28,9 +30,21 @@ final class Parquet {
     try (Connection connection = DuckDbSettings.open("", settings);
         Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'");
+      StringJoiner columns = new StringJoiner(", ");
+      try (ResultSet column =
+          statement.executeQuery("DESCRIBE FROM read_parquet(" + quote(from) + ")")) {
+        while (column.next()) {
+          String name = '"' + column.getString("column_name").replace("\"", "\"\"") + '"';
+          // Some writers do not mark their text as such.
+          columns.add(
+              column.getString("column_type").equals("BLOB")
+                  ? "coalesce(try(decode(%s)), %<s::TEXT) AS %<s".formatted(name)
+                  : name);
+        }
+      }
       statement.execute(
-          "COPY (FROM read_parquet(%s)) TO %s (FORMAT csv, HEADER, COMPRESSION zstd)"
-              .formatted(quote(from), quote(to)));
+          "COPY (SELECT %s FROM read_parquet(%s)) TO %s (FORMAT csv, HEADER, COMPRESSION zstd)"
+              .formatted(columns, quote(from), quote(to)));
       return to;
     } catch (SQLException e) {
       throw new IOException("it is not Parquet, or is damaged", e);

@@ -76,7 +76,8 @@ public final class AsaParser extends LineParser {
                   + " -> %2$s/(?<destination>%2$s)\\((?<to>[\\w-]++)\\)")
               .formatted(PROTOCOL, WORD, NOTES));
 
-  private static final Pattern HITS = Pattern.compile(" hit-cnt (\\d{1,9}) \\(?\\d++-second interval");
+  private static final Pattern HITS =
+      Pattern.compile(" hit-cnt (\\d{1,9}) \\(?\\d++-second interval");
 
   /** The messages that report a refused packet, by their number. */
   private static final ImmutableMap<String, Pattern> DENIALS =
@@ -141,13 +142,16 @@ public final class AsaParser extends LineParser {
       }
       case "106100", "106102", "106103" -> {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
-        FirewallEvent event = event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
+        FirewallEvent event =
+            event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
         parsed.row(event);
         Matcher interval = HITS.matcher(text);
         if (interval.find() && Integer.parseInt(interval.group(1)) > 1) {
-          // A flow's first interval counts the first hit again, and the line does not say which it is.
+          // A flow's first interval counts the first hit again, and the line does not say which it
+          // is.
           long second = event.timeMillis();
-          parsed.assume(new Gap(Table.FIREWALL, second, second, GapCause.POSSIBLY_REPEATED, null), null);
+          parsed.assume(
+              new Gap(Table.FIREWALL, second, second, GapCause.POSSIBLY_REPEATED, null), null);
           parsed.repeat(Integer.parseInt(interval.group(1)));
         }
       }

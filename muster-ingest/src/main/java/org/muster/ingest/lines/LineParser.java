@@ -186,7 +186,7 @@ public abstract class LineParser {
     }
   }
 
-/** Returns what a message has just once; null if two joined lines cannot pass for one. */
+  /** Returns what a message has just once; null if two joined lines cannot pass for one. */
   @Nullable Pattern mark() {
     return null;
   }

@@ -26,6 +26,7 @@ final class LossNotices {
     }
     Matcher notice = NOTICE.matcher(line);
     // After another program's tag, the words may be a stranger's.
-    return notice.find() && !SyslogTag.isQuotedByAProgram(line.substring(0, notice.start()) + " kernel: x");
+    return notice.find()
+        && !SyslogTag.isQuotedByAProgram(line.substring(0, notice.start()) + " kernel: x");
   }
 }

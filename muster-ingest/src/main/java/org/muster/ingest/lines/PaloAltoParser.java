@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -120,7 +119,7 @@ public final class PaloAltoParser extends LineParser {
       FirewallEvent denial = denial(fields, verdict(action), statedOffset(line, fields), parsed);
       long repeats = Math.max(1, fields.numberOrZero("repeatcnt"));
       parsed.row(denial);
- parsed.repeat((int) Math.min(repeats, MOST_REPEATS));
+      parsed.repeat((int) Math.min(repeats, MOST_REPEATS));
       if (repeats > MOST_REPEATS) {
         throw new MalformedException(
             DropReason.TOO_LONG, "only " + MOST_REPEATS + " repeats were stored");

@@ -90,8 +90,9 @@ final class ParsedRecord {
     times *= count;
   }
 
-void skipped() {
-    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) { sink.skipped();
+  void skipped() {
+    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) {
+      sink.skipped();
     }
   }
 
@@ -148,7 +149,8 @@ void skipped() {
       sink.lacks("", lacked);
     }
     if (doubt == null) {
-      for (int i = 0; i < copies; i++) { rows.forEach(sink::row);
+      for (int i = 0; i < copies; i++) {
+        rows.forEach(sink::row);
         if (supplement != null) {
           sink.supplement(supplement);
         }

@@ -100,6 +100,7 @@ enum Element {
       case SOURCE_V4, DESTINATION_V4 -> length == 4;
       case SOURCE_V6, DESTINATION_V6 -> length == 16;
       case FRAME_SECTION, IP_SECTION -> true;
+      case START_NTP, END_NTP -> length == 16 || (length >= 1 && length <= Long.BYTES);
       default -> length >= 1 && length <= Long.BYTES;
     };
   }

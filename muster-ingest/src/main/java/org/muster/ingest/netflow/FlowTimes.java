@@ -158,6 +158,13 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
     return record.get(record.has(Element.END_UPTIME) ? Element.END_UPTIME : Element.START_UPTIME);
   }
 
+  /** pmacct sends Unix seconds and microseconds, in 16 bytes, where an NTP time belongs. */
+  static long toNtp(long seconds, long micros) {
+    return seconds == 0
+        ? 0
+        : ((seconds + NTP_SECONDS_AT_1970) << 32) + Math.ceilDiv(micros << 32, 1_000_000);
+  }
+
   /**
    * Converts an NTP time. NTP's seconds wrap in 2036, so they are read as a distance from the
    * export time.

@@ -119,6 +119,10 @@ record Template(
         CheckedReads.skip(set, length);
       } else if (element == Element.FRAME_SECTION || element == Element.IP_SECTION) {
         into.setSection(element, CheckedReads.take(set, length));
+      } else if (field.length() > Long.BYTES
+          && (element == Element.START_NTP || element == Element.END_NTP)) {
+        into.set(
+            element, FlowTimes.toNtp(CheckedReads.unsigned(set, 8), CheckedReads.unsigned(set, 8)));
       } else if (field.length() > Long.BYTES) {
         into.setWide(element, CheckedReads.unsigned(set, 8), CheckedReads.unsigned(set, 8));
       } else {

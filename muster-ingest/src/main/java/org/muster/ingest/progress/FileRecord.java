@@ -3,6 +3,8 @@ package org.muster.ingest.progress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.ColumnDefinition;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Role;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.core.schema.Schema;
+import org.muster.ingest.TcpFlags;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 import org.muster.store.batches.HeldRecord;
@@ -107,6 +111,13 @@ public record FileRecord(
     return new Gap(null, second, second + 999, cause, 1L);
   }
 
+  /** The gaps of what was lost since the record before, which have come along with this one. */
+  List<Gap> gapsBefore() {
+    return Streams.stream(Iterables.filter(remarks, Gap.class))
+        .filter(gap -> !gap.cause().isDoubt())
+        .toList();
+  }
+
   public FileRecord with(Remark remark) {
     return new FileRecord(
         number,
@@ -140,8 +151,41 @@ public record FileRecord(
   }
 
   long contentDigest() {
+    return digestOf(possibleRows());
+  }
+
+  /**
+   * A table's bare SYN is no reply if a map reads it, and otherwise has NULL there. Returns the
+   * bits in which the other reading's {@link #contentDigest} differs.
+   */
+  long digestChangeOfOtherReading() {
+    if (rows.size() != 1
+        || !(rows.getFirst() instanceof Flow flow)
+        || TcpFlags.replyOfFlow(flow.tcpFlags()) == null
+        || Boolean.TRUE.equals(flow.reply())) {
+      return 0;
+    }
+    Flow other =
+        new Flow(
+            flow.timeMillis(),
+            flow.durationMillis(),
+            flow.source(),
+            flow.destination(),
+            flow.sourcePort(),
+            flow.destinationPort(),
+            flow.protocol(),
+            flow.packets(),
+            flow.bytes(),
+            flow.tcpFlags(),
+            flow.direction(),
+            flow.reply() == null ? Boolean.FALSE : null,
+            flow.sampling());
+    return contentDigest() ^ digestOf(List.of(other));
+  }
+
+  private static long digestOf(List<Row> rows) {
     StringBuilder values = new StringBuilder();
-    possibleRows().forEach(row -> values.append(RowText.format(row)));
+    rows.forEach(row -> values.append(RowText.format(row)));
     return hash(values.toString());
   }
 }

@@ -171,16 +171,22 @@ final class Judgement {
   /** A record of an export that gives just the rows of a stored one counts as that record. */
   private void adoptStoredWording(RecordHashes site) throws SQLException {
     SetMultimap<Long, Long> wordings = TreeMultimap.create();
-    site.withContents(
-            Lists.transform(records, RecordHash::content), offer.log(), Matches.periods(records))
+    List<Long> others = new ArrayList<>();
+    for (int i = 0; i < records.size(); i++) {
+      others.add(records.get(i).content() ^ offer.records().get(i).digestChangeOfOtherReading());
+    }
+    Set<Long> contents = new HashSet<>(others);
+    records.forEach(record -> contents.add(record.content()));
+    site.withContents(List.copyOf(contents), offer.log(), Matches.periods(records))
         .forEach(stored -> wordings.put(stored.content(), stored.hash()));
-    records.replaceAll(
-        record -> {
-          Set<Long> hashes = wordings.get(record.content());
-          return hashes.isEmpty() || hashes.contains(record.hash())
-              ? record
-              : record.withHash(hashes.iterator().next());
-        });
+    for (int i = 0; i < records.size(); i++) {
+      RecordHash record = records.get(i);
+      Set<Long> hashes =
+          wordings.get(wordings.containsKey(record.content()) ? record.content() : others.get(i));
+      if (!hashes.isEmpty() && !hashes.contains(record.hash())) {
+        records.set(i, record.withHash(hashes.iterator().next()));
+      }
+    }
   }
 
   private void findCopies(OtherLog other) throws SQLException {

@@ -31,7 +31,7 @@ public class RecordDraft implements RecordSink {
   /** Malformed records since the last good one. */
   private long unread;
 
- private boolean statesALoss;
+  private boolean statesALoss;
 
   /** When the latest record so far was written; 0 if that is not known. */
   private long writtenMillis;
@@ -78,7 +78,8 @@ public class RecordDraft implements RecordSink {
     statesALoss = true;
   }
 
-  @Override public void missing(Gap gap) {
+  @Override
+  public void missing(Gap gap) {
     missing.add(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
   }
 
@@ -111,7 +112,7 @@ public class RecordDraft implements RecordSink {
     }
     statesALoss = false;
 
-List<Gap> taken = List.copyOf(missing);
+    List<Gap> taken = List.copyOf(missing);
     missing.clear();
     unread = 0;
     return taken;
@@ -170,7 +171,7 @@ List<Gap> taken = List.copyOf(missing);
     }
     long written = newerOf(writtenMillis, record.writtenSeconds() * 1_000 + 999);
     lagMillis = Math.max(lagMillis, written - record.timeMillis());
- writtenMillis = Math.min(writtenMillis, written);
+    writtenMillis = Math.min(writtenMillis, written);
     boolean hasGaps = remarks.addAll(takeGaps(written));
     writtenMillis = written;
     return hasGaps

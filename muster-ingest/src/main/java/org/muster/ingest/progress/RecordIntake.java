@@ -151,9 +151,10 @@ public final class RecordIntake {
     Set<Long> former =
         FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
     BarredLines barred = new BarredLines(offer, judgement.records(), former, transaction);
+    List<Gap> leftOver = new ArrayList<>();
     write(
         offer,
-        sort(offer, dating, judgement, barred, transaction, outcome),
+        sort(offer, dating, judgement, barred, leftOver, transaction, outcome),
         bookmarks,
         transaction,
         outcome);
@@ -167,8 +168,9 @@ public final class RecordIntake {
             .filter(line -> !line.cut() && offer.mayLackItsEnd(line))
             .map(whole -> whole.doubt(GapCause.POSSIBLY_CUT).filled())
             .toList();
-    if (!settled.isEmpty()) {
-      transaction.appendNewGaps(settled, offer.origin());
+    leftOver.addAll(settled);
+    if (!leftOver.isEmpty()) {
+      transaction.appendNewGaps(leftOver, offer.origin());
     }
   }
 
@@ -202,12 +204,17 @@ public final class RecordIntake {
         .setHeldRecords(outcome.getHeldRecords() + receipt.heldRecords());
   }
 
-  /** Sorts the records into batches, and counts those that are skipped. */
+  /**
+   * Sorts the records into batches, and counts those that are skipped.
+   *
+   * @param leftOver takes the gaps that came with records which are not stored
+   */
   private Map<Destination, BatchPart> sort(
       Offer offer,
       Dating dating,
       Judgement judgement,
       BarredLines barred,
+      List<Gap> leftOver,
       Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException {
@@ -222,6 +229,8 @@ public final class RecordIntake {
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
     Map<Destination, BatchPart> parts = new LinkedHashMap<>();
+    // A follower's first record goes on from those that it has stored.
+    boolean followsACopy = offer.reader().follows();
     for (int i = 0; i < offer.records().size(); i++) {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
@@ -237,6 +246,21 @@ public final class RecordIntake {
       BatchPart part =
           parts.computeIfAbsent(
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());
+      boolean isCopy =
+          verdict == Admission.Verdict.SKIP_KNOWN
+              || verdict == Admission.Verdict.HOLD_POSSIBLY_KNOWN;
+      // What was lost between two copies has had its gap with the originals.
+      if (verdict != Admission.Verdict.STORE && !(isCopy && followsACopy) && !rows.isEmpty()) {
+        // Nothing shows whether a first record's original had them too, so they count nothing.
+        boolean mayBeKnown = isCopy && i == 0;
+        for (Gap gap : record.gapsBefore()) {
+          leftOver.add(
+              mayBeKnown
+                  ? new Gap(gap.table(), gap.fromMillis(), gap.toMillis(), gap.cause(), 0L)
+                  : gap);
+        }
+      }
+      followsACopy = isCopy;
       if (verdict.skips()) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (verdict == Admission.Verdict.HOLD_POSSIBLY_ERASED) {

@@ -1,6 +1,5 @@
 package org.muster.ingest.progress;
 
-import java.util.Collection;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,6 +52,7 @@ public final class ShippedRecords {
 
   /** Stands for all senders that differ only in their tokens. */
   private final long anyToken;
+
   private final long arrivalMillis;
   private final boolean areWrapped;
   private final List<Shipped> records = new ArrayList<>();
@@ -69,13 +70,13 @@ public final class ShippedRecords {
   public ShippedRecords(String sender, String anyToken, long arrivalMillis, boolean areWrapped) {
     this.sender = FileRecord.hash("shipper " + sender);
     this.anyToken = FileRecord.hash("shippers " + anyToken);
- this.arrivalMillis = arrivalMillis;
+    this.arrivalMillis = arrivalMillis;
     this.areWrapped = areWrapped;
   }
 
   private ShippedRecords(ShippedRecords whole, int start, int end) {
     sender = whole.sender;
- anyToken = whole.anyToken;
+    anyToken = whole.anyToken;
     arrivalMillis = whole.arrivalMillis;
     areWrapped = whole.areWrapped;
     preceding = whole.records.subList(0, start);
@@ -189,15 +190,16 @@ public final class ShippedRecords {
     Long2IntMap earlier = counts(0);
     var ranges = Matches.ranges(stamps.stream().mapToLong(Long::longValue), 1);
     for (long owner : new long[] {sender, anyToken}) {
-    new ShippedHashes(transaction, owner)
-        .forEach(
-            stamps,
-            ranges,
-            hash -> {
-              if (earlier.containsKey(hash)) {
-                earlier.mergeInt(hash, 1, Integer::sum);
-              }
-            });}
+      new ShippedHashes(transaction, owner)
+          .forEach(
+              stamps,
+              ranges,
+              hash -> {
+                if (earlier.containsKey(hash)) {
+                  earlier.mergeInt(hash, 1, Integer::sum);
+                }
+              });
+    }
     // An equal record of a preceding part has added its own hash, and has used up an earlier one.
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
@@ -258,7 +260,8 @@ public final class ShippedRecords {
         }
       }
       Map<Boolean, List<ShippedHashes.Group>> byHavingATime =
-          hashesOf(ofTable.getValue()).stream().collect(groupingBy(group -> group.stamp() > Stamps.NONE));
+          hashesOf(ofTable.getValue()).stream()
+              .collect(groupingBy(group -> group.stamp() > Stamps.NONE));
       for (Map.Entry<Boolean, List<ShippedHashes.Group>> groups : byHavingATime.entrySet()) {
         new ShippedHashes(transaction, groups.getKey() ? anyToken : sender)
             .add(transaction.nextSequence(), groups.getValue());

@@ -1,8 +1,5 @@
 package org.muster.ingest.sflow;
 
-import org.muster.core.plan.Table;
-import org.muster.store.batches.GapCause;
-import org.muster.store.batches.Gap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.cache.CacheBuilder;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
@@ -25,6 +23,8 @@ import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
 import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.packets.SequenceGaps;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Decodes sFlow version 5, as specified at sflow.org. Each flow sample describes one packet, and
@@ -168,7 +168,9 @@ public final class SflowDecoder {
     Agent agent =
         new Agent(sender, ByteString.copyFrom(CheckedReads.take(datagram, agentBytes + 4)));
     present = agent;
- number(agent, new SequenceGaps.Message(
+    number(
+        agent,
+        new SequenceGaps.Message(
             word(datagram), 1, CheckedReads.unsigned(datagram, 4), timeMillis));
     return CheckedReads.unsigned(datagram, 4);
   }
@@ -221,11 +223,12 @@ public final class SflowDecoder {
     Drops before = isCopy ? null : drops.put(source, now);
     if (before != null && now.count() > before.count()) {
       long dropped = now.count() - before.count();
-      sink.missing(new Gap(Table.FLOWS, before.timeMillis(), timeMillis, GapCause.NOT_CAPTURED, dropped));
+      sink.missing(
+          new Gap(Table.FLOWS, before.timeMillis(), timeMillis, GapCause.NOT_CAPTURED, dropped));
     }
     CheckedReads.skip(sample, expanded ? 16 : 8); // The two interfaces.
 
-Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
+    Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
     Optional<Flow> fromHeader = Optional.empty();
     Optional<Flow> fromSummary = Optional.empty();
     for (long left = CheckedReads.unsigned(sample, 4); left > 0; left--) {

@@ -47,7 +47,8 @@ class ForwardingSink implements RecordSink {
     target.get().notCaptured();
   }
 
-  @Override public void lost(SequenceLoss loss) {
+  @Override
+  public void lost(SequenceLoss loss) {
     target.get().lost(loss);
   }
 

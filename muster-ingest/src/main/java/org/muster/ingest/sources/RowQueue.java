@@ -149,7 +149,8 @@ final class RowQueue implements RecordSink, Closeable {
     remark(new Gap(null, now, now, GapCause.NOT_CAPTURED, null));
   }
 
-  @Override public void lost(SequenceLoss loss) {
+  @Override
+  public void lost(SequenceLoss loss) {
     status.exporters().noteLoss(loss);
     remark(loss.gap());
   }

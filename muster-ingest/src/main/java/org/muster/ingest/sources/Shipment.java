@@ -117,7 +117,9 @@ public final class Shipment {
         Wrapper.STAMPS.stream()
             .filter(stamp -> read.stream().noneMatch(stamp::equalsIgnoreCase))
             .toList();
-    records = new ShippedRecords(shipper.under(key), format + " " + key, arrival.millis(), members != null);
+    records =
+        new ShippedRecords(
+            shipper.under(key), format + " " + key, arrival.millis(), members != null);
     parser =
         format
             .newParser("", options.asLive().datedBy(this::timeOfUndatedLine))
@@ -293,7 +295,9 @@ public final class Shipment {
       records.addAt(offset, parsed, record, line);
     } else if (wrapper == null) {
       records.add(parsed, record, unstamped(record));
- if (record.stripLeading().startsWith("{")) { records.knowAsJson(record, unreadStamps); }
+      if (record.stripLeading().startsWith("{")) {
+        records.knowAsJson(record, unreadStamps);
+      }
     } else {
       records.add(parsed, record, lineLacksTime ? record : line);
     }

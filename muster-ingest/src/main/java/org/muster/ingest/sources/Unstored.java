@@ -32,7 +32,7 @@ final class Unstored {
   private static final ImmutableSet<GapCause> OF_ARRIVAL =
       Sets.immutableEnumSet(
           GapCause.SOCKET_FULL,
- GapCause.NOT_CAPTURED,
+          GapCause.NOT_CAPTURED,
           GapCause.SEQUENCE_GAP,
           GapCause.MISSING_TEMPLATE,
           GapCause.MALFORMED);

@@ -502,7 +502,7 @@ class CorrectedImportsTest {
     IpAddress address = IpAddress.parse("::7");
     for (long arrival : new long[] {1_799_000_000_000L, 1_799_000_007_000L}) {
       Flow row = new Flow(arrival, 5, address, address, 1, 2, 6, 1, 1, null);
-      ShippedRecords batch = new ShippedRecords("shipper", arrival, true);
+      ShippedRecords batch = new ShippedRecords("shipper", "", arrival, true);
       String line = isKnown || arrival % 10_000 == 0 ? "line" : "rewrapped line";
       batch.add(new FileRecord(0, line, false, List.of(row), List.of()), line, line);
       store.withdraw(Withdrawal.ofAddress(address));

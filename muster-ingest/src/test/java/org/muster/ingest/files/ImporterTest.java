@@ -108,6 +108,21 @@ class ImporterTest {
   }
 
   @Test
+  void aTablesSynIsKnownAgainUnderAMap(@TempDir Path own) throws Exception {
+    String table =
+        "ts,src_ip,dst_ip,proto,packets,bytes,tcp_flags%s\n2027-01-04T10:00:00Z,::1,::2,6,1,40,2%<s\n";
+    try (SiteStore site = SiteStore.open(own.resolve("store"), "site")) {
+      new Importer(LogFormat.CSV, new LocalSite(site), _ -> {})
+          .read(Files.writeString(own.resolve("plain"), table.formatted("")), Findings.OPTIONS);
+      Importer again = new Importer(LogFormat.CSV, new LocalSite(site), _ -> {});
+      again.read(
+          Files.writeString(own.resolve("noted"), table.formatted(",note")),
+          Findings.OPTIONS.withColumns(ColumnMapping.of(Map.of("ts", "ts"))));
+      assertThat(again.tally().alreadyStored()).isOne();
+    }
+  }
+
+  @Test
   void nothingIsStoredUnderAMapWithAFieldThatNoFileHas(@TempDir Path own) throws Exception {
     String flow =
         "{\"ts\":1799000000,\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":9%s}\n";

@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,24 @@ class ColumnMappingTest {
             "2027-01-04T09:00:00.000Z,,192.0.2.1,2001:db8::1,,443,6,0,1500,,,,1000",
             "2027-01-04T10:00:00.123Z,,::1,::2,,,17,0,40,,,,");
     assertThat(found.problems).singleElement().asString().startsWith("input:4:");
+  }
+
+  @Test
+  void parquetsTextNeedNotBeMarkedAsSuch() throws Exception {
+    Path file = folder.resolve("input");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          COPY (SELECT TIMESTAMP '2027-01-04 10:00:00' AS ts, '::1' AS src_ip, '::2' AS dst_ip, 1 AS proto,
+            'drop' AS action, encode('Zürich') AS rule, '\\xFF'::BLOB AS payload) TO '%s' (FORMAT parquet)"""
+              .formatted(file));
+    }
+    LineOptions options = Findings.OPTIONS.withColumns(ColumnMapping.of(Map.of("ts", "ts")));
+    assertThat(Findings.of(LogFormat.PARQUET, options, file.toString()).lines())
+        .singleElement()
+        .asString()
+        .contains("Zürich");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.muster.ingest.lines;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
@@ -114,23 +114,27 @@ class LineParsersTest {
 
   @Test
   @ExpectedFailure("ftd-events-are-skipped")
- void anFtdsConnectionEventIsARowOrAGap() {
+  void anFtdsConnectionEventIsARowOrAGap() {
     Findings found =
-        ofAsa("%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
+        ofAsa(
+            "%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
     assertThat(found.rows.size() + found.remarks.size() + found.problems.size()).isPositive();
   }
 
   @Test
   @ExpectedFailure("open-connection-is-in-no-answer")
- void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
+  void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
     Findings found =
-        ofAsa("%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
+        ofAsa(
+            "%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
     assertThat(found.rows.size() + found.remarks.size() + found.totals.size()).isPositive();
   }
 
   private static Findings ofAsa(String message) {
     Findings found = new Findings();
-    LogFormat.ASA.newParser("", Findings.OPTIONS).accept("Jan  4 11:00:00 fw : " + message, () -> "", found);
+    LogFormat.ASA
+        .newParser("", Findings.OPTIONS)
+        .accept("Jan  4 11:00:00 fw : " + message, () -> "", found);
     return found;
   }
 

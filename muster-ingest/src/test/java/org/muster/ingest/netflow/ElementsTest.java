@@ -51,6 +51,15 @@ class ElementsTest {
   }
 
   @Test
+  void pmacctsSecondsAndMicrosecondsDateAFlow() {
+    byte[] fields = words(256 << 16 | 4, 8 << 16 | 4, 12 << 16 | 4, 154 << 16 | 16, 155 << 16 | 16);
+    byte[] record = words(1, 2, 0, NOON - 1_200, 0, 7_000, 0, NOON - 1_190, 0, 7_000);
+    decode(ipfix(NOON, 0, 0, set(2, fields), set(256, record)));
+    assertThat(flows().map(flow -> flow.timeMillis() - 1_000L * NOON + " " + flow.durationMillis()))
+        .containsExactly("-1199993 10000");
+  }
+
+  @Test
   void aSampledFrameIsOnePacketAndOneThatIsNotIpSpoilsNoOther() {
     String macs = "00".repeat(12);
     String tcp = "c35101bb" + "00".repeat(8) + "5002";

@@ -80,10 +80,13 @@ class SequenceNumbersTest {
     SflowDecoder sflow = new SflowDecoder(found, found::lost);
     int number = 0;
     for (int drops : new int[] {7, 7, 57, 57}) {
-      byte[] datagram = SflowDatagrams.numbered(++number, number, SflowDatagrams.sample(SflowDatagrams.SUMMARY));
+      byte[] datagram =
+          SflowDatagrams.numbered(++number, number, SflowDatagrams.sample(SflowDatagrams.SUMMARY));
       sflow.decode("switch", ByteBuffer.wrap(datagram).putInt(56, drops), 1_000L * number);
     }
-    assertThat(gaps()).map(gap -> gap.cause() + " " + gap.records()).containsExactly("NOT_CAPTURED 50");
+    assertThat(gaps())
+        .map(gap -> gap.cause() + " " + gap.records())
+        .containsExactly("NOT_CAPTURED 50");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
@@ -121,9 +121,38 @@ class LossesTest {
   })
   void aDaemonsNoticeOfAFirewallsLostLinesIsAGap(String notice, boolean isLoss) throws Exception {
     String line = FirewallLog.line("fw", 0, 1);
-    Files.writeString(log, line + line.replaceFirst("kernel: .*", notice) + FirewallLog.line("fw", 5, 2));
+    Files.writeString(
+        log, line + line.replaceFirst("kernel: .*", notice) + FirewallLog.line("fw", 5, 2));
     follow();
-    assertThat(gaps(Period.ALWAYS)).map(CoveredSite.Gap::getCause).isEqualTo(isLoss ? List.of("not_captured") : List.of());
+    assertThat(gaps(Period.ALWAYS))
+        .map(CoveredSite.Gap::getCause)
+        .isEqualTo(isLoss ? List.of("not_captured") : List.of());
+  }
+
+  @Test
+  void aBadLineHasItsGapThoughTheNextIsStoredAlready() throws Exception {
+    String recent = FirewallLog.lines("fw", 10, 20);
+    importAll(LogFormat.NETFILTER, Files.writeString(folder.resolve("recent"), recent));
+    Files.writeString(
+        log,
+        FirewallLog.lines("fw", 0, 9)
+            + FirewallLog.line("fw", 9, 9).replace("::1", "::x")
+            + recent);
+    for (int imports = 0; imports < 2; imports++) {
+      importAll(LogFormat.NETFILTER, log);
+      assertThat(missingRecords()).isOne();
+    }
+  }
+
+  @Test
+  void aFileThatGivesNoRowIsAGapOnlyAmongOthersThatDo() throws Exception {
+    Path bad =
+        Files.writeString(
+            folder.resolve("bad"), FirewallLog.line("fw", 9, 9).replace("::1", "::x"));
+    importAll(LogFormat.NETFILTER, bad);
+    assertThat(missingRecords()).isZero();
+    importAll(LogFormat.NETFILTER, bad, Files.writeString(log, FirewallLog.lines("fw", 0, 9)));
+    assertThat(missingRecords()).isOne();
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.SenderMemory;
+import org.muster.ingest.progress.FileRecord;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -74,7 +75,8 @@ class ShipmentTest {
     String ends = "\"src_ip\":\"::%d\",\"dst_ip\":\"::%d\"";
     ship("{" + rest + "," + ends.formatted(1, 2) + "}", LogFormat.JSONL, null, at(now));
     String again = "{ " + ends + ", " + rest + "}\n";
-    Receipt receipt = ship(again.formatted(1, 2) + again.formatted(2, 1), LogFormat.JSONL, null, at(now));
+    Receipt receipt =
+        ship(again.formatted(1, 2) + again.formatted(2, 1), LogFormat.JSONL, null, at(now));
     assertThat(receipt.heldRecords()).isOne();
     assertThat(receipt.rows()).isOne();
   }
@@ -146,7 +148,9 @@ class ShipmentTest {
     ship(object.formatted(1, 100), LogFormat.NETFILTER, "log", at(now));
     try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
-      statement.execute("UPDATE shipped_hashes SET hashes = '12345678'");
+      statement.execute(
+          "UPDATE shipped_hashes SET hashes = '12345678', sender = "
+              + FileRecord.hash("shipper [a, netfilter, a]"));
       statement.execute(
           "UPDATE owner SET former_batch = (SELECT max(sequence) FROM ledger), former_until = epoch_ms(now())");
     }
