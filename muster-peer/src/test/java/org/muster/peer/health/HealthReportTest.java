@@ -170,7 +170,7 @@ class HealthReportTest {
                     storage,
                     answers,
                     Duration.ZERO,
-                    2,
+                    2, false,
                     List.of(),
                     List.of())
                 .problems())
@@ -206,7 +206,7 @@ class HealthReportTest {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(
             new HealthReport(
-                    "a", standing, network, storage, answers, stuck, 0, List.of(), List.of())
+                    "a", standing, network, storage, answers, stuck, 0, false, List.of(), List.of())
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.WORK_STUCK);
@@ -218,7 +218,7 @@ class HealthReportTest {
 
   private List<Problem> problems() {
     return new HealthReport(
-            "a", standing, network, storage, answers, Duration.ZERO, 0, List.of(), List.of())
+            "a", standing, network, storage, answers, Duration.ZERO, 0, false, List.of(), List.of())
         .problems();
   }
 
