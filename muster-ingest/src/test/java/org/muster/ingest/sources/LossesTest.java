@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
@@ -106,6 +107,84 @@ class LossesTest {
     }
     assertThat(gaps(new Period(began, began + 1)))
         .hasSize(reason == DropReason.TLS || reason == DropReason.SENDER_NOT_ALLOWED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'rsyslogd: imudp: 800 messages lost due to rate-limiting (200 allowed within 5 seconds)', true",
+    "'rsyslogd[7]: imjournal: begin to drop messages due to rate-limiting', true",
+    "'systemd-journald[7]: Missed 12 kernel messages', true",
+    "'systemd-journald[7]: Suppressed 90 messages from ulogd2.service', true",
+    "'systemd-journald[7]: Suppressed 90 messages from nginx.service', false",
+    "'rsyslogd: imuxsock[pid: 9, name: sshd] from <fw:sshd>: 9 messages lost due to rate-limiting', false",
+    "'sshd[9]: Invalid user rsyslogd: 9 messages lost due to rate-limiting', false"
+  })
+  void aDaemonsNoticeOfAFirewallsLostLinesIsAGap(String notice, boolean isLoss) throws Exception {
+    String line = FirewallLog.line("fw", 0, 1);
+    Files.writeString(
+        log, line + line.replaceFirst("kernel: .*", notice) + FirewallLog.line("fw", 5, 2));
+    follow();
+    assertThat(gaps(Period.ALWAYS))
+        .map(CoveredSite.Gap::getCause)
+        .isEqualTo(isLoss ? List.of("not_captured") : List.of());
+  }
+
+  @Test
+  void aBadLineHasItsGapThoughTheNextIsStoredAlready() throws Exception {
+    String recent = FirewallLog.lines("fw", 10, 20);
+    importAll(LogFormat.NETFILTER, Files.writeString(folder.resolve("recent"), recent));
+    Files.writeString(
+        log,
+        FirewallLog.lines("fw", 0, 9)
+            + FirewallLog.line("fw", 9, 9).replace("::1", "::x")
+            + recent);
+    for (int imports = 0; imports < 2; imports++) {
+      importAll(LogFormat.NETFILTER, log);
+      assertThat(missingRecords()).isOne();
+    }
+  }
+
+  @Test
+  void aFileThatGivesNoRowIsAGapOnlyAmongOthersThatDo() throws Exception {
+    Path bad =
+        Files.writeString(
+            folder.resolve("bad"), FirewallLog.line("fw", 9, 9).replace("::1", "::x"));
+    importAll(LogFormat.NETFILTER, bad);
+    assertThat(missingRecords()).isZero();
+    importAll(LogFormat.NETFILTER, bad, Files.writeString(log, FirewallLog.lines("fw", 0, 9)));
+    assertThat(missingRecords()).isOne();
+  }
+
+  @Test
+  void aLineFromTheFutureDatesNoGap() throws Exception {
+    Instant now = Instant.now();
+    String line = "%s fw kernel: DROP IN= OUT= SRC=%s DST=::2 PROTO=1 \n";
+    Files.writeString(
+        log,
+        line.formatted(now, "::1")
+            + line.formatted(now.plus(Duration.ofDays(3_000)), "::1")
+            + line.formatted(now, "x")
+            + line.formatted(now.plusSeconds(1), "::1"));
+    follow();
+    assertThat(FirewallLog.gapsAt(store, now)).containsExactly("malformed");
+    assertThat(FirewallLog.gapsAt(store, now.plus(Duration.ofDays(7)))).isEmpty();
+    assertThat(FirewallLog.gapsAt(store, now.minus(Duration.ofDays(7)))).isEmpty();
+  }
+
+  @Test
+  void aTablesBadRowMayBeOfAnyOfItsTimes() throws Exception {
+    Instant start = Instant.ofEpochSecond(START_SECONDS);
+    Instant noon = start.plus(Duration.ofHours(12));
+    String row = "%s,%s,::2,6,drop\n";
+    Files.writeString(
+        log,
+        "ts,src_ip,dst_ip,proto,action\n"
+            + row.formatted(noon, "x")
+            + row.formatted(start, "::1")
+            + row.formatted(start.plus(Duration.ofDays(1)), "::1"));
+    importAll(LogFormat.CSV, log);
+    assertThat(FirewallLog.gapsAt(store, noon)).containsExactly("malformed");
+    assertThat(missingRecords()).isOne();
   }
 
   @Test
