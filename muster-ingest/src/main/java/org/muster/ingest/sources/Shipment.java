@@ -83,10 +83,11 @@ public final class Shipment {
 
   private final SourceStatus status;
   private final RecordDraft sink = new Sink();
+  private final Delivery delivery;
   private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
   private final List<String> problems = new ArrayList<>();
   private long malformed;
-  private long skipped;
+
   private long rows;
 
   /** That of the line which is being parsed. */
@@ -96,16 +97,17 @@ public final class Shipment {
 
   /**
    * @param body lines, or a JSON array of objects
-   * @param sender names those whose batches may repeat each other's records
+   * @param key the idempotency key, if any. Batches under different ones repeat nothing
    * @param options their clock must stand still, at the batch's arrival
    * @param members null if the records are not wrapped
    */
   public Shipment(
-      byte[] body, Shipper shipper, String sender, LineOptions options, @Nullable Members members)
+      byte[] body, Shipper shipper, String key, LineOptions options, @Nullable Members members)
       throws IOException {
     this.shipper = shipper;
     this.members = members;
     status = shipper.status();
+    delivery = new Delivery(shipper.name(), sink);
     arrival = options.clock();
     statedTimes = new StatedTimes(options);
     LogFormat format = shipper.format();
@@ -115,7 +117,9 @@ public final class Shipment {
         Wrapper.STAMPS.stream()
             .filter(stamp -> read.stream().noneMatch(stamp::equalsIgnoreCase))
             .toList();
-    records = new ShippedRecords(sender, arrival.millis(), members != null);
+    records =
+        new ShippedRecords(
+            shipper.under(key), format + " " + key, arrival.millis(), members != null);
     parser =
         format
             .newParser("", options.asLive().datedBy(this::timeOfUndatedLine))
@@ -212,12 +216,10 @@ public final class Shipment {
       return new Stored(receipt, true);
     }
 
-    if (rows > 0) {
-      status.exporters().noteRecords(shipper.name(), rows);
-    }
+    status.exporters().note(delivery, Delivery.Way.SHIPPED, arrival.millis());
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
-    status.shippers().note(shipper.name(), rows, skipped, malformed);
+
     return new Stored(receipt, false);
   }
 
@@ -248,7 +250,7 @@ public final class Shipment {
             new MalformedException(DropReason.BAD_SYNTAX, "text follows the array"));
       }
     } catch (JsonProcessingException broken) {
-      sink.malformed("record " + (count + 1) + " and all after it", notJson(broken));
+      delivery.malformed("record " + (count + 1) + " and all after it", notJson(broken));
     }
   }
 
@@ -262,9 +264,9 @@ public final class Shipment {
         wrapper = new Wrapper(record);
         line = wrapper.line(members.line());
       }
-      parser.accept(line, () -> unit + number, sink);
+      parser.accept(line, () -> unit + number, delivery);
     } catch (MalformedException problem) {
-      sink.malformed(unit + number, problem);
+      delivery.malformed(unit + number, problem);
     }
     if (malformed > malformedBefore) {
       OptionalLong stated = statedTimes.of(line);
@@ -293,6 +295,9 @@ public final class Shipment {
       records.addAt(offset, parsed, record, line);
     } else if (wrapper == null) {
       records.add(parsed, record, unstamped(record));
+      if (record.stripLeading().startsWith("{")) {
+        records.knowAsJson(record, unreadStamps);
+      }
     } else {
       records.add(parsed, record, lineLacksTime ? record : line);
     }
@@ -338,7 +343,7 @@ public final class Shipment {
 
     @Override
     public void skipped() {
-      skipped++;
+
       status.tally().addSkipped();
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
@@ -101,6 +102,75 @@ class LineParsersTest {
     resumed.accept(ZeekLog.line(1).strip(), () -> "here", found);
     assertThat(found.rows).hasSize(rows);
     assertThat(found.problems).isEmpty();
+  }
+
+  @Test
+  void anAccessListsHitsAreEachARow() {
+    Findings found =
+        ofAsa(
+            "%ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt 500 300-second interval [0x1, 0x0]");
+    assertThat(found.rows).hasSize(500);
+  }
+
+  @Test
+  @ExpectedFailure("ftd-events-are-skipped")
+  void anFtdsConnectionEventIsARowOrAGap() {
+    Findings found =
+        ofAsa(
+            "%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
+    assertThat(found.rows.size() + found.remarks.size() + found.problems.size()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("open-connection-is-in-no-answer")
+  void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
+    Findings found =
+        ofAsa(
+            "%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
+    assertThat(found.rows.size() + found.remarks.size() + found.totals.size()).isPositive();
+  }
+
+  private static Findings ofAsa(String message) {
+    Findings found = new Findings();
+    LogFormat.ASA
+        .newParser("", Findings.OPTIONS)
+        .accept("Jan  4 11:00:00 fw : " + message, () -> "", found);
+    return found;
+  }
+
+  @Test
+  void repeatsWithoutTheirTextAreOfTheirOwnHostsLastLine() {
+    SenderMemory memory = new SenderMemory();
+    Findings found = new Findings();
+    for (String line :
+        List.of(
+            "east kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=1",
+            "west dhcpd[77]: DHCPACK",
+            "east last message repeated 5 times",
+            "west last message repeated 6 times",
+            "north last message repeated 7 times")) {
+      LogFormat.NETFILTER
+          .newParser("", Findings.OPTIONS)
+          .knowing(memory)
+          .accept("Jan  4 11:00:00 " + line, () -> line, found);
+    }
+    assertThat(found.problems)
+        .map(problem -> problem.split(" ", -1)[0])
+        .containsExactly("east", "north");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "<4>Jan  4 11:00:00 fw-1.example kernel: x, fw-1.example",
+    "<4>1 2027-01-04T11:00:00Z FW filterlog 9 - - x, FW",
+    "Jan 04 2027 11:00:00 UTC asa : %ASA-4-1, asa",
+    "Jan  4 11:00:00 relay Jan  4 11:00:00 2001:db8::1 kernel: x, 2001:db8::1",
+    "Jan  4 11:00:00 filterlog[9]: x, ''",
+    "Jan  4 11:00:00 123456 kernel: x, ''",
+    "Jan  4 11:00:00 last message repeated 2 times, ''"
+  })
+  void aLineNamesItsHost(String line, String host) {
+    assertThat(SyslogHeaders.host(line)).isEqualTo(host);
   }
 
   @Test
