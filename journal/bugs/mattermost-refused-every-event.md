@@ -10,4 +10,4 @@
 
 **Fix.** Each post has one attachment.
 
-**Test.** `StandingQuestionTest.theWebhookIsLeftAloneForAsLongAsItAsks`.
+**Test.** `StandingQuestionTest.aPostHasTheAttachmentThatMattermostNeeds`.

@@ -235,7 +235,8 @@ final class Account {
    * that has one, so that must not be a time under which the account still needs an older batch.
    */
   long earlierFor(long asOf) {
-    boolean isNeeded = asOf == toldAt || sites.values().stream().anyMatch(site -> site.unheardSince == asOf);
+    boolean isNeeded =
+        asOf == toldAt || sites.values().stream().anyMatch(site -> site.unheardSince == asOf);
     return isNeeded ? 0 : Math.min(unheardSince(), asOf - 1);
   }
 
@@ -245,7 +246,9 @@ final class Account {
     for (Answer.Covered covered : answer.manifest().covered()) {
       Site site = sites.get(covered.site());
       // A site tells only of records before the tick. It is owed for the later ones already.
-      if (wasAsked && site != null && !site.isAway
+      if (wasAsked
+          && site != null
+          && !site.isAway
           && site.unheardSince != 0
           && Math.min(site.unheardSince, through - 1) <= span.until()) {
         site.unheardSince = 0;

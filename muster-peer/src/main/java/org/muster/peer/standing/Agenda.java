@@ -151,13 +151,13 @@ record Agenda(
                 return new Work(Kind.OLD_RECORDS, swept, account.lists.keySet().iterator().next());
               }
               // Sites that have come back cannot tell the latest tick itself what they have stored.
-long latest = account.through - (account.unheardSince() == 0 ? 0 : 1);
-long asOf = Math.max(span.from(), Math.min(latest, firstTickFor(span.from())));
+              long latest = account.through - (account.unheardSince() == 0 ? 0 : 1);
+              long asOf = Math.max(span.from(), Math.min(latest, firstTickFor(span.from())));
               return new Work(Kind.PAST_TICK, firstRead(span.from(), asOf), asOf);
             });
   }
 
-/**
+  /**
    * The oldest goes first. Those that have had no answer take turns with it, and with each other.
    */
   private Optional<Span> inTurn(List<Span> due) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** A standing question's events, oldest first. A report of rows is kept or dropped as a whole. */
@@ -35,6 +36,11 @@ final class Outbox {
       } while (!beginsReport(delivered.stream().filter(Outbox::hasRows).findFirst().orElseThrow()));
       droppedReports++;
     }
+  }
+
+  /** It alone may be posted once the question's analyst may no longer ask. */
+  Optional<ObjectNode> noticeOfPause() {
+    return waiting.stream().filter(each -> each.path("code").asText().equals("paused")).findFirst();
   }
 
   private long count(Predicate<ObjectNode> test) {

@@ -43,6 +43,9 @@ final class StandingQuestion {
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
   private static final int OVERLOADS_BEFORE_REPORT = 3;
   private static final long OVERLOAD_RETRY_MILLIS = 10_000;
+  private static final long FIRST_RETRY_MILLIS = 1_000;
+  private static final long FAILING_RETRY_MILLIS = 32_000;
+  private static final long LONGEST_RETRY_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long SAVE_RETRY_MILLIS = 1_000;
   private static final long SHORTEST_SKIP_GAP_MILLIS = 5_000;
   private static final long KEPT_AFTER_EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
@@ -63,7 +66,6 @@ final class StandingQuestion {
   private final Services services;
   private final State state;
   private final Saving saving;
-  private final Delivery delivery = new Delivery();
   private Settings settings;
   private Outline outline = Outline.UNKNOWN;
   private boolean isOutlined;
@@ -73,6 +75,9 @@ final class StandingQuestion {
   private int overloadsInARow;
   private long askedAtMillis;
   private long lastSaveMillis;
+  private @Nullable String webhookProblem;
+  private long retryGapMillis;
+  private long lastCallMillis;
 
   /** Skips that keep coming are posted together, at gaps that double up to an hour. */
   private long skipGapMillis;
@@ -112,7 +117,7 @@ final class StandingQuestion {
     settings = chosen;
     isDamaged = false;
     isOutlined = false;
-    delivery.retryAtOnce();
+    retryGapMillis = 0;
   }
 
   private void extend(State extended, Settings chosen, boolean asksAtOnce, long now) {
@@ -149,6 +154,10 @@ final class StandingQuestion {
     boolean expires = !state.hasExpired && now() >= state.expiresAtMillis;
     if (expires) {
       state.hasExpired = true;
+      long through = state.account.through;
+      if (through != 0 && state.expiresAtMillis - through > wish().everyMillis()) {
+        state.account.advance(state.expiresAtMillis, outline.shape().isDated());
+      }
       state.account.close();
     }
     if (!state.account.skipped.isEmpty()
@@ -166,7 +175,7 @@ final class StandingQuestion {
       books.post(books.events().expired());
     } else if (!state.hasExpired && isStuck()) {
       if (books.tellOnce(books.events().unanswered("paused", whyPaused().orElse("")))) {
-        delivery.retryAtOnce();
+        retryGapMillis = 0;
       }
     }
     if (state.notices != notices) {
@@ -190,7 +199,7 @@ final class StandingQuestion {
       return Optional.of("has expired");
     } else if (isStuck()) {
       return Optional.of("is paused");
-    } else if (delivery.isFailing()) {
+    } else if (retryGapMillis >= FAILING_RETRY_MILLIS) {
       return Optional.of("cannot post to its webhook");
     }
     return Optional.ofNullable(state.problem).map(_ -> "gets no answers");
@@ -278,7 +287,7 @@ final class StandingQuestion {
   /** A pause while a sound webhook takes a long report is not worth a word. */
   private boolean isStuck() {
     return whyPaused().isPresent()
-        && (!mayAsk() || settings.webhook() == null || delivery.problem() != null);
+        && (!mayAsk() || settings.webhook() == null || webhookProblem != null);
   }
 
   /** Does the next piece of work that is owed, if there is one. */
@@ -324,6 +333,8 @@ final class StandingQuestion {
   }
 
   private synchronized void follow(Outline read) {
+    // Only the next tick may start afresh.
+    state.account.isAnswered &= outline.sql().isEmpty() || outline.sql().equals(read.sql());
     outline = read;
     Map<String, Mark> marks = state.account.lists;
     Map<String, Version> versions = versions();
@@ -331,8 +342,6 @@ final class StandingQuestion {
     versions.forEach(
         (name, version) ->
             marks.merge(name, Mark.before(version), (old, anew) -> old.isOf(version) ? old : anew));
-    // Only the next tick may start afresh.
-    state.account.isAnswered &= read.sql().equals(state.reported.sql());
   }
 
   private synchronized @Nullable Reading begin() {
@@ -372,7 +381,7 @@ final class StandingQuestion {
   }
 
   synchronized boolean isDeliveryDue() {
-    return !state.outbox.waiting.isEmpty() && !isDeleted && delivery.isDue(now());
+    return !state.outbox.waiting.isEmpty() && !isDeleted && hasElapsed(retryGapMillis, lastCallMillis);
   }
 
   /** Posts the oldest event in the outbox. */
@@ -385,7 +394,7 @@ final class StandingQuestion {
       webhook = settings.webhook();
       if (webhook != null) {
         objection = services.permissions().objection(settings.analyst(), webhook);
-        Optional<ObjectNode> notice = Delivery.noticeOfPause(state.outbox);
+        Optional<ObjectNode> notice = state.outbox.noticeOfPause();
         if (objection.isPresent()
             && notice.isPresent()
             && (state.hadAnyWebhook || services.permissions().isListed(webhook))) {
@@ -394,24 +403,23 @@ final class StandingQuestion {
         }
       }
     }
-    Optional<Webhook.Failure> failure = objection.map(why -> new Webhook.Failure(why, 0));
-    endDelivery(event, webhook == null || failure.isPresent() ? failure : webhook.post(event));
+    endDelivery(event, webhook == null || objection.isPresent() ? objection : webhook.post(event));
   }
 
-  private synchronized void endDelivery(ObjectNode event, Optional<Webhook.Failure> failure) {
-    delivery.note(failure, now());
-    if (failure.isPresent()) {
-      LOG.warn(
-          "event=webhook_failed undelivered={} {}",
-          state.outbox.waiting.size(),
-          delivery.problem());
-    } else {
-      state.outbox.markDelivered(event);
-      save();
+  private synchronized void endDelivery(ObjectNode event, Optional<String> problem) {
+    lastCallMillis = now();
+    webhookProblem = problem.orElse(null);
+    if (problem.isPresent()) {
+      retryGapMillis = Math.clamp(2 * retryGapMillis, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS);
+      LOG.warn("event=webhook_failed undelivered={} {}", state.outbox.waiting.size(), problem.get());
+      return;
     }
+    retryGapMillis = 0;
+    state.outbox.markDelivered(event);
+    save();
   }
 
-  /** The question's settings and state, as the HTTP calls show them. */
+/** The question's settings and state, as the HTTP calls show them. */
   synchronized ObjectNode describe(double mostLoad, boolean withEvents) {
     Optional<String> pause = whyPaused();
     boolean expires = settings.lifetimeMillis() != Settings.FOR_EVER;
@@ -433,7 +441,7 @@ final class StandingQuestion {
             .put("last_answer", state.lastAnswer)
             .put("undelivered", state.outbox.waiting.size())
             .put("dropped_reports", state.outbox.droppedReports)
-            .put("webhook_problem", delivery.problem());
+            .put("webhook_problem", webhookProblem);
     settings.keyColumns().forEach(status.putArray("key_columns")::add);
     status.set("last_tick", JSON.valueToTree(state.lastTick));
     status.set("last_report", JSON.valueToTree(state.lastReport));

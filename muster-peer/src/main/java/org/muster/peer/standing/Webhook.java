@@ -27,12 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Webhook(URI url, @Nullable String secret) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /**
-   * @param retryAfterMillis how long the receiver has asked to be left alone
-   */
-  record Failure(String message, long retryAfterMillis) {}
-
-  /** The URL without its path, which is often a secret. */
+    /** The URL without its path, which is often a secret. */
   String origin() {
     return url.getScheme() + "://" + url.getRawAuthority();
   }
@@ -41,7 +36,7 @@ record Webhook(URI url, @Nullable String secret) {
    * Posts an event, and returns what went wrong, if anything. It follows no redirect and reads no
    * reply but its status, so an analyst can neither steer the call nor read a page through it.
    */
-  Optional<Failure> post(ObjectNode event) throws InterruptedException {
+  Optional<String> post(ObjectNode event) throws InterruptedException {
     // Mattermost takes a type that is not its own only beside an attachment.
     ObjectNode posted = event.deepCopy();
     posted
@@ -69,25 +64,14 @@ record Webhook(URI url, @Nullable String secret) {
       return reply.statusCode() / 100 == 2
           ? Optional.empty()
           : Optional.of(
-              new Failure(
-                  "The webhook replied with status " + reply.statusCode() + ".",
-                  reply.headers().firstValue("Retry-After").map(Webhook::millisOf).orElse(0L)));
+              "The webhook replied with status " + reply.statusCode() + ".");
     } catch (IOException | IllegalArgumentException trouble) {
       // The exception's message can quote what the other end sent.
       return Optional.of(
-          new Failure(
-              "The webhook could not be called (" + trouble.getClass().getSimpleName() + ").", 0));
+          "The webhook could not be called (" + trouble.getClass().getSimpleName() + ").");
     } finally {
       client.shutdownNow();
     }
   }
 
-  /** The header has seconds, or a date. */
-  private static long millisOf(String retryAfter) {
-    Integer seconds = Ints.tryParse(retryAfter.strip());
-    Date date = DateFormatter.parseHttpDate(retryAfter);
-    return seconds != null
-        ? 1000L * seconds
-        : date == null ? 0 : date.toInstant().toEpochMilli() - System.currentTimeMillis();
-  }
 }

@@ -43,9 +43,12 @@ class FormerWatchTest {
   @Test
   void aLocalWatchRepeatsNoAlarmAndSweepsOnlyNewEntries() throws Exception {
     resume("own", List.of("site-0000"));
-    logs.flows.addFirst(new Flow("site-0000", "10.0.0.1", LISTED, STOPPED - TWO_DAYS, STOPPED - 25_000));
-    logs.flows.addFirst(new Flow("site-0000", "10.0.0.2", "203.0.113.2", STOPPED - TWO_DAYS, STOPPED - 25_000));
-    assertThat(alarmsAfter(40)).containsExactlyInAnyOrder("10.0.0.1", "10.0.0.3", "10.0.0.4", "10.0.0.5", "10.0.0.6");
+    logs.flows.addFirst(
+        new Flow("site-0000", "10.0.0.1", LISTED, STOPPED - TWO_DAYS, STOPPED - 25_000));
+    logs.flows.addFirst(
+        new Flow("site-0000", "10.0.0.2", "203.0.113.2", STOPPED - TWO_DAYS, STOPPED - 25_000));
+    assertThat(alarmsAfter(40))
+        .containsExactlyInAnyOrder("10.0.0.1", "10.0.0.3", "10.0.0.4", "10.0.0.5", "10.0.0.6");
 
     FileFeeds.put(lists, folder, "intel", List.of(LISTED, "203.0.113.2"));
     assertThat(alarmsAfter(4)).hasSize(6).contains("10.0.0.2");
@@ -56,7 +59,8 @@ class FormerWatchTest {
     resume("all", List.of("site-0000", "site-0001", "site-0002"));
     logs.flows.add(new Flow("site-0002", "10.0.0.7", LISTED, STOPPED - 19_000, STOPPED + 4_000));
 
-    assertThat(alarmsAfter(40)).containsExactlyInAnyOrder("10.0.0.3", "10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.7");
+    assertThat(alarmsAfter(40))
+        .containsExactlyInAnyOrder("10.0.0.3", "10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.7");
   }
 
   private void resume(String name, List<String> sites) throws Exception {
@@ -66,7 +70,9 @@ class FormerWatchTest {
     logs.flows.add(new Flow("site-0000", "10.0.0.5", LISTED, STOPPED + 17_436, STOPPED - 2_500));
     logs.flows.add(new Flow("site-0000", "10.0.0.6", LISTED, STOPPED - 15_000, STOPPED + 4_000));
     Disk standing = copyOf("standing-questions");
-    lists = new NamedLists(copyOf("named-lists"), folder, (_, _, _) -> () -> {}, () -> Instant.ofEpochMilli(now));
+    lists =
+        new NamedLists(
+            copyOf("named-lists"), folder, (_, _, _) -> () -> {}, () -> Instant.ofEpochMilli(now));
     Caller operator = new Caller("operator", Set.of(Caller.Right.values()));
     StandingQuestion.Services services =
         new StandingQuestion.Services(
@@ -83,7 +89,9 @@ class FormerWatchTest {
 
   private static Disk copyOf(String name) throws IOException {
     Disk disk = new SimulatedDisk(new Random(0));
-    try (Stream<Path> files = Files.list(Path.of(FormerWatchTest.class.getResource("/watches-0.4.0/" + name).getPath()))) {
+    try (Stream<Path> files =
+        Files.list(
+            Path.of(FormerWatchTest.class.getResource("/watches-0.4.0/" + name).getPath()))) {
       for (Path file : files.toList()) {
         disk.write(file.getFileName().toString(), ByteString.copyFrom(Files.readAllBytes(file)));
       }

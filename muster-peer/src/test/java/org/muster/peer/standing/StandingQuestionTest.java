@@ -189,9 +189,6 @@ class StandingQuestionTest {
             posted.add(JSON.readTree(body));
           }
           call.getResponseHeaders().add("Location", "/elsewhere");
-          if (webhookStatus == 429) {
-            call.getResponseHeaders().add("Retry-After", "600");
-          }
           call.sendResponseHeaders(webhookStatus, -1);
           call.close();
         });
@@ -856,13 +853,11 @@ class StandingQuestionTest {
   }
 
   @Test
-  void theWebhookIsLeftAloneForAsLongAsItAsks() throws Exception {
-    webhookStatus = 429;
+  void aPostHasTheAttachmentThatMattermostNeeds() throws Exception {
     pact.rows = SCAN;
-    pass(10);
-    assertThat(posted).hasSize(1);
     pass(1);
-    assertThat(posted).hasSize(2).allMatch(event -> !event.path("attachments").isEmpty());
+
+    assertThat(posted).singleElement().matches(event -> event.path("attachments").size() == 1);
   }
 
   @Test
