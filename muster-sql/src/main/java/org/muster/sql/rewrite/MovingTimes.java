@@ -31,8 +31,9 @@ final class MovingTimes {
    * A constant of a query.
    *
    * @param test how a column is compared with it, or UNRECOGNIZED if none is
+   * @param subject what is done to that column first, or UNRECOGNIZED if nothing is
    */
-  private record Use(Constant value, Operator test) {
+  private record Use(Constant value, Operator test, Operator subject) {
     Optional<Long> millis() {
       if (value.isNull()) {
         return Optional.empty();
@@ -111,6 +112,16 @@ final class MovingTimes {
     }
     Window.Edge edge = found.get();
     long unit = use.value.type().equals(SqlType.DATE) ? DAY_MILLIS : 1;
+    // Adding a duration only keeps a record in the window for longer.
+    isObscure |= switch (use.subject) {
+      case UNRECOGNIZED -> false;
+      case ADD -> use.test == Operator.LESS || use.test == Operator.LESS_OR_EQUAL;
+      case TIME_BUCKET, CAST -> edge.period() == 1;
+      default -> true;
+    };
+    if (use.test == Operator.UNRECOGNIZED && edge.period() > 1) {
+      ends.add(shifted(edge, edge.period() - 1));
+    }
     switch (use.test) {
       case LESS -> ends.add(shifted(edge, -1));
       case LESS_OR_EQUAL -> ends.add(shifted(edge, unit - 1));
@@ -180,14 +191,15 @@ final class MovingTimes {
 
   private static void collect(Term term, List<Use> uses) {
     if (term instanceof Constant constant) {
-      uses.add(new Use(constant, Operator.UNRECOGNIZED));
+      uses.add(new Use(constant, Operator.UNRECOGNIZED, Operator.UNRECOGNIZED));
     } else if (term instanceof Apply call) {
       Optional<Comparison> test =
           Comparison.of(call)
               .map(each -> each.first() instanceof Constant ? each.withFirst(each.second()) : each)
-              .map(MovingTimes::withoutAge);
+              .map(MovingTimes::solved);
       if (test.isPresent() && test.get().second() instanceof Constant bound) {
-        uses.add(new Use(bound, test.get().operator()));
+        Operator subject = test.get().first() instanceof Apply made ? made.operator() : Operator.UNRECOGNIZED;
+uses.add(new Use(bound, test.get().operator(), subject));
         collect(test.get().first(), uses);
       } else {
         call.arguments().forEach(argument -> collect(argument, uses));
@@ -195,18 +207,24 @@ final class MovingTimes {
     }
   }
 
-  /** Reads {@code now - ts < age} as {@code ts > now - age}. */
-  private static Comparison withoutAge(Comparison test) {
-    List<Term> sides = test.first().argumentsOf(Operator.SUBTRACT);
-    if (!sides.isEmpty()
-        && sides.getFirst() instanceof Constant now
+  /** Reads both {@code now - ts < age} and {@code ts + age > now} as {@code ts > now - age}. */
+  private static Comparison solved(Comparison test) {
+    if (!(test.first() instanceof Apply call
+        && (call.is(Operator.ADD) || call.is(Operator.SUBTRACT))
+        && test.second() instanceof Constant bound
+        && bound.value() instanceof Long limit)) {
+      return test;
+    } else if (call.argument(0) instanceof Constant now
         && now.type().isTimestamp()
-        && test.second() instanceof Constant age
-        && age.type().isInterval()
-        && !now.isNull()
-        && !age.isNull()) {
-      Constant start = new Constant(now.type(), now.asLong() - age.asLong());
-      return new Comparison(start, test.operator(), sides.getLast()).withFirst(sides.getLast());
+        && now.value() instanceof Long instant
+        && bound.type().isInterval()) {
+      Constant start = new Constant(now.type(), instant - limit);
+      return new Comparison(start, test.operator(), call.argument(1)).withFirst(call.argument(1));
+    } else if (call.argument(1) instanceof Constant shift
+        && shift.value() instanceof Long length
+        && bound.type().isTimestamp()) {
+      Constant start = new Constant(bound.type(), call.is(Operator.ADD) ? limit - length : limit + length);
+      return new Comparison(call.argument(0), test.operator(), start);
     }
     return test;
   }

@@ -41,7 +41,6 @@ public record WatchShape(
     Set<String> sweepable = keepsAWindow ? Set.of() : proof.sweepable();
     boolean isCut =
         simple.root().contains(node -> node instanceof Node.Sort sort && !sort.keepsAllRows());
-    long now = asOf.toEpochMilli();
     return new WatchShape(
         times.moves(),
         times.window(),
@@ -50,7 +49,7 @@ public record WatchShape(
             && !keepsAWindow
             && !isCut
             && !times.isObscure()
-            && times.window().filter(read -> read.last(now) >= now - 1).isPresent(),
+            && times.window().filter(Window::endsNow).isPresent(),
         sweepable,
         times.moves() ? Set.copyOf(Sets.difference(proof.mayFindRows(), sweepable)) : Set.of());
   }

@@ -35,6 +35,11 @@ public record Window(List<Edge> starts, List<Edge> ends) {
         .reduce(asOf, Math::min);
   }
 
+  /** Whether it always reaches up to {@code now()}. */
+  boolean endsNow() {
+    return ends.stream().allMatch(edge -> edge.value >= edge.movesAt + edge.period - 2);
+  }
+
   /** The last instant whose window begins no later than this time. */
   public long lastReaching(long time) {
     return starts.stream().mapToLong(edge -> edge.lastReaching(time)).min().orElseThrow();

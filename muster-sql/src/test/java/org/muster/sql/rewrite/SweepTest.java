@@ -146,6 +146,9 @@ class SweepTest {
           WHERE ts > now() - INTERVAL '5 minutes' | 299999 | 0 | true
           WHERE now() - ts <= INTERVAL '5 minutes' | 299999 | 0 | true
           WHERE ts BETWEEN now() - INTERVAL '15 minutes' AND now() - INTERVAL '1 second' | 899999 | 1000 | false
+          WHERE ts + INTERVAL '5 minutes' > now() | 299999 | 0 | true
+          WHERE ts - INTERVAL '10 minutes' > now() - INTERVAL '15 minutes' | 299999 | 0 | true
+          WHERE date_trunc('minute', ts) = date_trunc('minute', now()) - INTERVAL '1 minute' | 60000 | 1 | false
           WHERE ts >= date_trunc('day', now()) | 46800000 | 0 | true
           WHERE ts::date = current_date | 46800000 | 0 | true
           WHERE ts > now() - INTERVAL '1 day' GROUP BY 1 HAVING min(ts) >= now() - INTERVAL '1 minute' | 59999 | 0 | false
@@ -173,9 +176,9 @@ class SweepTest {
     assertThat(window.stride()).isEqualTo(3_600_000);
   }
 
-  @Test
-  void aWindowThatCannotBeFoundIsObscure() {
-    String window = "extract(epoch FROM ts) > extract(epoch FROM now()) - 300";
+  @ParameterizedTest
+  @ValueSource(strings = {"extract(epoch FROM ts) > extract(epoch FROM now()) - 300", "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'"})
+  void aWindowThatCannotBeFoundIsObscure(String window) {
     assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
   }
 
