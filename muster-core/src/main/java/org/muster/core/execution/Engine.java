@@ -30,9 +30,6 @@ public interface Engine {
   /** The engine leaves no more than this of one step's result on the heap, and spills the rest. */
   int MOST_UNSPILLED_BYTES = 8 << 20;
 
-  /** A stage with more input rows may be run in slices, each like a partition of its own. */
-  int MOST_UNSLICED_ROWS = 100_000;
-
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
 

@@ -64,6 +64,9 @@ public final class AddedFunctions {
     ValueFunctions.register(connection);
     TextFunctions.register(connection);
     BucketFunctions.register(connection);
+    for (TotalFunction total : TotalFunction.ALL) {
+      total.register(connection);
+    }
   }
 
   /** Takes the number of the part that is wanted, and then all the parts of the stored value. */

@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -31,6 +32,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RealFunction;
 import org.muster.engine.rows.Vector;
 
 /** Functions of one row's values, written in Java because DuckDB's differ from PostgreSQL's. */
@@ -47,6 +49,9 @@ final class ValueFunctions {
               (arguments, result) ->
                   Execution.current().inFunction(() -> finite(arguments, result)))
           .register(connection);
+    }
+    for (RealFunction function : RealFunction.values()) {
+      register(connection, function);
     }
     for (DigitsFunction function : DigitsFunction.values()) {
       register(connection, function);
@@ -134,6 +139,41 @@ final class ValueFunctions {
       }
     }
     VectorMemory.write(doubles, 0, doubles.size(), result, 0);
+    return true;
+  }
+
+  private static void register(Connection connection, RealFunction function) throws SQLException {
+    var parameters = Collections.nCopies(function.arity(), DOUBLE).toArray(DuckDBColumnType[]::new);
+    try (var signature = scalar(function.sqlName(), DOUBLE, parameters)) {
+      signature
+          .withVectorizedFunction(
+              (arguments, result) ->
+                  Execution.current().inFunction(() -> apply(function, arguments, result)))
+          .register(connection);
+    }
+  }
+
+  private static boolean apply(
+      RealFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector first = new Vector(Field.DOUBLE);
+    Vector last = new Vector(Field.DOUBLE);
+    VectorMemory.read(arguments.vector(0), first);
+    VectorMemory.read(arguments.vector(function.arity() - 1), last);
+    Vector results = new Vector(Field.DOUBLE);
+    var _ = results.grow(first.size());
+    function.apply(first.values(), last.values(), results.values(), first.size());
+    boolean isLogarithm = function == RealFunction.LN || function == RealFunction.LOG10;
+    for (int row = 0; row < first.size(); row++) {
+      double value = Double.longBitsToDouble(first.value(row));
+      if (first.isNull(row) || last.isNull(row)) {
+        results.setNull(row);
+      } else if (isLogarithm && value <= 0) {
+        throw new QueryException(
+            Problem.OUT_OF_RANGE,
+            "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+      }
+    }
+    VectorMemory.write(results, 0, results.size(), result, 0);
     return true;
   }
 

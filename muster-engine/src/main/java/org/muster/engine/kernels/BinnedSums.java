@@ -15,6 +15,10 @@ public final class BinnedSums {
   public static final int BYTES_PER_GROUP = 36;
 
   private static final int BINS = 4;
+
+  /** A group's state is its highest bin, and then its sums. */
+  public static final int STATE_WORDS = 1 + BINS;
+
   private static final int BIN_BITS = 32;
   private static final long BIN_MASK = (1L << BIN_BITS) - 1;
   private static final int FRACTION_BITS = 52;
@@ -100,6 +104,25 @@ public final class BinnedSums {
     long leading = high << shift | middle >>> 1 >>> (63 - shift);
     double digits = (double) (leading | ((middle << shift | low) == 0 ? 0 : 1));
     return Math.scalb(Math.scalb(digits, exponent - shift), exponent(group));
+  }
+
+  /** Adds the state that begins at this place, as if its values had been added. */
+  public void addState(int group, long[] state, int at) {
+    int bin = (int) state[at];
+    if (bin > highestBins[group]) {
+      raise(group, bin);
+    }
+    int below = highestBins[group] - bin;
+    for (int place = below; place < BINS; place++) {
+      sums[BINS * group + place] += state[at + 1 + place - below];
+    }
+  }
+
+  /** Writes the group's state from this place on, and empties the group. */
+  public void takeState(int group, long[] state, int at) {
+    state[at] = highestBins[group];
+    System.arraycopy(sums, BINS * group, state, at + 1, BINS);
+    clear(group);
   }
 
   public void clear(int group) {

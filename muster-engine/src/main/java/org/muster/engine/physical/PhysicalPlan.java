@@ -29,8 +29,8 @@ public record PhysicalPlan(List<Step> shared, List<Step> outputs) {
 
   /**
    * Whether the same logs always give the same rows, if the outputs have so many. A LIMIT with no
-   * order keeps whichever come first, and DuckDB adds doubles, and picks between 0 and -0, as it
-   * meets them.
+   * order keeps whichever come first, a long scan rounds its sums of doubles at each slice, and
+   * DuckDB picks between 0 and -0 as it meets them.
    */
   public boolean hasOneResult(List<Long> rowCounts) {
     return shared.stream().allMatch(step -> hasOneResult(step, Long.MAX_VALUE))

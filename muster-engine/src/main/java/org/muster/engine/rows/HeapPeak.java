@@ -11,10 +11,14 @@ public final class HeapPeak {
 
   /** Throws {@link Fallback} if the room may not grow to this size. */
   public void reach(long bytes) {
-    if (bytes > reserved) {
-      heap.requireHeap(bytes - reserved, 1);
-      reserved = bytes;
-    }
+    Fallback.unless(tryReach(bytes), Fallback.Reason.HEAP_FULL);
+  }
+
+  /** Says whether the room may grow to this size. */
+  public boolean tryReach(long bytes) {
+    boolean fits = bytes <= reserved || heap.reserveHeap(bytes - reserved, 1);
+    reserved = fits ? Math.max(reserved, bytes) : reserved;
+    return fits;
   }
 
   /** Gives back all but this much. */

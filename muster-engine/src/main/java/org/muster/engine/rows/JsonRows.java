@@ -142,7 +142,8 @@ public final class JsonRows implements RowSink {
       case INTEGER, BIGINT -> json.writeNumber(value);
       case HUGEINT -> json.writeNumber(vector.wholeNumber(row));
       case DECIMAL -> json.writeNumber(new BigDecimal(vector.text(row)).toPlainString());
-      case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
+      // Which of 0 and -0 stands for both depends on the rows' order, so both are written as 0.
+      case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value) + 0.0);
       case TEXT -> {
         if (type.hasElement()) {
           writeArray(type.getElement(), vector.text(row));

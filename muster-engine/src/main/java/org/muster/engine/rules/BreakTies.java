@@ -9,15 +9,16 @@ import org.muster.core.plan.SortKey;
 import org.muster.engine.physical.Step;
 
 /**
- * Sorts by every column at a site. A replay must give the same rows, in whatever order an engine
- * happens to meet them.
+ * Sorts by every column. A site's replay and a checker must give the same rows, in whatever order
+ * an engine happens to meet them. Only a site's LIMIT without any order is left as it is, since it
+ * ends the scan early.
  */
 final class BreakTies {
   private BreakTies() {}
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Sort sort = step.relation().getSort();
-    if (planner.site().isEmpty() || sort.getKeysCount() == 0) {
+    if (planner.site().isPresent() && sort.getKeysCount() == 0) {
       return Optional.empty();
     }
     Sort.Builder total = sort.toBuilder();

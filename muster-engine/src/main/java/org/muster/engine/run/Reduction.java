@@ -12,6 +12,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.query.Batch;
+import org.muster.engine.duckdb.UncheckedSqlException;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.physical.PhysicalPlan;
 import org.muster.engine.physical.PlanCounts;
@@ -25,6 +26,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.merging.ExternalSort;
 import org.muster.engine.rows.merging.MergedRuns;
 import org.muster.engine.rows.merging.OutOfOrderException;
 import org.muster.engine.rows.packing.Batches;
@@ -65,13 +67,43 @@ record Reduction(
     return MergedRuns.combine(number, plan.getExchanges(number));
   }
 
-  /** All of an exchange's rows: merged on the heap if they can be, and otherwise still packed. */
+  /**
+   * All of an exchange's rows, on the heap if they are merged and it has room, and otherwise
+   * packed. Whether they are merged can show in a stage's rows, so that never depends on the room.
+   */
   Received whole(int number, Batches batches) throws SQLException {
-    Optional<Received> held =
-        combines(number)
-            ? inOrder(prepared -> hold(number, prepared.apply(number, batches)))
-            : Optional.empty();
-    return held.orElse(new Received(batches, false));
+    if (!combines(number)) {
+      return new Received(batches, false);
+    }
+    Optional<Received> held = inOrder(prepared -> hold(number, prepared.apply(number, batches)));
+    if (held.isPresent()) {
+      return held.get();
+    }
+    OutputBudget scratch = budget.forScratch();
+    long reserved = workspace.reservedHeap();
+    Optional<Batch> packed =
+        inOrder(
+            prepared -> {
+              Packer packer = new Packer(number, plan.getExchanges(number), false, scratch);
+              merged(number, prepared.apply(number, batches))
+                  .forEachRemaining(packer::acceptSorted);
+              return packer.finish();
+            });
+    releaseHeapAbove(reserved);
+    Batch all = packed.isPresent() ? packed.get() : mergedByPlan(number, batches, scratch);
+    return new Received(new Batches(batches.fields(), List.of(all)), true);
+  }
+
+  /** The rows of {@link #merged} in their order, for any merge and with hardly any heap. */
+  Batch mergedByPlan(int number, Batches batches, OutputBudget output) throws SQLException {
+    Exchange exchange = plan.getExchanges(number);
+    ExternalSort sort = new ExternalSort(number, exchange, output);
+    if (exchange.hasMerge() && batches.count() > 0) {
+      run(number, batches, new Target(exchange.getMerge(), exchange.getTypesList(), sort));
+    } else {
+      batches.copyTo(sort, RowSink.RUN_BYTES);
+    }
+    return sort.finish();
   }
 
   PhysicalPlan physical(List<Relation> shared, List<Target> targets) {
@@ -100,6 +132,25 @@ record Reduction(
     return new AfterExchange(plan, Map.of(), workspace, lists);
   }
 
+  /**
+   * For the little that a step cannot do without if it is to give the rows that its checker gets.
+   * Without that much, the step fails as this peer's fault, and another does it.
+   */
+  Heap neededHeap() {
+    return new Heap() {
+      @Override
+      public boolean reserveHeap(long rows, int bytesPerRow) {
+        workspace.insistOnHeap(rows * bytesPerRow);
+        return true;
+      }
+
+      @Override
+      public void releaseHeap(long bytes) {
+        workspace.releaseHeap(bytes);
+      }
+    };
+  }
+
   /** Gives back what has been reserved since the workspace had so much. */
   void releaseHeapAbove(long bytes) {
     workspace.releaseHeap(workspace.reservedHeap() - bytes);
@@ -113,6 +164,8 @@ record Reduction(
     } catch (Fallback heapIsFull) {
       releaseHeapAbove(reserved);
       return Optional.empty();
+    } catch (UncheckedSqlException e) {
+      throw e.failure();
     } catch (OutOfOrderException unsorted) {
       releaseHeapAbove(reserved);
       throw unsorted;

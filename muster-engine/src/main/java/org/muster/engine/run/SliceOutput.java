@@ -67,7 +67,7 @@ interface SliceOutput {
       this.types = types;
       exchange = original.plan().getExchangesCount();
       reduction = original.with(Exchange.newBuilder().addAllTypes(types).build());
-      room = new HeapPeak(reduction.heap());
+      room = new HeapPeak(reduction.neededHeap());
       kept = Rows.empty(Field.of(types));
     }
 

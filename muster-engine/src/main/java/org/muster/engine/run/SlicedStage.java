@@ -13,15 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import org.muster.core.execution.Engine;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Stage;
 import org.muster.engine.physical.PhysicalPlan;
 import org.muster.engine.physical.Target;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.merging.KeyRanges;
+import org.muster.engine.rows.merging.MergedRuns;
 import org.muster.engine.rows.merging.OutOfOrderException;
 import org.muster.engine.rows.ordering.OrderCheck;
 import org.muster.engine.rows.packing.Batches;
@@ -31,10 +32,13 @@ import org.muster.engine.run.AfterExchange.Received;
  * Runs a stage over one slice of its keys at a time. A stage that runs on every partition is right
  * for any number of partitions, so each slice is treated as a partition of its own. Every operator
  * then works in bounded room and near the cache, however many rows a reducer is sent.
+ *
+ * <p>Each slice sends its own partial groups, so the cuts show in the stage's rows. They therefore
+ * depend on the input alone, and a slice that the heap has no room for is packed or spilled.
  */
 final class SlicedStage {
   /** With fewer, starting the operators anew for each slice begins to show. */
-  private static final int ROWS_IN_A_SLICE = Engine.MOST_UNSLICED_ROWS;
+  private static final int ROWS_IN_A_SLICE = 100_000;
 
   /** Each slice reads all the broadcast rows, so it should have so many times more of its own. */
   private static final int ROWS_PER_BROADCAST_ROW = 4;
@@ -136,34 +140,35 @@ final class SlicedStage {
 
   /** Some exchanges that are cut at the same keys. */
   private final class Cut {
-    private record Part(int number, Rows slice, boolean isMerged) {}
 
     private final KeyRanges ranges;
-    private final List<Part> parts = new ArrayList<>();
+    private final List<SliceInput> parts = new ArrayList<>();
 
     Cut(int sliceRows) {
-      ranges = new KeyRanges(sliceRows, reduction.heap());
+      ranges =
+          KeyRanges.overflowing(
+              sliceRows,
+              reduction.neededHeap(),
+              reduction.heap(),
+              () -> parts.forEach(SliceInput::overflow));
     }
 
     void add(int number, Batches batches) {
       Exchange exchange = exchange(number);
       int[] key = Field.positions(exchange.getTypesList(), exchange.getKeysList());
-      boolean isMerged = reduction.combines(number);
       List<Iterator<Rows>> inputs =
-          isMerged
-              ? List.of(reduction.merged(number, batches))
+          reduction.combines(number)
+              ? List.of(new MergedRuns(number, exchange, batches, reduction.neededHeap()))
               : batches.readEach().stream().map(pages -> checked(pages, key)).toList();
-      parts.add(
-          new Part(
-              number, ranges.add(inputs, batches.fields(), key, exchange.getByPrefix()), isMerged));
+      Rows gathered = ranges.add(inputs, batches.fields(), key, exchange.getByPrefix());
+      parts.add(new SliceInput(reduction, number, gathered));
     }
 
     boolean advance(Map<Integer, Received> inputs) {
       boolean hasRows = ranges.advance();
-      for (Part part : parts) {
-        inputs.put(
-            part.number,
-            new Received(hasRows ? HeldRows.of(part.slice) : new HeldRows(), part.isMerged));
+      for (SliceInput part : parts) {
+        RowSource rows = hasRows ? part.take() : new HeldRows();
+        inputs.put(part.number(), new Received(rows, reduction.combines(part.number())));
       }
       return hasRows;
     }

@@ -2,13 +2,11 @@ package org.muster.engine.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ImmutableList;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,18 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
-import org.muster.core.plan.Type;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.packing.Batches;
-import org.muster.engine.rows.packing.OutputBudget;
-import org.muster.engine.rows.packing.Packer;
 import org.muster.engine.rows.packing.Spools;
 import org.muster.sql.Planner;
 
@@ -37,7 +27,7 @@ class SlicedStageTest {
   private static final int ROWS_OF_A_SITE = 70_000;
   private static final Layout ONE_PARTITION = Layout.newBuilder().setPartitions(1).build();
 
-  private final Random random = new Random(1);
+  private final RandomExchanges random = new RandomExchanges(ROWS_OF_A_SITE);
 
   @ParameterizedTest
   @ValueSource(
@@ -61,7 +51,13 @@ class SlicedStageTest {
       })
   void inAnyOrderAndWithAnyRoom(String sql, @TempDir Path folder) throws SQLException {
     Plan plan = new Planner().plan(sql, Instant.EPOCH);
-    List<List<HeldRows>> sites = Stream.generate(() -> rowsOfASite(plan)).limit(SITES).toList();
+    List<List<HeldRows>> sites =
+        Stream.generate(
+                () ->
+                    random.ofASite(
+                        plan, exchange -> exchange.getDistribution() == Exchange.Distribution.HASH))
+            .limit(SITES)
+            .toList();
     try (DuckDbAlone duckDb = new DuckDbAlone(folder.resolve("reference"))) {
       String expected = duckDb.finish(plan, sites);
 
@@ -76,7 +72,7 @@ class SlicedStageTest {
       Plan plan, List<List<HeldRows>> sites, int runs, long heapBytes, Path folder)
       throws SQLException {
     List<Bundle> inbox = new ArrayList<>();
-    sites.forEach(site -> inbox.add(packed(plan, site, runs)));
+    sites.forEach(site -> inbox.add(RandomExchanges.packed(plan, site, runs)));
     try (Workspace workspace = new Workspace(folder, MemoryAccount.alone(heapBytes))) {
       Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
       for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
@@ -85,69 +81,5 @@ class SlicedStageTest {
       }
       return computation.finish(inbox, 0).toStringUtf8();
     }
-  }
-
-  private static Bundle packed(Plan plan, List<HeldRows> site, int runs) {
-    List<Batch> batches = new ArrayList<>();
-    for (int number = 0; number < site.size(); number++) {
-      Packer packer = new Packer(number, plan.getExchanges(number), false, new OutputBudget(null));
-      for (Rows rows : ImmutableList.copyOf(site.get(number).read())) {
-        for (int run = 0; run < runs; run++) {
-          Rows part = Rows.empty(rows.fields());
-          part.append(rows, rows.size() * run / runs, rows.size() * (run + 1) / runs);
-          packer.accept(part);
-        }
-      }
-      batches.add(packer.finish());
-    }
-    return Batches.bundle(batches);
-  }
-
-  private List<HeldRows> rowsOfASite(Plan plan) {
-    List<HeldRows> exchanges = new ArrayList<>();
-    for (Exchange exchange : plan.getExchangesList()) {
-      boolean isSent =
-          exchange.getStage() == 0 && exchange.getDistribution() == Exchange.Distribution.HASH;
-      exchanges.add(
-          isSent
-              ? HeldRows.of(
-                  new Rows(exchange.getTypesList().stream().flatMap(this::column).toList()))
-              : new HeldRows());
-    }
-    return exchanges;
-  }
-
-  /**
-   * Addresses and networks crowd a few thousand prefixes of each family, so a cut inside a prefix
-   * would part some that match.
-   */
-  private Stream<Vector> column(Type type) {
-    List<Vector> fields = Rows.empty(Field.of(type)).vectors();
-    fields.forEach(field -> field.grow(ROWS_OF_A_SITE));
-    Vector first = fields.getFirst();
-    for (int row = 0; row < ROWS_OF_A_SITE; row++) {
-      if (fields.size() > 1) {
-        boolean isIpv4 = random.nextBoolean();
-        boolean isNetwork = type.getKind() == Type.Kind.CIDR;
-        long prefix = random.nextInt(isNetwork ? 1900 : 2000);
-        long host = isNetwork ? 0 : random.nextInt(100);
-        first.values()[row] = isIpv4 ? 4 : 6;
-        fields.get(1).values()[row] = isIpv4 ? 0 : (prefix - 1000) << 16 | host;
-        fields.get(2).values()[row] = isIpv4 ? prefix << 12 | host : 0;
-        if (isNetwork) {
-          fields.get(3).values()[row] = isIpv4 ? 20 : 48;
-        }
-      } else if (type.getNullable() && random.nextInt(20) == 0) {
-        first.setNull(row);
-      } else {
-        first.values()[row] =
-            switch (first.field()) {
-              case VARCHAR -> first.intern("t" + random.nextInt(12));
-              case BOOLEAN -> random.nextInt(2);
-              default -> 1 + random.nextInt(30_000);
-            };
-      }
-    }
-    return fields.stream();
   }
 }

@@ -89,7 +89,7 @@ final class Measures {
     String function =
         switch (measure.getFunction()) {
           case COUNT -> "count";
-          case SUM -> "sum";
+          case SUM -> addsDoubles(measure) ? "repeatable_sum" : "sum";
           case MIN -> "min";
           case MAX -> "max";
           case BOOL_AND -> "bool_and";
@@ -97,7 +97,7 @@ final class Measures {
           case BIT_AND -> "bit_and";
           case BIT_OR -> "bit_or";
           case STRING_AGG -> "string_agg";
-          case COVARIANCE -> "covar_pop";
+          case COVARIANCE -> "repeatable_covariance";
           case UNRECOGNIZED -> throw invalidPlan("an aggregate that this peer does not know");
         };
     Type type = measure.getType();
@@ -128,6 +128,13 @@ final class Measures {
     // DuckDB gives a frame that ends before it begins a negative count.
     boolean countsFrame = !over.isEmpty() && measure.getArgumentsCount() == 0;
     return Value.unpack(countsFrame ? "greatest(" + call + ", 0)" : call, type);
+  }
+
+  /** Such a measure is a {@code TotalFunction}. */
+  static boolean addsDoubles(Measure measure) {
+    return measure.getFunction() == Measure.Function.COVARIANCE
+        || (measure.getFunction() == Measure.Function.SUM
+            && measure.getType().getKind() == Type.Kind.DOUBLE);
   }
 
   private static boolean isExtreme(Measure measure) {

@@ -12,6 +12,8 @@ import org.muster.core.plan.WindowCall.Bound;
  * With more partitions, DuckDB 1.5.6 gives each the value of another. A frame that ends so far
  * ahead that no partition reaches it holds the same rows, and is computed as a moving frame is. See
  * journal/bugs/window-gave-another-partitions-value.md.
+ *
+ * <p>With a total of doubles, which is computed in Java, the shortcut would end the process.
  */
 final class WholeFrames {
   private static final Bound FIRST_ROW = Bound.newBuilder().setKind(Bound.Kind.UNBOUNDED).build();
@@ -27,10 +29,9 @@ final class WholeFrames {
   static WindowCall bounded(WindowCall call) {
     Measure measure = call.getMeasure();
     boolean isOrdered = call.getOrderByCount() + measure.getOrderByCount() > 0;
+    boolean sortsPartitions = call.getPartitionByCount() > 0 && isOrdered && !measure.getDistinct();
     if (call.getFunction() != WindowCall.Function.MEASURE
-        || call.getPartitionByCount() == 0
-        || !isOrdered
-        || measure.getDistinct()
+        || !(sortsPartitions || Measures.addsDoubles(measure))
         || !isEdge(call.getLower(), call)
         || !isEdge(call.getUpper(), call)) {
       return call;

@@ -10,7 +10,6 @@ import static org.muster.engine.memory.expressions.Kernels.WHOLE;
 import static org.muster.engine.memory.expressions.Kernels.strict;
 import static org.muster.engine.memory.expressions.Kernels.when;
 
-import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -18,10 +17,10 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.kernels.Doubles;
-import org.muster.engine.kernels.NativeMath;
 import org.muster.engine.kernels.Wholes;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.RealFunction;
 import org.muster.engine.rows.Vector;
 
 /** The kernels of doubles, and of the signs and shifts of whole numbers. */
@@ -56,7 +55,7 @@ final class NumberKernels {
       case SUBTRACT -> when(kind == DOUBLE, () -> finite(binary(Doubles::subtract)));
       case MULTIPLY -> when(kind == DOUBLE, () -> finite(binary(Doubles::multiply)));
       case DIVIDE -> when(kind == DOUBLE, () -> finite(binary(Doubles::divide)));
-      case POWER -> when(kind == DOUBLE, () -> finite(binary(new NativeMath("pow")::apply)));
+      case POWER -> when(kind == DOUBLE, () -> finite(binary(RealFunction.POWER::apply)));
       default -> Optional.empty();
     };
   }
@@ -81,8 +80,7 @@ final class NumberKernels {
                 Doubles.toWhole(values, target, size);
                 Doubles.ofWhole(target, target, size);
               });
-      case LN -> fromLibrary(kind, "log");
-      case LOG10, EXP, CBRT -> fromLibrary(kind, Ascii.toLowerCase(operator.name()));
+      case LN, LOG10, EXP, CBRT -> real(kind, RealFunction.of(operator).orElseThrow());
       default -> Optional.empty();
     };
   }
@@ -121,8 +119,10 @@ final class NumberKernels {
     };
   }
 
-  private static Optional<Supplier<Kernel>> fromLibrary(Type.Kind kind, String function) {
-    return when(kind == DOUBLE, () -> finite(unary(new NativeMath(function)::apply)));
+  private static Optional<Supplier<Kernel>> real(Type.Kind kind, RealFunction function) {
+    return when(
+        kind == DOUBLE,
+        () -> finite(unary((from, to, size) -> function.apply(from, from, to, size))));
   }
 
   /** The loop gives doubles, which are then cast if the plan wants whole numbers. */

@@ -3,6 +3,7 @@ package org.muster.engine.rows.merging;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
@@ -36,22 +37,36 @@ public final class KeyRanges {
   private final boolean keepsKeysWhole;
   private final Heap heap;
   private final HeapPeak room;
+  private final Optional<Runnable> overflow;
   private int inputCount;
 
   public KeyRanges(int leastRows, Heap heap) {
-    this(leastRows, true, heap);
+    this(leastRows, true, heap, heap, Optional.empty());
+  }
+
+  /**
+   * Ranges that end at the same keys however much room there is.
+   *
+   * @param heap for a page of each input
+   * @param ofRange for the range's rows
+   * @param overflow takes the rows that have been gathered elsewhere, whenever they have no room
+   */
+  public static KeyRanges overflowing(int leastRows, Heap heap, Heap ofRange, Runnable overflow) {
+    return new KeyRanges(leastRows, true, heap, ofRange, Optional.of(overflow));
   }
 
   /** Ranges that only follow one another. Equal rows may part, so that no range is large. */
   public static KeyRanges partingEquals(int leastRows, Heap heap) {
-    return new KeyRanges(leastRows, false, heap);
+    return new KeyRanges(leastRows, false, heap, heap, Optional.empty());
   }
 
-  private KeyRanges(int leastRows, boolean keepsKeysWhole, Heap heap) {
+  private KeyRanges(
+      int leastRows, boolean keepsKeysWhole, Heap heap, Heap ofRange, Optional<Runnable> overflow) {
+    this.overflow = overflow;
     this.keepsKeysWhole = keepsKeysWhole;
     this.leastRows = leastRows;
     this.heap = heap;
-    room = new HeapPeak(heap);
+    room = new HeapPeak(ofRange);
   }
 
   /**
@@ -76,7 +91,8 @@ public final class KeyRanges {
 
   /**
    * Gathers the next range, and says whether there was one. Throws {@link
-   * org.muster.engine.rows.Fallback} if the rows of one key do not fit on the heap.
+   * org.muster.engine.rows.Fallback} if the rows of one key do not fit on the heap, and cannot
+   * overflow.
    */
   public boolean advance() {
     if (unfinished.isEmpty()) {
@@ -116,7 +132,12 @@ public final class KeyRanges {
       bytes +=
           ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
     }
-    room.reach(bytes);
+    if (overflow.isEmpty()) {
+      room.reach(bytes);
+    } else if (!room.tryReach(bytes)) {
+      overflow.get().run();
+      targets.forEach(Rows::clear);
+    }
   }
 
   private final class Cursor {

@@ -40,8 +40,7 @@ interface Accumulator {
 
   /** Whether the measure's accumulators may throw {@link org.muster.engine.rows.Fallback}. */
   static boolean mayFallBack(Measure measure) {
-    return measure.getFunction() == Measure.Function.COVARIANCE
-        || measure.getFunction() == Measure.Function.STRING_AGG;
+    return measure.getFunction() == Measure.Function.STRING_AGG;
   }
 
   void resize(int groups);

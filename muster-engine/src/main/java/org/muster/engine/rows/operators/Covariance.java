@@ -1,12 +1,13 @@
 package org.muster.engine.rows.operators;
 
+import static org.muster.engine.kernels.BinnedSums.STATE_WORDS;
+
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import org.muster.engine.kernels.Accumulators;
 import org.muster.engine.kernels.BinnedSums;
 import org.muster.engine.kernels.Doubles;
-import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -14,10 +15,7 @@ import org.muster.engine.rows.Vector;
  * The population's covariance, from the sums of the values and of their products. Those are all but
  * exact, so their difference loses nothing that a double could show, and no order matters.
  */
-final class Covariance implements Accumulator {
-  /** The products of greater values, or their sums, might overflow. */
-  private static final double MOST_VALUE = 1e140;
-
+final class Covariance implements Accumulator, RepeatableTotal {
   private final int firstField;
   private final int secondField;
   private final BinnedSums firsts = new BinnedSums();
@@ -65,11 +63,14 @@ final class Covariance implements Accumulator {
         counts[groups[row]]--;
       }
     }
-    addValues(groups, count, ones, firsts);
+    firsts.add(groups, count, ones);
     if (firstField != secondField) {
-      addValues(groups, count, others, seconds);
+      seconds.add(groups, count, others);
     }
     BinnedSums.multiply(ones, others, count, ones, others);
+    if (!Doubles.areBelow(Double.POSITIVE_INFINITY, ones, count)) {
+      throw DoubleSum.overflow();
+    }
     products.add(groups, count, ones);
     // The products of whole numbers are mostly exact.
     if (!Doubles.areBelow(Double.MIN_VALUE, others, count)) {
@@ -77,9 +78,26 @@ final class Covariance implements Accumulator {
     }
   }
 
-  private static void addValues(int[] groups, int count, long[] values, BinnedSums sums) {
-    Fallback.unless(Doubles.areBelow(MOST_VALUE, values, count), Fallback.Reason.UNUSUAL_VALUE);
-    sums.add(groups, count, values);
+  @Override
+  public int stateWords() {
+    return 1 + 3 * STATE_WORDS;
+  }
+
+  @Override
+  public void addState(int group, long[] state) {
+    counts[group] += state[0];
+    firsts.addState(group, state, 1);
+    seconds.addState(group, state, 1 + STATE_WORDS);
+    products.addState(group, state, 1 + 2 * STATE_WORDS);
+  }
+
+  @Override
+  public void takeState(int group, long[] state) {
+    state[0] = counts[group];
+    counts[group] = 0;
+    firsts.takeState(group, state, 1);
+    seconds.takeState(group, state, 1 + STATE_WORDS);
+    products.takeState(group, state, 1 + 2 * STATE_WORDS);
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
 /** The sum of doubles, whatever their order. */
-final class DoubleSum implements Accumulator {
+final class DoubleSum implements Accumulator, RepeatableTotal {
   private final int field;
   private final BinnedSums sums = new BinnedSums();
   private long[] counts = {};
@@ -39,6 +39,24 @@ final class DoubleSum implements Accumulator {
   }
 
   @Override
+  public int stateWords() {
+    return 1 + BinnedSums.STATE_WORDS;
+  }
+
+  @Override
+  public void addState(int group, long[] state) {
+    counts[group] += state[0];
+    sums.addState(group, state, 1);
+  }
+
+  @Override
+  public void takeState(int group, long[] state) {
+    state[0] = counts[group];
+    counts[group] = 0;
+    sums.takeState(group, state, 1);
+  }
+
+  @Override
   public void drain(int[] groups, int count, List<Vector> result) {
     for (int i = 0; i < count; i++) {
       int group = groups[i];
@@ -58,9 +76,13 @@ final class DoubleSum implements Accumulator {
     }
   }
 
+  static QueryException overflow() {
+    return new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
+  }
+
   static void append(boolean isPresent, double value, Vector target) {
     if (!Double.isFinite(value)) {
-      throw new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
+      throw overflow();
     }
     int row = target.grow(1);
     target.values()[row] = Double.doubleToRawLongBits(value);

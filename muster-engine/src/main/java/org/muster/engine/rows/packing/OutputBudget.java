@@ -26,6 +26,11 @@ public final class OutputBudget {
     this.spool = spool;
   }
 
+  /** For rows that a step only passes to itself. They do not count against what it may send. */
+  public OutputBudget forScratch() {
+    return new OutputBudget(spool);
+  }
+
   void add(int bytes) {
     writtenBytes += bytes;
     if (writtenBytes > MOST_BYTES) {

@@ -67,6 +67,9 @@ public final class RowDigests {
       }
       if (vector.field() == Field.VARCHAR) {
         hasher.putInt(vector.text(row).length()).putUnencodedChars(vector.text(row));
+      } else if (vector.field() == Field.DOUBLE) {
+        // Adding 0 makes 0 of -0. They are equal, and either may stand for both.
+        hasher.putDouble(Double.longBitsToDouble(vector.value(row)) + 0.0);
       } else {
         hasher.putLong(vector.value(row)).putLong(vector.carry(row));
       }

@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Computed;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Finding;
-import org.muster.core.query.Query;
 import org.muster.core.query.Verdict;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -38,9 +36,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Does one step again, and comes to a verdict.
  *
- * <p>The same inputs nearly always give the same bytes, and then the digests that the holder has
- * signed settle it. But a peer that is short of memory may order or pack its rows differently. So
- * if the bytes differ, the checker asks for the holder's output and compares the rows.
+ * <p>The same inputs always give the same rows. They nearly always give the same bytes too, and
+ * then the digests that the holder has signed settle it. But a peer that is short of memory may
+ * order or pack its rows differently. So if the bytes differ, the checker asks for the holder's
+ * output and compares the rows.
  */
 final class StepCheck {
   private enum State {
@@ -118,27 +117,27 @@ final class StepCheck {
                 digests -> {
                   if (step.hasRead(digests)) {
                     inputs = parts;
-                    redo(job.query(), this::computed);
+                    redo(this::computed);
                   } else {
                     decide(Finding.UNCONFIRMED);
                   }
                 }));
   }
 
-  /** Gives the step's blocks under that query's plan. An answer's rows are one block. */
-  private void redo(Query query, Consumer<List<Bundle>> done) {
-    StepWork work = new StepWork(job.context(), query, exhibit.getLayout());
+  /** Gives the step's blocks. An answer's rows are one block. */
+  private void redo(Consumer<List<Bundle>> done) {
+    StepWork work = new StepWork(job.context(), job.query(), exhibit.getLayout());
     if (step.isLast()) {
       this.<ByteString>compute(
           rows -> work.finish(inputs, rows), rows -> done.accept(List.of(StepWork.blockOf(rows))));
     } else if (step.stage() > 0) {
       compute(blocks -> work.reduce(step.stage(), inputs, blocks), done);
     } else {
-      merge(query, merged -> compute(blocks -> work.deal(merged, blocks), done));
+      merge(merged -> compute(blocks -> work.deal(merged, blocks), done));
     }
   }
 
-  private void merge(Query query, Consumer<Bundle> done) {
+  private void merge(Consumer<Bundle> done) {
     List<Submission> submissions = new ArrayList<>();
     for (CoveredSite site : step.covered()) {
       Optional<Member> member = job.context().overlay().roster().find(site.getSite());
@@ -154,7 +153,7 @@ final class StepCheck {
               inputs.get(submissions.size())));
     }
     this.<Merged>compute(
-        merged -> job.context().engine().merge(query, submissions, merged),
+        merged -> job.context().engine().merge(job.query(), submissions, merged),
         merged -> {
           if (merged.rejected().isEmpty()) {
             done.accept(merged.rows());
@@ -188,41 +187,11 @@ final class StepCheck {
         shown,
         isSigned -> {
           if (isSigned) {
-            haveSameRows(own, shown, this::compared);
+            haveSameRows(own, shown, same -> decide(same ? Finding.CONFIRMED : Finding.WRONG));
           } else {
             decide(Finding.UNCONFIRMED);
           }
         });
-  }
-
-  private void compared(boolean areSame) {
-    RightResults results = new RightResults(job.query().getPlan(), step.stage());
-    if (areSame) {
-      decide(Finding.CONFIRMED);
-    } else if (results.mayDiffer(exhibit.getLayout(), Efforts.rowsOf(inputs))) {
-      decide(Finding.UNCONFIRMED);
-    } else if (!results.mayHaveTies()) {
-      decide(Finding.WRONG);
-    } else {
-      // Ties leave a choice only if breaking them the two opposite ways gives different rows.
-      tryTies(
-          results.withTiesBroken(false),
-          () -> tryTies(results.withTiesBroken(true), () -> decide(Finding.WRONG)));
-    }
-  }
-
-  private void tryTies(Plan plan, Runnable ifUnchanged) {
-    Consumer<Boolean> compared =
-        areSame -> {
-          if (areSame) {
-            ifUnchanged.run();
-          } else {
-            decide(Finding.UNCONFIRMED);
-          }
-        };
-    redo(
-        job.query().toBuilder().setPlan(plan).build(),
-        blocks -> haveSameRows(own, blocks, compared));
   }
 
   private void isWhatWasSigned(List<Bundle> blocks, Consumer<Boolean> done) {
