@@ -19,14 +19,11 @@ public final class FramePurposes implements Network.Observer {
           "seat",
           "run",
           "aggregate",
-          "draw",
           "contribute",
           "reduce",
           "check",
           "exhibit",
           "chunk",
-          "gateway",
-          "carried",
           "place",
           "keep");
 
