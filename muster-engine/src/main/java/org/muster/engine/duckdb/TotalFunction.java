@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -98,7 +99,7 @@ final class TotalFunction {
     };
   }
 
-  /** Each run of rows with one state is a group. */
+  /** The rows with one state are a group, so that each state is read and written once. */
   private long update(long chunk, long states) {
     int count = (int) GET_SIZE.call(chunk);
     Rows input = Rows.empty(Collections.nCopies(arity, Field.DOUBLE));
@@ -107,14 +108,16 @@ final class TotalFunction {
     }
     long[] stateOfGroup = new long[count];
     int[] groupOfRow = new int[count];
-    int groups = 0;
+    Long2IntOpenHashMap groupOfState = new Long2IntOpenHashMap(count);
+    groupOfState.defaultReturnValue(-1);
     for (int row = 0; row < count; row++) {
       long state = CApi.word(states, row);
-      if (groups == 0 || stateOfGroup[groups - 1] != state) {
-        stateOfGroup[groups++] = state;
-      }
-      groupOfRow[row] = groups - 1;
+      int next = groupOfState.size();
+      int known = groupOfState.putIfAbsent(state, next);
+      groupOfRow[row] = known < 0 ? next : known;
+      stateOfGroup[groupOfRow[row]] = state;
     }
+    int groups = groupOfState.size();
     RepeatableTotal total = totalOf(groups);
     total.add(groupOfRow, count, input);
     long[] room = new long[words];

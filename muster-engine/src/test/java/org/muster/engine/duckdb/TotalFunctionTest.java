@@ -56,7 +56,7 @@ class TotalFunctionTest {
       assertThat(
               run(
                   """
-                  SELECT count(*), count(*) FILTER (WHERE actual IS DISTINCT FROM exact::float8),
+                  SELECT count(*), count(*) FILTER (WHERE actual IS DISTINCT FROM exact::text::float8),
                     count(*) FILTER (WHERE spread < 0)
                   FROM (SELECT sum(x) %1$s OVER w AS actual, sum(whole) %1$s OVER w AS exact,
                     covar_pop(x, x) %1$s OVER w AS spread FROM %2$s WINDOW w AS (%3$s)) t"""
@@ -72,8 +72,8 @@ class TotalFunctionTest {
             run(
                 """
                 SELECT bool_and(agree) FROM (
-                  SELECT sum(x) IS NOT DISTINCT FROM sum(whole)::float8
-                    AND sum(DISTINCT x) IS NOT DISTINCT FROM sum(DISTINCT whole)::float8 AS agree
+                  SELECT sum(x) IS NOT DISTINCT FROM sum(whole)::text::float8
+                    AND sum(DISTINCT x) IS NOT DISTINCT FROM sum(DISTINCT whole)::text::float8 AS agree
                   FROM %s GROUP BY %s) t"""
                     .formatted(ROWS, keys)))
         .isEqualTo("[[true]]");
