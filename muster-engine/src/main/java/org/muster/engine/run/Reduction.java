@@ -2,7 +2,6 @@ package org.muster.engine.run;
 
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -185,16 +184,10 @@ record Reduction(
     return new Received(HeldRows.of(all), true);
   }
 
-  /** The same rows, with a batch for each sorted run. */
+  /** The same rows in one sorted batch, whose pages do not depend on the room for sorting. */
   private Batches sorted(int number, Batches batches) {
-    List<Batch> runs = new ArrayList<>();
-    batches.copyTo(
-        run -> {
-          Packer packer = new Packer(number, plan.getExchanges(number), false, budget);
-          packer.accept(run);
-          runs.add(packer.finish());
-        },
-        RowSink.RUN_BYTES);
-    return new Batches(batches.fields(), runs);
+    ExternalSort sort = new ExternalSort(number, plan.getExchanges(number), budget.forScratch());
+    batches.copyTo(sort, RowSink.RUN_BYTES);
+    return new Batches(batches.fields(), List.of(sort.finish()));
   }
 }

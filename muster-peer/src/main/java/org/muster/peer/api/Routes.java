@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.Exchange;
@@ -139,10 +140,21 @@ public final class Routes implements RequestRouter {
         });
   }
 
-  private Caller identify(HttpRequest head) throws HttpException {
+  @Override
+  public CompletableFuture<?> prepare(HttpRequest head) {
+    Optional<String> token = tokenOf(head);
+    return token.isPresent() ? callers.refreshFor(token.get()) : RequestRouter.super.prepare(head);
+  }
+
+  private static Optional<String> tokenOf(HttpRequest head) {
     return Optional.ofNullable(head.headers().get(HttpHeaderNames.AUTHORIZATION))
         .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-        .flatMap(header -> callers.find(header.substring(BEARER.length()).strip()))
+        .map(header -> header.substring(BEARER.length()).strip());
+  }
+
+  private Caller identify(HttpRequest head) throws HttpException {
+    return tokenOf(head)
+        .flatMap(callers::findRefreshed)
         .orElseThrow(
             () ->
                 new HttpException(
