@@ -112,6 +112,10 @@ final class TotalFunction {
     groupOfState.defaultReturnValue(-1);
     for (int row = 0; row < count; row++) {
       long state = CApi.word(states, row);
+      if (row > 0 && stateOfGroup[groupOfRow[row - 1]] == state) {
+        groupOfRow[row] = groupOfRow[row - 1];
+        continue;
+      }
       int next = groupOfState.size();
       int known = groupOfState.putIfAbsent(state, next);
       groupOfRow[row] = known < 0 ? next : known;
