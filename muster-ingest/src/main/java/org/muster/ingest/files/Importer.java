@@ -1,14 +1,23 @@
 package org.muster.ingest.files;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.CountingInputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -17,11 +26,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.Setting;
+import org.muster.ingest.lines.AssumedZone;
 import org.muster.ingest.lines.ImportedTimes;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
@@ -46,6 +57,7 @@ import org.muster.store.errors.BadRowException;
 
 /** Decodes files where they lie, and sends their records to a peer. */
 public final class Importer implements RecordSink {
+  public static final Path STANDARD_INPUT = Path.of("/dev/stdin");
   private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
 
   /** The kind of the log that has the rows to which a default action gave their verdict. */
@@ -71,6 +83,13 @@ public final class Importer implements RecordSink {
   private final ImportedCaptures captures = new ImportedCaptures();
   private final DifferingBatches differing = new DifferingBatches();
   private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
+  private final Set<Path> files = new LinkedHashSet<>();
+
+  /** The finished logs, with their files' last changes. */
+  private final Map<ImportedLog, Long> unsentGaps = new LinkedHashMap<>();
+
+  private @Nullable LineOptions reading;
+  private boolean mapHasMatched;
   private @Nullable Replacement replacement;
   private long withdrawnRows;
 
@@ -103,6 +122,16 @@ public final class Importer implements RecordSink {
   private boolean late;
   private final ImportedTotals totals = new ImportedTotals(this::sendTotals);
   private String text = "";
+
+  /** Of the present record. */
+  private boolean lacksZone;
+
+  private long writtenMillis;
+
+  /** Of the present file's rows. */
+  private LongSummaryStatistics times = new LongSummaryStatistics();
+
+  private boolean lostRecords;
   private int rowsOfText;
   private int copiesOfText;
   private String datagram = "";
@@ -146,6 +175,11 @@ public final class Importer implements RecordSink {
   /** Returns how many old rows a replacement has taken away. */
   public long withdrawnRows() {
     return withdrawnRows;
+  }
+
+  /** Names all the files that will be read, any of which may have a rare field of the map. */
+  public void willRead(List<Path> paths) {
+    files.addAll(paths);
   }
 
   /** Names the device that wrote the files, so that no other's records are taken for copies. */
@@ -204,7 +238,12 @@ public final class Importer implements RecordSink {
     wording = new ListWording();
     bytesOfEarlierFiles = bytesRead();
     unterminated = false;
+    lacksZone = false;
     hasGaps = false;
+    reading = options;
+    times = new LongSummaryStatistics();
+    lostRecords = false;
+    files.add(path);
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
     if (format == LogFormat.BLOCKLIST && endings == null) {
@@ -212,7 +251,10 @@ public final class Importer implements RecordSink {
       siteHasAList = marks != null;
       endings = new ListEndings(marks == null ? "" : marks);
     }
-    try (InputStream in = Files.newInputStream(path)) {
+    // Another user's pipe cannot be opened by its name.
+    boolean isPipedIn = path.equals(STANDARD_INPUT) && !Files.isRegularFile(path);
+    try (InputStream in =
+        isPipedIn ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
@@ -229,7 +271,7 @@ public final class Importer implements RecordSink {
               + ": the last line has no newline, and was taken as whole. If the file is cut, import it again when it is complete.");
     }
 
-    if (format.isLineLog() && rowsRead == rowsBefore) {
+    if ((format.isLineLog() || lostRecords) && rowsRead == rowsBefore) {
       problems.accept(path + ": no line of it gave a row");
     }
     if (hasGaps) {
@@ -237,6 +279,7 @@ public final class Importer implements RecordSink {
           path
               + ": it shows that some records never reached it. Answers about those times will say so.");
     }
+    checkZone(options.clock().millis());
     boolean cut = (unterminated && format.isLineLog()) || reader.endsInAnOpenValue();
     log.finish(cut);
     supplements.finish(cut && rowsOfText > 0);
@@ -252,12 +295,22 @@ public final class Importer implements RecordSink {
               .setMayBeRedated(reader.mayBeRedated())
               .build());
     }
-    // A file that gives no row has not been imported, as its operator is told. A list's bad
-    // rows are a gap of that list alone, which goes with it.
-    if (format != LogFormat.BLOCKLIST
-        && blocklist.rows() == listedBefore
-        && (rowsRead > rowsBefore || hasGaps)) {
-      log.sendGaps(Files.getLastModifiedTime(path).toMillis());
+    // A list's bad rows are a gap of that list alone, which goes with it.
+    if (format != LogFormat.BLOCKLIST && blocklist.rows() == listedBefore) {
+
+      // A table may be sorted by anything, so a lost row's neighbours do not date it.
+      if (lostRecords && format.isTable() && times.getCount() > 0) {
+        long lag = Gap.LONGEST_LAG.toMillis();
+        log.missing(new Gap(null, times.getMin(), times.getMax() + lag, GapCause.MALFORMED, 0L));
+      }
+      unsentGaps.put(log, Files.getLastModifiedTime(path).toMillis());
+    }
+    // A command that gives no row has imported nothing, as its operator is told.
+    if (rowsRead > blocklist.rows() || hasGaps) {
+      for (Map.Entry<ImportedLog, Long> unsent : unsentGaps.entrySet()) {
+        unsent.getKey().sendGaps(unsent.getValue());
+      }
+      unsentGaps.clear();
     }
     differing.finishFile();
   }
@@ -298,6 +351,7 @@ public final class Importer implements RecordSink {
   public void begin(Supplier<String> record) {
     text = record.get();
     wording.begin(text);
+    lacksZone = false;
     rowsOfText = 0;
     copiesOfText = 0;
     beginIn(present(), text);
@@ -334,6 +388,7 @@ public final class Importer implements RecordSink {
       blocklist.add(row);
       return;
     }
+    noteTime(row);
     if (format == LogFormat.SFLOW) {
       // One text stands for all the samples of a raw file, which may grow.
       beginIn(log, text + " " + (rowsOfText + copiesOfText));
@@ -346,8 +401,16 @@ public final class Importer implements RecordSink {
     present().row(row);
   }
 
+  private void noteTime(Row row) {
+    if (row instanceof LogRow record) {
+      times.accept(record.timeMillis());
+      writtenMillis = record.timeMillis() + requireNonNullElse(record.durationMillis(), 0);
+    }
+  }
+
   @Override
   public void supplement(Row row) {
+    noteTime(row);
     rowsOfText++;
     beginIn(supplements, text);
     supplements.row(row);
@@ -365,6 +428,12 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void notCaptured() {
+    hasGaps = true;
+    log.notCaptured();
+  }
+
+  @Override
   public void missing(Gap gap) {
     hasGaps = true;
     log.missing(gap);
@@ -379,8 +448,25 @@ public final class Importer implements RecordSink {
               "Cannot import %s: %s. Then import it again; no row will count twice."
                   .formatted(about.getFile(), setting.adviceForImport(sender))));
     }
+    if (setting == Setting.TIME_ZONE) {
+      lacksZone = true;
+    } else {
+      advise(setting);
+    }
+  }
+
+  private void advise(Setting setting) {
     if (advised.add(setting)) {
-      problems.accept(about.getFile() + ": " + setting.adviceForImport(sender));
+      problems.accept(about.getFile() + ": " + setting.adviceForImport(""));
+    }
+  }
+
+  /** Gives the file's last record a doubt if it names no zone, and is far from its last change. */
+  private void checkZone(long changedMillis) {
+    Gap doubt = lacksZone ? AssumedZone.ofLastLine(writtenMillis, changedMillis) : null;
+    if (doubt != null) {
+      advise(Setting.TIME_ZONE);
+      (rowsOfText > 0 ? supplements : log).remark(doubt);
     }
   }
 
@@ -449,6 +535,7 @@ public final class Importer implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     wording.malformed(problem);
+    lostRecords |= problem.missingRecords() > 0;
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));
@@ -533,7 +620,30 @@ public final class Importer implements RecordSink {
     }
   }
 
+  /** Stores no record under a map with a field that none has, since its rows would be wrong. */
+  private void checkMap() {
+    if (mapHasMatched
+        || reading == null
+        || rowsRead == 0
+        || (about.getDryRun() && replacement == null)) {
+      return;
+    }
+    List<String> unmatched = new ArrayList<>(reader.unmatchedMappings());
+    for (Path path : files) {
+      if (!unmatched.isEmpty()) {
+        unmatched.removeAll(lookahead.matchedMappings(path, reading));
+      }
+    }
+    if (!unmatched.isEmpty()) {
+      String why =
+          "Nothing was stored, since no record has the field of --map %s. Correct it, or if the field is only rare, add |: to it.";
+      throw new UncheckedIOException(new IOException(why.formatted(unmatched.getFirst())));
+    }
+    mapHasMatched = true;
+  }
+
   private Admitted send(RecordBatch batch) throws IOException {
+    checkMap();
     // A former log's records have no hashes, so a dry run could say nothing about them.
     Admitted outcome = batch.getOfFormerLog() ? Admitted.getDefaultInstance() : site.send(batch);
     differing.add(outcome.getCopiedBatchesList());
