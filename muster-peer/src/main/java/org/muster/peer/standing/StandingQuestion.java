@@ -381,7 +381,9 @@ final class StandingQuestion {
   }
 
   synchronized boolean isDeliveryDue() {
-    return !state.outbox.waiting.isEmpty() && !isDeleted && hasElapsed(retryGapMillis, lastCallMillis);
+    return !state.outbox.waiting.isEmpty()
+        && !isDeleted
+        && hasElapsed(retryGapMillis, lastCallMillis);
   }
 
   /** Posts the oldest event in the outbox. */
@@ -411,7 +413,8 @@ final class StandingQuestion {
     webhookProblem = problem.orElse(null);
     if (problem.isPresent()) {
       retryGapMillis = Math.clamp(2 * retryGapMillis, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS);
-      LOG.warn("event=webhook_failed undelivered={} {}", state.outbox.waiting.size(), problem.get());
+      LOG.warn(
+          "event=webhook_failed undelivered={} {}", state.outbox.waiting.size(), problem.get());
       return;
     }
     retryGapMillis = 0;
@@ -419,7 +422,7 @@ final class StandingQuestion {
     save();
   }
 
-/** The question's settings and state, as the HTTP calls show them. */
+  /** The question's settings and state, as the HTTP calls show them. */
   synchronized ObjectNode describe(double mostLoad, boolean withEvents) {
     Optional<String> pause = whyPaused();
     boolean expires = settings.lifetimeMillis() != Settings.FOR_EVER;

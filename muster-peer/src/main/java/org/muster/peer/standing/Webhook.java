@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Ints;
-import io.netty.handler.codec.DateFormatter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -15,7 +13,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.Date;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record Webhook(URI url, @Nullable String secret) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** The URL without its path, which is often a secret. */
+  /** The URL without its path, which is often a secret. */
   String origin() {
     return url.getScheme() + "://" + url.getRawAuthority();
   }
@@ -63,8 +60,7 @@ record Webhook(URI url, @Nullable String secret) {
       reply.body().close();
       return reply.statusCode() / 100 == 2
           ? Optional.empty()
-          : Optional.of(
-              "The webhook replied with status " + reply.statusCode() + ".");
+          : Optional.of("The webhook replied with status " + reply.statusCode() + ".");
     } catch (IOException | IllegalArgumentException trouble) {
       // The exception's message can quote what the other end sent.
       return Optional.of(
@@ -73,5 +69,4 @@ record Webhook(URI url, @Nullable String secret) {
       client.shutdownNow();
     }
   }
-
 }

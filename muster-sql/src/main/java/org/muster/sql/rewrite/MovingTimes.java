@@ -113,12 +113,13 @@ final class MovingTimes {
     Window.Edge edge = found.get();
     long unit = use.value.type().equals(SqlType.DATE) ? DAY_MILLIS : 1;
     // Adding a duration only keeps a record in the window for longer.
-    isObscure |= switch (use.subject) {
-      case UNRECOGNIZED -> false;
-      case ADD -> use.test == Operator.LESS || use.test == Operator.LESS_OR_EQUAL;
-      case TIME_BUCKET, CAST -> edge.period() == 1;
-      default -> true;
-    };
+    isObscure |=
+        switch (use.subject) {
+          case UNRECOGNIZED -> false;
+          case ADD -> use.test == Operator.LESS || use.test == Operator.LESS_OR_EQUAL;
+          case TIME_BUCKET, CAST -> edge.period() == 1;
+          default -> true;
+        };
     if (use.test == Operator.UNRECOGNIZED && edge.period() > 1) {
       ends.add(shifted(edge, edge.period() - 1));
     }
@@ -198,8 +199,9 @@ final class MovingTimes {
               .map(each -> each.first() instanceof Constant ? each.withFirst(each.second()) : each)
               .map(MovingTimes::solved);
       if (test.isPresent() && test.get().second() instanceof Constant bound) {
-        Operator subject = test.get().first() instanceof Apply made ? made.operator() : Operator.UNRECOGNIZED;
-uses.add(new Use(bound, test.get().operator(), subject));
+        Operator subject =
+            test.get().first() instanceof Apply made ? made.operator() : Operator.UNRECOGNIZED;
+        uses.add(new Use(bound, test.get().operator(), subject));
         collect(test.get().first(), uses);
       } else {
         call.arguments().forEach(argument -> collect(argument, uses));
@@ -223,7 +225,8 @@ uses.add(new Use(bound, test.get().operator(), subject));
     } else if (call.argument(1) instanceof Constant shift
         && shift.value() instanceof Long length
         && bound.type().isTimestamp()) {
-      Constant start = new Constant(bound.type(), call.is(Operator.ADD) ? limit - length : limit + length);
+      Constant start =
+          new Constant(bound.type(), call.is(Operator.ADD) ? limit - length : limit + length);
       return new Comparison(call.argument(0), test.operator(), start);
     }
     return test;

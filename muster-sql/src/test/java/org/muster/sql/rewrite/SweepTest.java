@@ -177,7 +177,11 @@ class SweepTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"extract(epoch FROM ts) > extract(epoch FROM now()) - 300", "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'"})
+  @ValueSource(
+      strings = {
+        "extract(epoch FROM ts) > extract(epoch FROM now()) - 300",
+        "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'"
+      })
   void aWindowThatCannotBeFoundIsObscure(String window) {
     assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
   }
