@@ -26,11 +26,18 @@
 
 `AlarmsTest` knows every record and entry, and draws the window, the interval, late records, overlapping feeds, outages, pauses, costs, full disks and clocks. Old bugs were planted, one at a time:
 
-PLANTED
+| planted | runs that failed, of 32 |
+| --- | --- |
+| A tick takes the present as its time, and stands for all since the last | 13 |
+| A sweep gives the other lists all their entries | 7 |
+| Late records count only from the first tick on | 11 |
+| A slowed tick stands for all since the last | 3 |
+
+On real processes, two watches that 0.4.0 had run were upgraded by a kill, with events waiting, a record dated ahead and a feed that grew meanwhile. None of 33 alarms was lost or repeated. `FormerWatchTest` keeps files that it saved.
 
 ## What it costs, and what stays
 
-- `peer/standing` grew from 2,885 lines to SIZE. The five kinds of tick and their classes went, but the account for each site, the causes of warnings, pauses, damaged files and whole reports are new.
+- `peer/standing` grew from 2,885 lines to about 3,600, though it was not meant to. The five kinds of tick and their classes went, but the account for each site, the causes of warnings, pauses, damaged files and whole reports are new.
 - A member's peer that restarts with its clock set forward can overlook what it stored between its last tick and that restart.
 - Ticks have milliseconds. With a window that begins at a whole hour, a record inside the last millisecond of the hour is in none.
 - A sweep of late records repeats an alarm whose key is no longer among the latest 10,000, or that 0.4.0 had forgotten.

@@ -16,4 +16,4 @@
 
 **What is left.** Without `--only-new`, a present tick that is asked again for late records can report a count without its records from ahead as `changed`.
 
-**Test.** `AlarmsTest.anAlarmThatIsDatedAheadIsReportedOnce`, and two in `StandingQuestionTest` with "DatedAhead" in their names.
+**Test.** `AlarmsTest`. Since [every tick ends at its own time](../a-watchs-account.md), this fix and its own tests have gone.

@@ -18,4 +18,4 @@ Of 100 seeds, 5 repeat an alarm without the first rule, 4 others without the sec
 
 **Also.** A past tick whose asking threw kept its turn, and so held up all later ones. It is now set aside like any other that gets no answer.
 
-**Test.** `AlarmsTest`, and in `StandingQuestionTest`, `aMadeUpTickForgetsNoRowThatAStalledOneFoundAfterItsTime` and `aPastTickThatKeepsThrowingHoldsUpNoOther`.
+**Test.** `AlarmsTest`, and in `StandingQuestionTest`, `aPastTickThatKeepsThrowingHoldsUpNoOther`.
