@@ -59,6 +59,10 @@ final class Account {
       return new Mark(version.lineage(), 0, version.number(), version.number(), 0, 0, null);
     }
 
+    boolean isBehind(@Nullable Version version) {
+      return version != null && (!isOf(version) || version.number() > swept);
+    }
+
     Version version() {
       return new Version(lineage, nextHeld);
     }

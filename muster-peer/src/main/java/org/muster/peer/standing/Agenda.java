@@ -114,9 +114,7 @@ record Agenda(
         .filter(list -> shape.isDated() && list.getValue().triedAt() != account.through)
         .filter(
             list ->
-                versions.get(list.getKey()) instanceof Version version
-                    && (!list.getValue().isOf(version)
-                        || version.number() > list.getValue().swept()))
+                list.getValue().isBehind(versions.get(list.getKey())))
         .map(
             list ->
                 new Work(Kind.NEW_ENTRIES, new Span(Spans.DAWN, account.through), list.getKey()))

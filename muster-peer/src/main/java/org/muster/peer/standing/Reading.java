@@ -154,10 +154,10 @@ final class Reading {
       throws InterruptedException, ExecutionException {
     Question question = services.lists().attachTo(bare, chosen);
     lists = question.lists().stream().map(list -> UsedList.of(list.reference())).toList();
-    return services.pact().ask(question, json -> isWorthStoring(question, json));
+    return services.pact().ask(question, this::isWorthStoring);
   }
 
-  private boolean isWorthStoring(Question question, ByteString json) {
+  private boolean isWorthStoring(ByteString json) {
     if (json.size() > MOST_ANSWER_BYTES) {
       objection =
           "The answer has over %d MB, which is too much for a standing question. Add a LIMIT."

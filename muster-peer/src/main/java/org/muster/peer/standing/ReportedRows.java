@@ -280,13 +280,14 @@ record ReportedRows(
       long forgotten = isContinued ? forgottenUntil : 0;
       int surplus = next.size() - 2 * Findings.mostRows(found.answer());
       if (surplus > 0) {
-        for (long key :
-            next.keySet().stream()
-                .filter(key -> !found.groups().containsKey(key))
-                .sorted(Comparator.comparingLong(key -> next.get(key).seenAt))
+        for (Map.Entry<Long, Known> oldest :
+            Map.copyOf(next).entrySet().stream()
+                .filter(each -> !found.groups().containsKey(each.getKey()))
+                .sorted(Comparator.comparingLong(each -> each.getValue().seenAt))
                 .limit(surplus)
                 .toList()) {
-          forgotten = Math.max(forgotten, next.remove(key).seenAt);
+          next.remove(oldest.getKey());
+          forgotten = Math.max(forgotten, oldest.getValue().seenAt);
         }
       }
       Map<Long, Set<String>> lacked = new HashMap<>();

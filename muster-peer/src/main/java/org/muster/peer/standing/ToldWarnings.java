@@ -106,7 +106,7 @@ final class ToldWarnings {
     boolean isUntold = spans.within(from - 1, until + 1).isEmpty();
     spans.add(from, until);
     if (spans.all().size() > MOST_SPANS) {
-      spans.add(spans.all().getFirst().until(), spans.all().get(1).from());
+      spans.add(spans.all().getFirst().from(), spans.all().get(1).until());
     }
     told.putLast(cause, spans);
     if (told.size() > MOST_CAUSES) {
