@@ -137,6 +137,13 @@ public final class MusterClient {
         batch("blocklist", csv, idempotencyKey).header("Import-Notes", notes), INGEST_PATIENCE);
   }
 
+  /** Returns whether other members have noted the site's old records, so that no loss can hide. */
+  public boolean endImport() throws IOException {
+    return call("POST", "/v1/imports/end", BodyPublishers.noBody(), INGEST_PATIENCE)
+        .path("noted")
+        .asBoolean();
+  }
+
   /** Returns the progress of each of the named logs that the site has stored something of. */
   public Map<String, String> importProgress(Collection<String> logs) throws IOException {
     BodyPublisher body =

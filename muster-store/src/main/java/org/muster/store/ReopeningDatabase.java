@@ -15,6 +15,8 @@ import org.muster.store.database.StoreLimits;
 import org.muster.store.errors.RefusedException;
 import org.muster.store.errors.StoreException;
 import org.muster.store.files.ConfirmedBatches;
+import org.muster.store.files.Reserve;
+import org.muster.store.files.Reserve.Need;
 import org.muster.store.files.StoreFolder;
 import org.muster.store.ledger.Ledger;
 import org.muster.store.ledger.LedgerCheck;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReopeningDatabase implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningDatabase.class);
+
+  /** A few seconds of reading. Upkeep gets to the rest. */
+  private static final long CHECKED_AT_START_BYTES = 1L << 30;
 
   /** What lasts from one opening until the next failure. */
   record Open(
@@ -69,6 +74,7 @@ final class ReopeningDatabase implements Closeable {
   private final String site;
   private final StoreLimits limits;
   private final Pins pins;
+  private final Reserve reserve;
 
   /** Null once closed, and while a failed disk keeps the database from opening again. */
   private volatile @Nullable Open open;
@@ -99,10 +105,11 @@ final class ReopeningDatabase implements Closeable {
     this.site = site;
     this.limits = limits;
     this.pins = pins;
+    reserve = new Reserve(folder, limits.reservedDiskBytes());
   }
 
   boolean hasRoom(Open current, long neededBytes) throws SQLException {
-    long free = folder.freeBytes();
+    long free = folder.freeBytes() + reserve.heldBytes();
     // The second test takes a statement, which most batches can do without.
     return limits.hasRoom(neededBytes, free, 0)
         || limits.hasRoom(neededBytes, free, current.database().reusableBytes());
@@ -125,12 +132,12 @@ final class ReopeningDatabase implements Closeable {
 
   /** As {@link #inTurn}, once the database has every batch. */
   <T> T exclusively(Work<T> work) throws StoreException {
-    return inBareTurn(afterEveryBatch(work));
+    return inBareTurn(Need.ALL, afterEveryBatch(work));
   }
 
   /** The same, for work that cannot be repeated. */
   synchronized <T> T exclusivelyOnce(Work<T> work) throws StoreException {
-    return once(afterEveryBatch(work));
+    return once(Need.ALL, afterEveryBatch(work));
   }
 
   private static <T> Work<T> afterEveryBatch(Work<T> work) {
@@ -143,16 +150,20 @@ final class ReopeningDatabase implements Closeable {
 
   /** For work that writes nothing and reads no log records. The ledger lists every batch. */
   <T> T lookUp(Work<T> work) throws StoreException {
-    return inTurn(current -> current.log().withLinesInLedger(() -> work.run(current)));
+    return inBareTurn(
+        Need.NONE, prepared(current -> current.log().withLinesInLedger(() -> work.run(current))));
   }
 
   /** As {@link #inBareTurn}, with the database prepared. */
   <T> T inTurn(Work<T> work) throws StoreException {
-    return inBareTurn(
-        current -> {
-          current.database().prepareToWrite();
-          return work.run(current);
-        });
+    return inBareTurn(Need.ALL, prepared(work));
+  }
+
+  private static <T> Work<T> prepared(Work<T> work) {
+    return current -> {
+      current.database().prepareToWrite();
+      return work.run(current);
+    };
   }
 
   /**
@@ -161,10 +172,10 @@ final class ReopeningDatabase implements Closeable {
    * work runs once more before any reader is let in. So readers cannot fail it by taking the
    * memory. The work must be safe to repeat, even if its first commit counted.
    */
-  synchronized <T> T inBareTurn(Work<T> work) throws StoreException {
+  synchronized <T> T inBareTurn(Need need, Work<T> work) throws StoreException {
     Open current = ensureOpen();
     try {
-      return attempt(current, work);
+      return attempt(current, need, work);
     } catch (StoreException e) {
       throw e;
     } catch (SQLException | IOException e) {
@@ -172,16 +183,16 @@ final class ReopeningDatabase implements Closeable {
     }
     reserved = true;
     try {
-      return once(work);
+      return once(need, work);
     } finally {
       reserved = false;
     }
   }
 
-  private <T> T once(Work<T> work) throws StoreException {
+  private <T> T once(Need need, Work<T> work) throws StoreException {
     Open current = ensureOpen();
     try {
-      return attempt(current, work);
+      return attempt(current, need, work);
     } catch (StoreException e) {
       throw e;
     } catch (SQLException | IOException e) {
@@ -196,7 +207,7 @@ final class ReopeningDatabase implements Closeable {
     }
   }
 
-  private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
+  private <T> T attempt(Open current, Need need, Work<T> work) throws SQLException, IOException {
     if (isTurnTaken) {
       // A transaction is looking something up.
       return work.run(current);
@@ -205,6 +216,7 @@ final class ReopeningDatabase implements Closeable {
     isTurnTaken = true;
     try (Closeable _ = database::endTurn;
         var _ = database.company().enter(this)) {
+      reserve.lend(need);
       current.log().replaceIfTouched();
       T result = work.run(current);
       note(new ConfirmedBatches(pins.newest().sequence()));
@@ -216,6 +228,9 @@ final class ReopeningDatabase implements Closeable {
       throw e;
     } finally {
       isTurnTaken = false;
+      if (need != Need.NONE) {
+        reserve.refill();
+      }
     }
   }
 
@@ -242,6 +257,7 @@ final class ReopeningDatabase implements Closeable {
           "A question still holds " + folder.database() + ": try again.", null);
     }
     try {
+      reserve.lend(Need.ALL);
       known = load();
       open = known;
       cannotOpen = null;
@@ -256,6 +272,8 @@ final class ReopeningDatabase implements Closeable {
       StoreException failure = e instanceof StoreException clear ? clear : failure(e);
       cannotOpen = failure.getMessage();
       throw failure;
+    } finally {
+      reserve.refill();
     }
   }
 
@@ -268,6 +286,10 @@ final class ReopeningDatabase implements Closeable {
     }
     Database database = Database.open(folder, new StoreFormat(), site, limits, this::noteDamage);
     closing = database;
+    if (!hasBeenOpen && !isSoundAtStart(database)) {
+      closeDatabase();
+      return load();
+    }
     Ledger ledger = new Ledger(database);
     Head stored = ledger.lastHead().orElse(Head.empty(site));
     BatchLog batchLog = new BatchLog(folder, database, ledger);
@@ -322,6 +344,16 @@ final class ReopeningDatabase implements Closeable {
         new SilentHours(),
         new IncompleteLists(),
         new GapCache(head.sequence()));
+  }
+
+  private boolean isSoundAtStart(Database database) {
+    try {
+      return database.scrub(database.writer(), CHECKED_AT_START_BYTES, false);
+    } catch (SQLException e) {
+      noteDamage(e);
+      LOG.warn("Could not check the blocks of {}: {}", folder.database(), DuckDbErrors.reason(e));
+      return true;
+    }
   }
 
   private StoreException wentBackFailure() {
@@ -394,6 +426,7 @@ final class ReopeningDatabase implements Closeable {
       if (current != null && current.database().isUsable()) {
         attempt(
             current,
+            Need.ALL,
             _ -> {
               current.log().trim();
               return true;

@@ -36,6 +36,7 @@ import org.muster.store.database.Upgrade;
 import org.muster.store.erasures.RecentErasures;
 import org.muster.store.errors.NoSuchBatchException;
 import org.muster.store.errors.StoreException;
+import org.muster.store.files.Reserve.Need;
 import org.muster.store.files.StoreFolder;
 import org.muster.store.ledger.BatchEntry;
 import org.muster.store.ledger.BulkBatch;
@@ -72,6 +73,7 @@ public final class SiteStore implements Closeable {
 
   private final UnstoredGaps unstoredGaps;
   private final Losses losses = new Losses();
+  private final BackdatedBatches backdated = new BackdatedBatches();
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -110,6 +112,7 @@ public final class SiteStore implements Closeable {
         new SiteStore(StoreFolder.lock(folder), site, limits, new SiteNetworks(networks));
     try {
       store.storage.current();
+      store.backdated.add(1, store.head().sequence());
       return store;
     } catch (StoreException e) {
       store.close();
@@ -244,6 +247,7 @@ public final class SiteStore implements Closeable {
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
     return storage.inBareTurn(
+        addsRows ? Need.LOG : Need.ALL,
         open -> {
           Receipt first = attempted.get();
           if (first != null && head().sequence() >= first.sequence()) {
@@ -277,6 +281,9 @@ public final class SiteStore implements Closeable {
           }
           if (receipt.sequence() > head().sequence()) {
             attempted.set(receipt);
+            if (transaction.isBackdated()) {
+              backdated.add(head().sequence() + 1, receipt.sequence());
+            }
           }
           Head after = transaction.commit();
 
@@ -435,6 +442,10 @@ public final class SiteStore implements Closeable {
         });
   }
 
+  public BackdatedBatches backdated() {
+    return backdated;
+  }
+
   public Losses losses() {
     return losses;
   }
@@ -478,8 +489,27 @@ public final class SiteStore implements Closeable {
 
   /** Reads every value of every table, and so throws if a block in use fails its checksum. */
   public void readEverything() throws StoreException {
+    scrub(Long.MAX_VALUE);
     try (Snapshot snapshot = pin()) {
       snapshot.read(TableReader::readEverything);
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
+  }
+
+  /**
+   * Gives the database's new blocks their checksums, and checks about so many bytes of the others.
+   * Damage is reported as {@link #trouble}, and fails whatever reads it from then on.
+   */
+  public void scrub(long bytes) throws StoreException {
+    Database database = storage.current().database();
+    try {
+      Connection connection = database.readers().borrow();
+      try {
+        var _ = database.scrub(connection, bytes, true);
+      } finally {
+        database.readers().giveBack(connection);
+      }
     } catch (SQLException e) {
       throw storage.failure(e);
     }

@@ -184,6 +184,11 @@ public final class ImportCommand implements Callable<Integer> {
       out.println("To undo this: muster imports undo " + importer.id());
     }
     List<String> faults = faults(known, importer);
+    if (!dryRun && known != LogFormat.BLOCKLIST && !peer.client().endImport()) {
+      faults.add(
+          "The records are stored, but other members have not noted them, so their loss could go"
+              + " unnoticed. Keep the files, and import them again once the site reaches its pact.");
+    }
     faults.forEach(spec.commandLine().getErr()::println);
     return faults.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

@@ -91,6 +91,18 @@ public interface Disk {
   /** The free space on the device that holds the folder. */
   long freeBytes();
 
+  /** How many more files may be made without taking the last ones from the site's other folders. */
+  default long spareFiles() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Whether a file that was {@linkplain #load loaded} may have had a later version that has rotted.
+   */
+  default boolean wasDamaged(String name) {
+    return false;
+  }
+
   /**
    * Passes each file name with this prefix to the action, in no particular order and without
    * holding them all in memory.

@@ -1,10 +1,12 @@
 package org.muster.protocol.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.muster.protocol.recovery.LostDiskIT.ingest;
 import static org.muster.protocol.recovery.LostDiskIT.shell;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,12 +15,14 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
+import org.muster.client.MusterClient;
 import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
@@ -84,6 +88,32 @@ class RebootsIT {
               });
       assertThat(pact.site(0).client().get("/v1/health").path("unnoted_batches").asLong()).isOne();
     }
+  }
+
+  @Test
+  void oldRecordsOfAnImportOrAShipperAreSafeOnlyOnceTheyAreNoted(@TempDir Path folder)
+      throws Exception {
+    try (TestPact pact = TestPact.up(folder.resolve("pact"), PactDesign.of(2))) {
+      MusterClient client = pact.site(0).client();
+      pact.site(1).process().kill();
+      Instant old = Instant.now().minusSeconds(7_200);
+      ship(client, Instant.now());
+      assertThat(client.endImport()).isTrue();
+
+      assertThatThrownBy(() -> ship(client, old)).hasMessageContaining("is stored, but");
+      assertThat(client.endImport()).isFalse();
+
+      pact.start(List.of(pact.site(1)));
+      await().atMost(Duration.ofMinutes(1)).until(client::endImport);
+      assertThat(ship(client, old).path("rows").asLong()).isOne();
+      assertThat(client.get("/v1/held").path("held")).isEmpty();
+    }
+  }
+
+  private static JsonNode ship(MusterClient client, Instant time) throws IOException {
+    String line =
+        "{'ts':'%s','src_ip':'::1','dst_ip':'::2','proto':6,'packets':1,'bytes':1}".formatted(time);
+    return client.call("POST", "/v1/logs/jsonl", BodyPublishers.ofString(line.replace('\'', '"')));
   }
 
   @Test

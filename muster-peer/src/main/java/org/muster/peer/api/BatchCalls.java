@@ -49,6 +49,12 @@ public final class BatchCalls {
     /** Completes when the change may be acknowledged. */
     <T> CompletableFuture<T> change(Work<T> work);
 
+    /**
+     * Completes with whether the loss of these batches would be noticed, or lie in a gap. It waits
+     * some seconds for that.
+     */
+    CompletableFuture<Boolean> whenSafe(long first, long last);
+
     /** See {@link TableCalls.Intake#isNoted}. */
     boolean isNoted(long sequence);
 
@@ -76,6 +82,7 @@ public final class BatchCalls {
         Right.ADMINISTER,
         ReplacementIntake.LARGEST_REQUEST_BYTES,
         calls::replace);
+    routes.add("POST /v1/imports/end", Right.INGEST, calls::endImport);
     routes.add("POST /v1/erasures", Right.ADMINISTER, calls::erase);
     routes.add(
         "GET /v1/held",
@@ -154,6 +161,13 @@ public final class BatchCalls {
   }
 
   /** The address is in the body, since proxies log URLs. */
+  private void endImport(Call call) {
+    Replies.whenDone(
+        call.exchange(),
+        logs.read(store -> store.head().sequence()).thenCompose(last -> logs.whenSafe(1, last)),
+        isSafe -> call.exchange().reply(JSON.createObjectNode().put("noted", isSafe)));
+  }
+
   private void erase(Call call) throws HttpException, IOException {
     String address = fields(call, List.of("address")).getOrDefault("address", "");
     IpAddress host;

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
@@ -36,6 +38,12 @@ import org.muster.store.errors.KeyReusedException;
 public final class ShipperCalls implements Routes.Endpoint {
   private static final long MOST_BYTES = 16 << 20;
   private static final Pattern MAPPING = Pattern.compile("(\\w+)=(.*)");
+
+  private static final int MOST_UNACKNOWLEDGED = 10_000;
+
+  /** The first batch of each body that was stored but not acknowledged. An equal one is a retry. */
+  private final Cache<String, Long> unacknowledged =
+      CacheBuilder.newBuilder().maximumSize(MOST_UNACKNOWLEDGED).build();
 
   private final BatchCalls.Logs logs;
   private final BiFunction<String, LogFormat, Shipper> shippers;
@@ -97,20 +105,46 @@ public final class ShipperCalls implements Routes.Endpoint {
           Shipment shipment = new Shipment(bytes, shipper, sender, options, members);
           String content = sender + Hashing.sha256().hashBytes(bytes);
           HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
+          Long earlier = unacknowledged.getIfPresent(content);
+          boolean isKnown = key.isPresent() || earlier != null;
+          long next = earlier == null ? store.head().sequence() + 1 : earlier;
           Shipment.Stored stored;
           try {
-            stored =
-                shipment.store(store, new RequestKey(content, () -> parameters), key.isPresent());
+            stored = shipment.store(store, new RequestKey(content, () -> parameters), isKnown);
           } catch (KeyReusedException readOtherwiseBefore) {
             // Its stored records are known by their hashes, and the others may be readable now.
             stored =
                 shipment.store(
-                    store, new RequestKey(content + parameters, () -> parameters), key.isPresent());
+                    store, new RequestKey(content + parameters, () -> parameters), isKnown);
           }
 
-          return reply(exchange, shipment, stored);
+          long last = stored.receipt().sequence();
+          Runnable acknowledgement = reply(exchange, shipment, stored);
+          return () -> onceSafe(exchange, content, Math.min(next, last), last, acknowledgement);
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
+  }
+
+  /** A shipper forgets what is acknowledged, so it must keep old records until they are noted. */
+  private void onceSafe(
+      Exchange exchange, String content, long first, long last, Runnable acknowledgement) {
+    Replies.whenDone(
+        exchange,
+        logs.whenSafe(first, last),
+        isSafe -> {
+          if (isSafe) {
+            unacknowledged.invalidate(content);
+            acknowledgement.run();
+          } else {
+            unacknowledged.put(content, first);
+            exchange.reply(
+                new HttpException(
+                    503,
+                    "not_noted",
+                    "The batch is stored, but has old records that no other members have noted"
+                        + " yet. Send it again: nothing will count twice."));
+          }
+        });
   }
 
   /** Bad records get a 200 too: after any other status, some shippers send them again for ever. */

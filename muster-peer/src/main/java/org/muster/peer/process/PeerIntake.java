@@ -1,6 +1,7 @@
 package org.muster.peer.process;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -19,6 +20,9 @@ import org.muster.store.ledger.Receipt;
 
 /** Stores a client's batches, and has witnesses note each before it is acknowledged. */
 final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
+  /** Each takes a second. Shippers give up on a request after half a minute or more. */
+  private static final int WAITS_FOR_A_NOTE = 10;
+
   private final SiteStore store;
   private final RecordIntake records;
   private final Loop loop;
@@ -71,6 +75,18 @@ final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
   @Override
   public boolean isNoted(long sequence) {
     return recovery.isNoted(sequence);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> whenSafe(long first, long last) {
+    return awaitNote(store.backdated().lastIn(first, last), WAITS_FOR_A_NOTE);
+  }
+
+  private CompletableFuture<Boolean> awaitNote(OptionalLong batch, int waits) {
+    boolean isSafe = batch.isEmpty() || isNoted(batch.getAsLong());
+    return isSafe || waits == 0
+        ? CompletableFuture.completedFuture(isSafe)
+        : whenNoted(batch).thenCompose(_ -> awaitNote(batch, waits - 1));
   }
 
   private <T> CompletableFuture<T> whenNoted(T outcome) {

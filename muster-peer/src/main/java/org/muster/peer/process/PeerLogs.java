@@ -42,6 +42,9 @@ final class PeerLogs implements Closeable {
   private static final int TIDY_EVERY_SECONDS = 60;
   private static final int FREE_AGAIN_SECONDS = 1;
 
+  /** Each minute, which gets round 200 GB in a day. */
+  private static final long SCRUBBED_BYTES = 140 << 20;
+
   private final Closer closer = Closer.create();
   private final SiteStore store;
   private final Retention retention;
@@ -183,6 +186,11 @@ final class PeerLogs implements Closeable {
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());
       freeingFailure = e.getMessage();
+    }
+    try {
+      store.scrub(SCRUBBED_BYTES);
+    } catch (StoreException e) {
+      LOG.warn("The logs could not be checked for damage: {}", e.getMessage());
     }
     if (!compacting) {
       compact();

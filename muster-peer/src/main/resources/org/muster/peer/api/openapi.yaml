@@ -535,6 +535,17 @@ paths:
                 properties: {logs: {type: object, additionalProperties: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/imports/end:
+    post:
+      summary: For `muster import`. Waits up to ten seconds until other members have noted every batch with old records.
+      responses:
+        "200":
+          description: Whether they have.
+          content:
+            application/json:
+              schema: {type: object, required: [noted], properties: {noted: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/queries:
     post:
       summary: Ask the pact. The reply comes by the deadline, plus one second at most.

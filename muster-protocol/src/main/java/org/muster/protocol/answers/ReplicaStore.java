@@ -3,6 +3,7 @@ package org.muster.protocol.answers;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -45,6 +46,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
   private static final int MOST_WRITES = 4;
+  private static final long LEAST_FILE_BYTES = 4_096;
 
   /** Larger files are read only as there is room for them. */
   private static final int SMALL_FILE_BYTES = 1 << 20;
@@ -88,6 +90,11 @@ final class ReplicaStore {
    */
   private final AtomicLong bytes = new AtomicLong();
 
+  /** What the disk's spare inodes would hold, as of the last look, in copies of the usual size. */
+  private volatile long roomInInodes = Long.MAX_VALUE;
+
+  private volatile long usualBytes = LEAST_FILE_BYTES;
+
   private boolean failing;
   private boolean hasFilesTooNew;
 
@@ -107,6 +114,12 @@ final class ReplicaStore {
     } catch (IOException trouble) {
       throw new UncheckedIOException(trouble);
     }
+    noteUsualSize();
+    var _ = room();
+  }
+
+  private void noteUsualSize() {
+    usualBytes = Math.max(LEAST_FILE_BYTES, bytes() / Math.max(1, size()));
   }
 
   long bytes() {
@@ -115,11 +128,12 @@ final class ReplicaStore {
 
   /** How many more bytes the copies may take while the disk has that much free. */
   long room(long freeBytes) {
-    return limits.room(freeBytes, bytes());
+    return Math.min(roomInInodes, limits.room(freeBytes, bytes()));
   }
 
   /** How many more bytes the copies may take now. It blocks, so call it off the loop. */
   long room() {
+    roomInInodes = LongMath.saturatedMultiply(disk.spareFiles(), usualBytes);
     return room(disk.freeBytes());
   }
 
@@ -543,6 +557,7 @@ final class ReplicaStore {
     if (outcome.isNew()) {
       inventory.add(locator);
       unreadable.remove(locator);
+      noteUsualSize();
     }
     if (outcome.isNew() && trouble.isPresent()) {
       // The file may exist, but its directory entry might not survive a loss of power.

@@ -606,8 +606,11 @@ public final class Recovery {
     incarnation.update(Incarnation.Builder::clearRosterPredatesReboot);
   }
 
+  /**
+   * A disk that is known to be an image may have lost a batch that nobody had noted, of any age.
+   */
   private void confirmReboots() {
-    if (announcer != null && beingLookedUp.isEmpty()) {
+    if (announcer != null && !wentBack && beingLookedUp.isEmpty()) {
       reboots.confirmByWitnesses();
     }
   }

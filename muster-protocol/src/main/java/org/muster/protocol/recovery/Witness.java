@@ -53,6 +53,7 @@ final class Witness {
   private final Set<Long> knownAtLoss;
   private final Set<String> dubious;
   private final boolean beganWithoutNotebook;
+  private final boolean mayHaveRotted;
   private final long boot;
 
   /** The sites that have sent a note since the last reboot or lost disk. It is saved lazily. */
@@ -96,6 +97,7 @@ final class Witness {
     dubious = new TreeSet<>(notebook.getDubiousList());
     incomplete = notebook.getIncomplete();
     beganWithoutNotebook = saved.isEmpty();
+    mayHaveRotted = disk.wasDamaged("notebook");
     boot = marks.boot();
     if (notebook.getBoot() == boot) {
       firstHand.addAll(notebook.getFirstHandList());
@@ -117,6 +119,9 @@ final class Witness {
   }
 
   void start() {
+    if (mayHaveRotted) {
+      ownDiskWentBack();
+    }
     overlay.calls().serve(NOTE, this::handle);
     overlay.calls().serve(HandOver.PASS, this::takePassed);
     saveLazily();

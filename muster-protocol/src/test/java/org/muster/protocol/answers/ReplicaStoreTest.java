@@ -50,6 +50,18 @@ class ReplicaStoreTest {
   }
 
   @Test
+  void copiesLeaveTheLastInodesThoughBytesAreFree() {
+    host.disk().setMostFiles(100);
+    for (int number = 0; number < 100; number++) {
+      replicaStore.write(copy("%040x".formatted(number), ROWS), _ -> {});
+      world.runFor(1_000);
+    }
+
+    assertThat(replicaStore.size()).isBetween(30, 40);
+    assertThat(replicaStore.room(Long.MAX_VALUE)).isLessThan(1 << 20);
+  }
+
+  @Test
   void aCopyIsNeitherReplacedNorCountedTwiceEvenAfterARestart() {
     String locator = locator(0);
     write(replicaStore, locator, ROWS);

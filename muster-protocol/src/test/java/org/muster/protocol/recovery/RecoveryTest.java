@@ -1953,6 +1953,44 @@ class RecoveryTest {
   }
 
   @Test
+  void anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart() {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(20_000);
+    Backup image = site.backUp();
+    site.restart();
+    world.runFor(20_000);
+    world.network().partition(List.of(site.name));
+    site.ingest();
+
+    site.restore(image);
+    world.network().heal();
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    assertThat(site.unconfirmedReboots()).containsExactly(true);
+  }
+
+  @Test
+  void witnessesWhoseNotebooksHaveRottedVouchForNothing() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(60_000);
+    Backup image = site.backUp();
+    Map<Site, ByteString> older = new LinkedHashMap<>();
+    site.witnesses().forEach(each -> older.put(each, each.notebook()));
+    site.ingest();
+
+    sites.values().forEach(each -> each.host.crash());
+    older.forEach((witness, notebook) -> witness.host.disk().rotBackTo("notebook", notebook));
+    site.restoreCopies(image);
+    sites.values().forEach(Site::boot);
+    world.runFor(20_000);
+
+    assertThat(site.standing()).isNotEqualTo(INTACT);
+  }
+
+  @Test
   void aRestartedProcessHasNoGap() {
     Site site = startPact();
     site.ingest();
@@ -2961,8 +2999,16 @@ class RecoveryTest {
 
     long lastBatchOnDiskOf(Site site) {
       try {
-        Notebook notebook = Notebook.parseFrom(host.disk().read("notebook").orElseThrow());
+        Notebook notebook = Notebook.parseFrom(notebook());
         return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    ByteString notebook() {
+      try {
+        return host.disk().read("notebook").orElseThrow();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

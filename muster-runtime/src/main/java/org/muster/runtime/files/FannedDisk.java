@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.muster.core.files.DurableFiles;
+import org.muster.core.files.Inodes;
 import org.muster.core.runtime.Disk;
 
 /**
@@ -27,6 +28,11 @@ import org.muster.core.runtime.Disk;
  */
 public final class FannedDisk implements Disk {
   private static final int PREFIX_LENGTH = 3;
+
+  /** So many inodes are left to others, or that share of them if it is more. */
+  private static final long LEAST_INODES_LEFT = 1_024;
+
+  private static final int SHARE_OF_INODES_LEFT = 16;
 
   private final Path root;
   private final FileDisk top;
@@ -109,6 +115,13 @@ public final class FannedDisk implements Disk {
   @Override
   public long freeBytes() {
     return top.freeBytes();
+  }
+
+  @Override
+  public long spareFiles() {
+    Inodes inodes = Inodes.of(root);
+    long left = Math.max(LEAST_INODES_LEFT, inodes.total() / SHARE_OF_INODES_LEFT);
+    return Math.max(0, inodes.free() - left);
   }
 
   @Override

@@ -114,6 +114,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean wasDamaged(String name) {
+    return saving != null && saving.files().wasDamaged(file(name));
+  }
+
+  @Override
   public void write(String name, ByteString content) throws IOException {
     write(file(name), content);
   }

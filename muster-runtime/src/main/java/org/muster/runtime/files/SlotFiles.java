@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.files.Commit;
 import org.muster.core.files.Syncer;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SlotFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SlotFiles.class);
+
+  /** A new file also has the one before, which must not be 0: see {@link Slots#hasBadHalf}. */
+  private static final long FIRST_VERSION = 2;
 
   private record Inode(Object number, long bytes, int links) {
     static Optional<Inode> of(Path file) throws IOException {
@@ -58,6 +62,7 @@ final class SlotFiles {
    */
   private final Map<Path, Synced> synced = new ConcurrentHashMap<>();
 
+  private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
   private volatile boolean hasSyncedNames;
 
   SlotFiles(Path folder, Syncer syncer) {
@@ -72,6 +77,10 @@ final class SlotFiles {
     if (newest.isEmpty()) {
       return bytes;
     }
+    if (Slots.hasBadHalf(bytes.orElseThrow(), newest.get())) {
+      LOG.warn("One half of {} is torn or damaged, so its last version may be lost.", file);
+      damaged.add(file);
+    }
     try {
       syncer.sync(file);
       if (!hasSyncedNames) {
@@ -85,12 +94,16 @@ final class SlotFiles {
     return Optional.of(newest.get().content());
   }
 
+  boolean wasDamaged(Path file) {
+    return damaged.contains(file);
+  }
+
   /**
    * @param draft an unused name in the folder
    */
   Commit save(Path file, Path draft, ByteString content, Runnable onceSaved) throws IOException {
     Synced last = synced.remove(file);
-    Version next = new Version(last == null ? 0 : last.version() + 1, content);
+    Version next = new Version(last == null ? FIRST_VERSION : last.version() + 1, content);
     Optional<Inode> inode = Inode.of(file);
     // A second link is a snapshot, such as `cp -al` makes, and must keep what it holds.
     if (last != null

@@ -5,6 +5,7 @@ import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -40,12 +41,15 @@ final class Slots {
       return slot.putInt(Integer.BYTES, checksum(slot, content.size(), fileBytes / 2)).flip();
     }
 
-    /** A whole file with this version alone. It has room for the content to grow. */
+    /** A whole file with this content in both slots. It has room for the content to grow. */
     ByteBuffer asFile() {
       int slotBytes =
           Math.max(PAGE_BYTES, IntMath.ceilingPowerOfTwo(HEADER_BYTES + content.size()));
       ByteBuffer file = ByteBuffer.allocate(2 * slotBytes);
-      return file.position((int) placeIn(file.capacity())).put(asSlotIn(file.capacity())).clear();
+      for (Version each : List.of(new Version(number - 1, content), this)) {
+        file.position((int) each.placeIn(file.capacity())).put(each.asSlotIn(file.capacity()));
+      }
+      return file.clear();
     }
   }
 
@@ -64,6 +68,17 @@ final class Slots {
     return Stream.of(file.substring(0, file.size() / 2), file.substring(file.size() / 2))
         .flatMap(slot -> versionIn(slot).stream())
         .max(Comparator.comparingLong(Version::number));
+  }
+
+  /**
+   * Whether only one slot is whole, so that the other may have had a later version. Release 0.4.0
+   * left the second blank beside a file's first version.
+   */
+  static boolean hasBadHalf(ByteString file, Version newest) {
+    int half = file.size() / 2;
+    ByteString other = file.substring(half - (int) newest.placeIn(file.size())).substring(0, half);
+    return versionIn(other).isEmpty()
+        && !(newest.number() == 0 && other.startsWith(ByteString.copyFrom(blank())));
   }
 
   /** Earlier releases wrote the content bare. */

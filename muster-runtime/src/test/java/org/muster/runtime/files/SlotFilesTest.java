@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -202,6 +203,30 @@ class SlotFilesTest {
     save(open(), "2");
 
     assertThat(new FileDisk(top.resolve("copy")).load(NAME)).contains(ByteString.copyFromUtf8("1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aHalfThatIsFlippedOrZeroedIsReported(int saves) throws Exception {
+    FileDisk disk = open();
+    for (int save = 0; save < saves; save++) {
+      save(disk, "content " + save);
+    }
+    Path file = top.resolve("state").resolve(NAME);
+    byte[] sound = Files.readAllBytes(file);
+    assertThat(open().wasDamaged(NAME)).isFalse();
+
+    for (int half : List.of(0, sound.length / 2)) {
+      byte[] bytes = sound.clone();
+      bytes[half + 24] ^= 1;
+      Files.write(file, bytes);
+      assertThat(open().wasDamaged(NAME)).isTrue();
+      Arrays.fill(bytes, half, half + sound.length / 2, (byte) 0);
+      Files.write(file, bytes);
+      assertThat(open().wasDamaged(NAME)).isTrue();
+    }
+    save(open(), "mended");
+    assertThat(open().wasDamaged(NAME)).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -87,6 +88,8 @@ public final class Database {
   /** Null until the database is fully open. */
   private @Nullable OpenFiles files;
 
+  private @Nullable BlockScrubber scrubber;
+
   private Database(
       StoreFolder folder, Path file, StoreLimits limits, Consumer<SQLException> whenReadingFails)
       throws IOException, SQLException {
@@ -132,6 +135,12 @@ public final class Database {
               + " SET lock_configuration = true");
       database.files = new OpenFiles(folder, checksums);
       database.files.cutAfter(database.blockBytes("total_blocks"));
+      database.scrubber =
+          new BlockScrubber(
+              folder,
+              database.files,
+              database.gate.readLock(),
+              Math.toIntExact(database.blockBytes("1")));
       return database;
     } catch (SQLException | IOException | RuntimeException e) {
       if (database != null) {
@@ -521,6 +530,26 @@ public final class Database {
     }
   }
 
+  /**
+   * See {@link BlockScrubber#run}. After damage the database has failed, and must be opened anew.
+   *
+   * @return whether it has found none
+   */
+  public boolean scrub(Connection connection, long bytes, boolean records) throws SQLException {
+    try {
+      List<Long> damaged = scrubber == null ? List.of() : scrubber.run(connection, bytes, records);
+      if (!damaged.isEmpty()) {
+        fail();
+        whenReadingFails.accept(
+            new SQLException(
+                "IO Error: Corrupt database file: blocks " + damaged + " have changed"));
+      }
+      return damaged.isEmpty();
+    } catch (IOException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+
   /** The first value that the query gives; empty if there is none, or it is NULL. */
   public static OptionalLong number(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
@@ -584,6 +613,7 @@ public final class Database {
         if (open != null && !failed) {
           open.checkDatabase();
           execute("CHECKPOINT");
+          var _ = scrub(writer, 0, true);
         }
       } finally {
         files = null;

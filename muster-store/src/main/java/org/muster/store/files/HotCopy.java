@@ -54,6 +54,7 @@ public final class HotCopy {
               StoreFolder.LOSS_MARK,
               StoreFolder.BATCH_LOG,
               LogChecksums.FILE,
+              BlockChecksums.FILE,
               StoreFolder.WRITE_AHEAD_LOG)) {
         try (InputStream content = open(folder, name)) {
           target.add(name, content);

@@ -106,7 +106,21 @@ public final class OpenFiles implements Closeable {
     }
   }
 
-  private synchronized ByteString readHeaders() throws IOException {
+  public synchronized void readBlock(long block, byte[] content) throws IOException {
+    database.seek(HEADER_BYTES + block * content.length);
+    database.readFully(content);
+  }
+
+  /** Makes DuckDB refuse a block. Doing it again would undo that. */
+  public synchronized void invertChecksumOf(long block, int blockBytes) throws IOException {
+    database.seek(HEADER_BYTES + block * blockBytes);
+    long checksum = database.readLong();
+    database.seek(HEADER_BYTES + block * blockBytes);
+    database.writeLong(~checksum);
+    database.getFD().sync();
+  }
+
+  public synchronized ByteString readHeaders() throws IOException {
     byte[] bytes = new byte[HEADER_BYTES];
     database.seek(0);
     database.readFully(bytes);

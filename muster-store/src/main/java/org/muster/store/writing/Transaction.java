@@ -26,6 +26,7 @@ import org.muster.store.batches.HeldSelection;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
 import org.muster.store.batches.RequestKey;
 import org.muster.store.batches.Settlement;
 import org.muster.store.database.Database;
@@ -99,6 +100,7 @@ public final class Transaction {
   private final Head before;
   private Head head;
   private long newestMillis = Head.NEVER;
+  private boolean isBackdated;
   private boolean changesGaps;
 
   public Transaction(Parts open, Head before, SiteNetworks networks, Journal journal) {
@@ -348,6 +350,11 @@ public final class Transaction {
     return head;
   }
 
+  /** Whether it has a record, stored or held, that may be from before the gap of a reboot. */
+  public boolean isBackdated() {
+    return isBackdated;
+  }
+
   /** How far the newest record that was written lies ahead of the clock, if that is far. */
   public Optional<Duration> farAhead() {
     return newestMillis > nowMillis + Head.FAR_AHEAD.toMillis()
@@ -383,6 +390,13 @@ public final class Transaction {
             writer.rows(), writer.expiredRows(), newlyHeld, 0, after.sequence(), after.snapshot());
     add(new Ledger.Line(after, Kind.of(batch.table()), receipt, batch.origin(), batch.bookmark()));
     newestMillis = Math.max(newestMillis, writer.times().newestMillis());
+    long recent = nowMillis - Gap.LONGEST_LAG.toMillis();
+    long oldest = writer.times().oldestMillis();
+    isBackdated |= oldest != Head.NEVER && oldest < recent;
+    for (Remark remark : batch.remarks()) {
+      isBackdated |=
+          remark instanceof HeldRecord held && held.times().anyMatch(time -> time < recent);
+    }
   }
 
   private void insert(HeldBatch part) throws SQLException {

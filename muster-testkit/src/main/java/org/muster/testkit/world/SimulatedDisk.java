@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,6 +29,8 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
+  private final Set<String> rotted = new TreeSet<>();
+  private long mostFiles = Long.MAX_VALUE;
   private boolean full;
   private boolean unreadable;
   private boolean lookUpsFail;
@@ -139,6 +143,26 @@ public final class SimulatedDisk implements Disk {
     return capacity == AMPLE_BYTES
         ? capacity
         : capacity - files.values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  @Override
+  public long spareFiles() {
+    return Math.max(0, mostFiles - files.size());
+  }
+
+  public void setMostFiles(long count) {
+    mostFiles = count;
+  }
+
+  /** Loses a file's later versions, in a way that its next reader can notice. */
+  public void rotBackTo(String name, ByteString earlier) {
+    files.put(name, earlier);
+    rotted.add(name);
+  }
+
+  @Override
+  public boolean wasDamaged(String name) {
+    return rotted.remove(name);
   }
 
   public void setCapacity(long bytes) {

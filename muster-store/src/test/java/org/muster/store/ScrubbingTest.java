@@ -1,0 +1,123 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.store.SampleRows.count;
+import static org.muster.store.SampleRows.flows;
+import static org.muster.store.SampleRows.select;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.Database;
+import org.muster.store.errors.StoreException;
+import org.muster.store.files.BlockChecksums;
+import org.muster.store.files.HotCopy;
+import org.muster.store.files.OpenFiles;
+import org.muster.store.files.StoreFolder;
+
+/** Damage that DuckDB's own checksum misses. */
+class ScrubbingTest {
+  @TempDir Path top;
+  private Path folder;
+
+  /** A page of the mask that says which flows have a port. All its words are equal. */
+  private long pageOfEqualWords;
+
+  @BeforeEach
+  void fill() throws Exception {
+    folder = top.resolve("logs");
+    IpAddress host = IpAddress.ipv4(1);
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 100_000));
+      store.append(
+          LogBatch.of(Table.FLOWS, List.of(new Flow(0, 5, host, host, null, null, 1, 1, 1, null))));
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      String sql =
+          "SELECT (block_id << 16) + block_offset FROM pragma_storage_info('flows')"
+              + " WHERE column_name = 'dst_port' AND segment_type = 'VALIDITY'";
+      long mask = store.onWriter(connection -> Database.number(connection, sql)).orElseThrow();
+      pageOfEqualWords = OpenFiles.HEADER_BYTES + Math.ceilDiv(mask + 8, 4_096) * 4_096;
+    }
+  }
+
+  @Test
+  void aPageThatWasZeroedDuringAStopGivesNoRow() throws Exception {
+    zeroThePage();
+
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(
+              () -> {
+                try (SiteStore store = SiteStore.open(folder, "site")) {
+                  withPorts(store);
+                }
+              })
+          .hasMessageContaining("Corrupt");
+    }
+  }
+
+  @Test
+  void upkeepAndABackupFindAPageThatIsZeroedUnderARunningStore() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(200_000, 10));
+      zeroThePage();
+      Path copy = Files.createDirectory(top.resolve("copy"));
+      HotCopy.take(folder, (name, content) -> Files.copy(content, copy.resolve(name)));
+      assertThatThrownBy(
+              () -> {
+                try (SiteStore copied = SiteStore.open(copy, "site")) {
+                  copied.readEverything();
+                }
+              })
+          .isInstanceOf(StoreException.class);
+
+      store.scrub(1 << 30);
+
+      assertThat(store.trouble()).get().asString().contains("is damaged");
+      assertThatThrownBy(() -> withPorts(store)).hasMessageContaining("Corrupt");
+    }
+  }
+
+  @Test
+  void checksumsThatAreOldOrDamagedCondemnNothing() throws Exception {
+    Path file = folder.resolve(BlockChecksums.FILE);
+    byte[] old = Files.readAllBytes(file);
+    for (int round = 0; round < 6; round++) {
+      try (SiteStore store = SiteStore.open(folder, "site")) {
+        store.withdraw(Withdrawal.ofBatches(List.of(store.append(flows(0, 64)).sequence())));
+        assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
+        store.readEverything();
+        assertThat(store.trouble()).isEmpty();
+        assertThat(withPorts(store)).isEqualTo("100000");
+      }
+      old[24 * round + 17] ^= 1;
+      Files.write(file, old);
+    }
+  }
+
+  private void zeroThePage() throws IOException {
+    try (RandomAccessFile file =
+        new RandomAccessFile(folder.resolve(StoreFolder.DATABASE).toFile(), "rw")) {
+      file.seek(pageOfEqualWords);
+      file.write(new byte[4_096]);
+    }
+  }
+
+  private static String withPorts(SiteStore store) throws StoreException, SQLException {
+    try (Snapshot snapshot = store.pin()) {
+      return select(snapshot, "count(dst_port)", Table.FLOWS).getFirst();
+    }
+  }
+}
