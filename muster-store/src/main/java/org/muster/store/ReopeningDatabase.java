@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import java.util.List;
+import org.muster.store.files.BlockChecksums;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,8 +44,8 @@ import org.slf4j.LoggerFactory;
 final class ReopeningDatabase implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningDatabase.class);
 
-  /** A few seconds of reading. Upkeep gets to the rest. */
-  private static final long CHECKED_AT_START_BYTES = 1L << 30;
+  /** Some seconds of reading. Upkeep gets to the rest. */
+ private static final long CHECKED_AT_START_BYTES = 2L << 30;
 
   /** What lasts from one opening until the next failure. */
   record Open(
@@ -283,13 +285,10 @@ final class ReopeningDatabase implements Closeable {
         throw new IOException("the file is gone");
       }
       folder.lockAgain();
-    }
+ } else if (Files.exists(folder.database())) { checkBlocks(); }
     Database database = Database.open(folder, new StoreFormat(), site, limits, this::noteDamage);
     closing = database;
-    if (!hasBeenOpen && !isSoundAtStart(database)) {
-      closeDatabase();
-      return load();
-    }
+    
     Ledger ledger = new Ledger(database);
     Head stored = ledger.lastHead().orElse(Head.empty(site));
     BatchLog batchLog = new BatchLog(folder, database, ledger);
@@ -346,13 +345,15 @@ final class ReopeningDatabase implements Closeable {
         new GapCache(head.sequence()));
   }
 
-  private boolean isSoundAtStart(Database database) {
+  /** Before DuckDB reads them, or a checkpoint could copy their damage into sound blocks. */
+  private void checkBlocks() {
     try {
-      return database.scrub(database.writer(), CHECKED_AT_START_BYTES, false);
-    } catch (SQLException e) {
-      noteDamage(e);
-      LOG.warn("Could not check the blocks of {}: {}", folder.database(), DuckDbErrors.reason(e));
-      return true;
+      List<Integer> damaged = BlockChecksums.checkClosed(folder, CHECKED_AT_START_BYTES);
+      if (!damaged.isEmpty()) {
+        noteDamage(DuckDbErrors.ofDamaged(damaged));
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not check the blocks of {}: {}", folder.database(), e.getMessage());
     }
   }
 

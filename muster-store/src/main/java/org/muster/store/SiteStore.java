@@ -498,19 +498,14 @@ public final class SiteStore implements Closeable {
   }
 
   /**
-   * Gives the database's new blocks their checksums, and checks about so many bytes of the others.
-   * Damage is reported as {@link #trouble}, and fails whatever reads it from then on.
+   * Checks about so many bytes of the database's blocks. Damage is reported as {@link #trouble}, and
+   * fails whatever reads it from then on.
    */
   public void scrub(long bytes) throws StoreException {
     Database database = storage.current().database();
     try {
-      Connection connection = database.readers().borrow();
-      try {
-        var _ = database.scrub(connection, bytes, true);
-      } finally {
-        database.readers().giveBack(connection);
-      }
-    } catch (SQLException e) {
+      database.checkBlocks(bytes);
+    } catch (IOException e) {
       throw storage.failure(e);
     }
   }

@@ -102,7 +102,7 @@ class ScrubbingTest {
         assertThat(store.trouble()).isEmpty();
         assertThat(withPorts(store)).isEqualTo("100000");
       }
-      old[24 * round + 17] ^= 1;
+      old[16 * round + 25] ^= 1;
       Files.write(file, old);
     }
   }

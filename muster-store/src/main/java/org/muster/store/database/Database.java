@@ -1,5 +1,6 @@
 package org.muster.store.database;
 
+import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileLock;
@@ -11,7 +12,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -51,7 +51,8 @@ public final class Database {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
   private static final long CACHED_BYTES_KEPT = 16 << 20;
-  private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
+  private static final long BYTES_CHECKED_AT_ONCE = 1 << 20;
+ private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
   private static final Duration CHECK_PAUSE_EVERY = Duration.ofMillis(50);
   private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
 
@@ -87,8 +88,6 @@ public final class Database {
 
   /** Null until the database is fully open. */
   private @Nullable OpenFiles files;
-
-  private @Nullable BlockScrubber scrubber;
 
   private Database(
       StoreFolder folder, Path file, StoreLimits limits, Consumer<SQLException> whenReadingFails)
@@ -135,12 +134,6 @@ public final class Database {
               + " SET lock_configuration = true");
       database.files = new OpenFiles(folder, checksums);
       database.files.cutAfter(database.blockBytes("total_blocks"));
-      database.scrubber =
-          new BlockScrubber(
-              folder,
-              database.files,
-              database.gate.readLock(),
-              Math.toIntExact(database.blockBytes("1")));
       return database;
     } catch (SQLException | IOException | RuntimeException e) {
       if (database != null) {
@@ -531,22 +524,28 @@ public final class Database {
   }
 
   /**
-   * See {@link BlockScrubber#run}. After damage the database has failed, and must be opened anew.
-   *
-   * @return whether it has found none
+   * Checks about so many bytes of the file, from where the last call has stopped. It keeps commits
+   * waiting for a millisecond at a time. After damage the database has failed, since it may have
+   * those blocks in memory.
    */
-  public boolean scrub(Connection connection, long bytes, boolean records) throws SQLException {
-    try {
-      List<Long> damaged = scrubber == null ? List.of() : scrubber.run(connection, bytes, records);
-      if (!damaged.isEmpty()) {
-        fail();
-        whenReadingFails.accept(
-            new SQLException(
-                "IO Error: Corrupt database file: blocks " + damaged + " have changed"));
+  public void checkBlocks(long bytes) throws IOException {
+    long left = bytes;
+    for (boolean isFirst = true; left > 0; isFirst = false, left -= BYTES_CHECKED_AT_ONCE) {
+      gate.readLock().lock();
+      try {
+        OpenFiles open = files;
+        if (open == null || !isUsable()) {
+          return;
+        }
+        left = isFirst ? Math.min(left, open.bytesToCheck()) : left;
+        List<Integer> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
+        if (!damaged.isEmpty()) {
+          fail();
+          whenReadingFails.accept(DuckDbErrors.ofDamaged(damaged));
+        }
+      } finally {
+        gate.readLock().unlock();
       }
-      return damaged.isEmpty();
-    } catch (IOException e) {
-      throw new SQLException(e.getMessage(), e);
     }
   }
 
@@ -608,21 +607,21 @@ public final class Database {
       }
       Uninterruptibles.sleepUninterruptibly(CANCEL_EVERY);
     }
-    try (OpenFiles open = files) {
-      try {
+    gate.writeLock().lock();
+ try (OpenFiles open = files) {
+ try {
         if (open != null && !failed) {
           open.checkDatabase();
           execute("CHECKPOINT");
-          var _ = scrub(writer, 0, true);
-        }
-      } finally {
+ open.followLastCheckpoint();
+ } } finally {
         files = null;
         ConnectionPool.close(writer);
         ConnectionPool.close(origin);
       }
     } catch (SQLException | IOException e) {
       LOG.warn("The logs were closed without a checkpoint: {}", DuckDbErrors.reason(e));
-    }
-    return true;
+ } finally { gate.writeLock().unlock(); }
+ return true;
   }
 }

@@ -36,6 +36,11 @@ public final class DuckDbErrors {
     return DAMAGE.matcher(reason(failure)).matches();
   }
 
+  /** What DuckDB would say of blocks whose damage its checksum has missed. */
+  public static SQLException ofDamaged(List<Integer> blocks) {
+    return new SQLException("IO Error: Corrupt database file: blocks " + blocks + " have changed");
+  }
+
   /** Whether DuckDB refuses every statement from now on. */
   static boolean isFatal(Throwable failure) {
     return reason(failure).startsWith("FATAL Error");

@@ -5,60 +5,191 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A file beside the database, with a CRC for each of its blocks. DuckDB's own checksum combines
+ * A file beside the database, with a CRC for each block of data. DuckDB's own checksum combines
  * words by XOR, so it misses words that change places, and a page of equal words that turns to
- * zeros.
+ * zeros. A block with such damage is made to fail that checksum too, so that no question, copy or
+ * backup takes it for sound. See journal/bugs/zeroed-page-gave-wrong-rows.md.
  *
- * <p>An entry says which content it is of, so it proves nothing against a block that has been used
- * again. The file may thus be missing, torn or of any age, and is never synced.
+ * <p>The file's first entry names the checkpoint that the others are of. It begins afresh if it has
+ * missed one, so it may be lost or of any age. No checkpoint may run during a call.
  */
 public final class BlockChecksums implements Closeable {
   public static final String FILE = "block-checksums";
 
-  private static final int CHECKED_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final Logger LOG = LoggerFactory.getLogger(BlockChecksums.class);
+  private static final int CHECKED_BYTES = Long.BYTES + Integer.BYTES;
   private static final int ENTRY_BYTES = CHECKED_BYTES + Integer.BYTES;
 
-  /**
-   * @param owner a hash of the layout and statistics of the row groups that lie in the block
-   * @param weakChecksum DuckDB's own
-   */
-  public record Entry(long owner, long weakChecksum, int crc) {
-    public static Entry of(long owner, byte[] block) {
-      return new Entry(
-          owner, ByteBuffer.wrap(block).getLong(), Hashing.crc32c().hashBytes(block).asInt());
-    }
+  /** Its entry has the checkpoint, and the block at which checking goes on. */
+  private static final int HEAD = -1;
 
-    /** Whether the block has changed since, in a way that DuckDB may not notice. */
-    public boolean differsUnseenFrom(Entry earlier) {
-      return weakChecksum == earlier.weakChecksum && crc != earlier.crc;
-    }
-  }
+  /** For a block, DuckDB's own checksum and the CRC. */
+  private record Entry(long key, int value) {}
 
+  private final RandomAccessFile database;
   private final RandomAccessFile file;
 
-  public BlockChecksums(StoreFolder folder) throws IOException {
+  /** Null while the file is not known to be of the last checkpoint. */
+  private @Nullable BlockMap map;
+
+  private int nextToCheck;
+
+  BlockChecksums(StoreFolder folder, RandomAccessFile database) throws IOException {
+    this.database = database;
     file = new RandomAccessFile(folder.database().resolveSibling(FILE).toFile(), "rw");
+    followCheckpoint();
   }
 
-  public Optional<Entry> get(long block) throws IOException {
+  /** As {@link #check}, for a database that this process does not have open. */
+  public static List<Integer> checkClosed(StoreFolder folder, long bytes) throws IOException {
+    try (RandomAccessFile database = new RandomAccessFile(folder.database().toFile(), "rw");
+        BlockChecksums checksums = new BlockChecksums(folder, database)) {
+      return checksums.check(bytes);
+    }
+  }
+
+  /** Forgets the blocks that are free now, and adds the new ones. A full disk only delays that. */
+  synchronized void followCheckpoint() {
+    BlockMap before = map;
+    map = null;
+    try {
+      BlockMap now = BlockMap.of(database);
+      Entry head = get(HEAD).orElse(new Entry(0, 0));
+      nextToCheck = head.value();
+      if (head.key() != now.checkpoint()) {
+        if (head.key() == now.previous()) {
+          forgetAllBut(now.data(), before);
+        } else {
+          file.setLength(0);
+        }
+        // No entry may outlive its block, even through a loss of power.
+        file.getFD().sync();
+        put(HEAD, new Entry(now.checkpoint(), nextToCheck));
+        BitSet added = (BitSet) now.data().clone();
+        added.andNot(before == null ? now.data() : before.data());
+        for (int block : added.stream().toArray()) {
+          put(block, entryOf(block, now));
+        }
+      }
+      map = now;
+    } catch (IOException e) {
+      LOG.info("The logs' blocks have no checksums for now: {}", e.getMessage());
+    }
+  }
+
+  private void forgetAllBut(BitSet kept, @Nullable BlockMap before) throws IOException {
+    BitSet freed = new BitSet();
+    if (before == null) {
+      freed.set(0, Math.toIntExact(file.length() / ENTRY_BYTES - 1));
+    } else {
+      freed.or(before.data());
+    }
+    freed.andNot(kept);
+    for (int block : freed.stream().toArray()) {
+      if (get(block).isPresent()) {
+        file.seek(placeOf(block));
+        file.write(new byte[ENTRY_BYTES]);
+      }
+    }
+  }
+
+  /** How many bytes a whole round of checks reads. */
+  synchronized long bytesInUse() {
+    if (map == null) {
+      followCheckpoint();
+    }
+    return map == null ? 0 : (long) map.data().cardinality() * map.blockBytes();
+  }
+
+  /**
+   * Checks the next blocks, and gives those that lack a checksum one.
+   *
+   * @return the numbers of those that it has found damaged
+   */
+  synchronized List<Integer> check(long bytes) throws IOException {
+    List<Integer> damaged = new ArrayList<>();
+    long left = Math.min(bytes, bytesInUse());
+    BlockMap blocks = map;
+    for (; blocks != null && left > 0; left -= blocks.blockBytes()) {
+      int next = blocks.data().nextSetBit(nextToCheck);
+      int block = next >= 0 ? next : blocks.data().nextSetBit(0);
+      nextToCheck = block + 1;
+      if (!isSound(block, blocks)) {
+        condemn(block, blocks);
+        damaged.add(block);
+      }
+    }
+    if (blocks != null) {
+      tryToPut(HEAD, new Entry(blocks.checkpoint(), nextToCheck));
+    }
+    return damaged;
+  }
+
+  /** One that fails DuckDB's checksum already may pass. A fault in one reading condemns nothing. */
+  private boolean isSound(int block, BlockMap blocks) throws IOException {
+    Entry found = entryOf(block, blocks);
+    Entry written = get(block).orElse(null);
+    if (written == null) {
+      tryToPut(block, found);
+    }
+    return written == null
+        || written.key() != found.key()
+        || written.equals(found)
+        || written.equals(entryOf(block, blocks));
+  }
+
+  private void condemn(int block, BlockMap blocks) throws IOException {
+    LOG.error("Block {} of the logs has changed. Its first eight bytes are now inverted.", block);
+    synchronized (database) {
+      database.seek(blocks.placeOf(block));
+      long checksum = database.readLong();
+      database.seek(blocks.placeOf(block));
+      database.writeLong(~checksum);
+    }
+    database.getFD().sync();
+  }
+
+  private Entry entryOf(int block, BlockMap blocks) throws IOException {
+    ByteBuffer content = BlockMap.read(database, blocks.placeOf(block), blocks.blockBytes());
+    return new Entry(content.getLong(), Hashing.crc32c().hashBytes(content.array()).asInt());
+  }
+
+  private Optional<Entry> get(int block) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(ENTRY_BYTES);
-    file.seek(block * ENTRY_BYTES);
-    return file.read(bytes.array()) == ENTRY_BYTES && bytes.getInt(CHECKED_BYTES) == check(bytes)
-        ? Optional.of(new Entry(bytes.getLong(), bytes.getLong(), bytes.getInt()))
+    file.seek(placeOf(block));
+    return file.read(bytes.array()) == ENTRY_BYTES && bytes.getInt(CHECKED_BYTES) == crcOf(bytes)
+        ? Optional.of(new Entry(bytes.getLong(), bytes.getInt()))
         : Optional.empty();
   }
 
-  public void put(long block, Entry entry) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(ENTRY_BYTES);
-    bytes.putLong(entry.owner()).putLong(entry.weakChecksum()).putInt(entry.crc());
-    file.seek(block * ENTRY_BYTES);
-    file.write(bytes.putInt(check(bytes)).array());
+  private void put(int block, Entry entry) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(ENTRY_BYTES).putLong(entry.key()).putInt(entry.value());
+    file.seek(placeOf(block));
+    file.write(bytes.putInt(crcOf(bytes)).array());
   }
 
-  private static int check(ByteBuffer entry) {
+  private void tryToPut(int block, Entry entry) {
+    try {
+      put(block, entry);
+    } catch (IOException noRoom) {
+      LOG.debug("Block {} gets its checksum later: {}", block, noRoom.getMessage());
+    }
+  }
+
+  private static long placeOf(int block) {
+    return (block + 1L) * ENTRY_BYTES;
+  }
+
+  private static int crcOf(ByteBuffer entry) {
     return Hashing.crc32c().hashBytes(entry.array(), 0, CHECKED_BYTES).asInt();
   }
 

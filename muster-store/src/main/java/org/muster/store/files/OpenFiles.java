@@ -1,5 +1,6 @@
 package org.muster.store.files;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,7 +31,8 @@ public final class OpenFiles implements Closeable {
 
   private final Object databaseKey;
   private final LogChecksums checksums;
-  private ByteString headers;
+  private final BlockChecksums blocks;
+ private ByteString headers;
   private Log log;
 
   /** Once this has returned, it owns the checksums, and closes them. */
@@ -43,6 +45,7 @@ public final class OpenFiles implements Closeable {
     try {
       headers = readHeaders();
       checksums.begin(headers.toByteArray());
+ blocks = new BlockChecksums(folder, database);
     } catch (IOException e) {
       database.close();
       throw e;
@@ -91,6 +94,24 @@ public final class OpenFiles implements Closeable {
     }
     headers = headersNow;
     log = logNow;
+    if (checkpointed) {
+      blocks.followCheckpoint();
+    }
+  }
+
+  /** For the checkpoint of a closing, which confirms no batch. */
+  public void followLastCheckpoint() {
+    blocks.followCheckpoint();
+  }
+
+  public long bytesToCheck() {
+    return blocks.bytesInUse();
+  }
+
+  /** See {@link BlockChecksums#check}. No commit may be running. */
+  public List<Integer> checkBlocks(long bytes) throws IOException {
+    checkHeaders();
+    return blocks.check(bytes);
   }
 
   /** Gives back the room at the file's end that a failed write took, and no block owns. */
@@ -106,25 +127,8 @@ public final class OpenFiles implements Closeable {
     }
   }
 
-  public synchronized void readBlock(long block, byte[] content) throws IOException {
-    database.seek(HEADER_BYTES + block * content.length);
-    database.readFully(content);
-  }
-
-  /** Makes DuckDB refuse a block. Doing it again would undo that. */
-  public synchronized void invertChecksumOf(long block, int blockBytes) throws IOException {
-    database.seek(HEADER_BYTES + block * blockBytes);
-    long checksum = database.readLong();
-    database.seek(HEADER_BYTES + block * blockBytes);
-    database.writeLong(~checksum);
-    database.getFD().sync();
-  }
-
-  public synchronized ByteString readHeaders() throws IOException {
-    byte[] bytes = new byte[HEADER_BYTES];
-    database.seek(0);
-    database.readFully(bytes);
-    return ByteString.copyFrom(bytes);
+  private ByteString readHeaders() throws IOException {
+ return ByteString.copyFrom(BlockMap.read(database, 0, HEADER_BYTES));
   }
 
   private Log readLog() throws IOException {
@@ -139,7 +143,7 @@ public final class OpenFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (checksums) {
+    try (checksums; blocks) {
       database.close();
     }
   }
