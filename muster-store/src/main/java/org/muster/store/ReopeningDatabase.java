@@ -1,13 +1,12 @@
 package org.muster.store;
 
-import java.util.List;
-import org.muster.store.files.BlockChecksums;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import org.muster.store.database.DuckDbErrors;
 import org.muster.store.database.StoreLimits;
 import org.muster.store.errors.RefusedException;
 import org.muster.store.errors.StoreException;
+import org.muster.store.files.BlockChecksums;
 import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.Reserve;
 import org.muster.store.files.Reserve.Need;
@@ -45,7 +45,7 @@ final class ReopeningDatabase implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningDatabase.class);
 
   /** Some seconds of reading. Upkeep gets to the rest. */
- private static final long CHECKED_AT_START_BYTES = 2L << 30;
+  private static final long CHECKED_AT_START_BYTES = 2L << 30;
 
   /** What lasts from one opening until the next failure. */
   record Open(
@@ -285,10 +285,12 @@ final class ReopeningDatabase implements Closeable {
         throw new IOException("the file is gone");
       }
       folder.lockAgain();
- } else if (Files.exists(folder.database())) { checkBlocks(); }
+    } else if (Files.exists(folder.database())) {
+      checkBlocks();
+    }
     Database database = Database.open(folder, new StoreFormat(), site, limits, this::noteDamage);
     closing = database;
-    
+
     Ledger ledger = new Ledger(database);
     Head stored = ledger.lastHead().orElse(Head.empty(site));
     BatchLog batchLog = new BatchLog(folder, database, ledger);

@@ -4,6 +4,7 @@ import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -498,8 +499,8 @@ public final class SiteStore implements Closeable {
   }
 
   /**
-   * Checks about so many bytes of the database's blocks. Damage is reported as {@link #trouble}, and
-   * fails whatever reads it from then on.
+   * Checks about so many bytes of the database's blocks. Damage is reported as {@link #trouble},
+   * and fails whatever reads it from then on.
    */
   public void scrub(long bytes) throws StoreException {
     Database database = storage.current().database();

@@ -2,7 +2,6 @@ package org.muster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 import static org.muster.store.SampleRows.select;
 

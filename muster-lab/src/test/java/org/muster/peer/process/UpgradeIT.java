@@ -86,6 +86,11 @@ class UpgradeIT {
 
       // A folder from before the first release has no such file.
       Files.delete(state.resolve("format"));
+      Path ofMarks = Path.of(site.pidFile()).resolveSibling(site.site() + ".key.marks/format");
+      Files.writeString(ofMarks, "1\n");
+      assertThat(Launcher.muster("peer", site.command().getLast()).err())
+          .contains(".key.marks has format 1");
+      Files.delete(ofMarks);
       pact.start();
       assertThat(site.client().ask(Question.of("SELECT count(*) FROM firewall")).rows())
           .hasToString("[[1]]");

@@ -32,12 +32,17 @@ public final class HomeMachine {
   private final String site;
   private final Path besideKey;
   private final Path inState;
+
+  /** Stands in for the file beside the key, where a service may write only among the marks. */
+  private final Path inMarks;
+
   private final String thisMachine;
 
   HomeMachine(String site, Path key, Path stateFolder, Path machineId) throws IOException {
     this.site = site;
     besideKey = key.resolveSibling(key.getFileName() + ".machine");
     inState = stateFolder.resolve("machine");
+    inMarks = SiteConfiguration.Identity.marksBeside(key).resolve("machine");
     // machine-id(5) asks programs not to store the ID itself.
     thisMachine = Hashing.sha256().hashString(site + read(machineId).orElse(""), UTF_8).toString();
   }
@@ -49,8 +54,11 @@ public final class HomeMachine {
 
   /** Throws if the site's files belong to another machine. It changes nothing. */
   public void check() throws IOException {
-    Optional<String> home = read(besideKey);
-    if (!(home.isPresent() ? home : read(inState)).orElse(thisMachine).equals(thisMachine)) {
+    Optional<String> home = Optional.empty();
+    for (Path file : List.of(besideKey, inMarks, inState)) {
+      home = home.isPresent() ? home : read(file);
+    }
+    if (!home.orElse(thisMachine).equals(thisMachine)) {
       throw new CopyException(
           ("These files of %s come from another machine, where the site may still run, so this peer"
                   + " does not start. To run the site here, stop the other, and run `muster site"
@@ -63,11 +71,16 @@ public final class HomeMachine {
   public void record() {
     for (Path file : List.of(inState, besideKey)) {
       try {
-        write(file);
+        write(file.equals(besideKey) && isLeftToTheMarks() ? inMarks : file);
       } catch (IOException unwritable) {
         LOG.warn("Cannot record this machine in {}: {}", file, unwritable.toString());
       }
     }
+  }
+
+  private boolean isLeftToTheMarks() {
+    return !Files.exists(besideKey)
+        && (Files.exists(inMarks) || !Files.isWritable(besideKey.resolveSibling(".")));
   }
 
   /** Leaves the state folder alone, since a backup may yet be restored into it. */

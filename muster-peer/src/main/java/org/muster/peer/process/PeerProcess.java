@@ -70,6 +70,7 @@ public final class PeerProcess implements Closeable {
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       StateFormat.check(site.stateDir());
+      StateFormat.checkMarks(SiteConfiguration.Identity.marksBeside(site.identity().key()));
       HomeMachine home = HomeMachine.of(site);
       home.check();
       StateFolder.prepare(site.stateDir());

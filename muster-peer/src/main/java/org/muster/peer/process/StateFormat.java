@@ -19,6 +19,12 @@ final class StateFormat {
   /** The format that this release writes. CONTRIBUTING.md says when to raise it. */
   static final int CURRENT = 8;
 
+  /**
+   * That of the files beside the key, which no restore takes back. It is written among the marks,
+   * once a release has raised it.
+   */
+  private static final int OF_MARKS = 0;
+
   /** Earlier formats kept nothing of a followed pattern that had no file. */
   private static final int FIRST_WITH_PATTERNS = 5;
 
@@ -36,12 +42,21 @@ final class StateFormat {
 
   /** Throws if the folder is too new for this release. It writes nothing. */
   static void check(Path folder) throws IOException {
+    check(folder, CURRENT);
+  }
+
+  /** The same for the files beside a key, given the folder of its marks. */
+  static void checkMarks(Path folder) throws IOException {
+    check(folder, OF_MARKS);
+  }
+
+  private static void check(Path folder, int newest) throws IOException {
     int found = read(folder);
-    if (found > CURRENT) {
+    if (found > newest) {
       throw new IOException(
           ("%s has format %d, and this Muster reads formats up to %d. Nothing in it was changed:"
                   + " run the release that wrote it, or a later one.")
-              .formatted(folder, found, CURRENT));
+              .formatted(folder, found, newest));
     }
   }
 

@@ -38,6 +38,19 @@ class HomeMachineTest {
     assertThat(copy.starts()).as("with a backup from before the move").isTrue();
   }
 
+  @Test
+  void aMachineThatIsNamedOnlyAmongTheMarksStopsACopy() throws IOException {
+    Machine original = new Machine("original");
+    Machine copy = new Machine("copy");
+    assertThat(original.starts()).isTrue();
+    Path marks = Files.createDirectory(copy.root.resolve("site.key.marks"));
+    Files.copy(original.root.resolve(BESIDE_KEY), marks.resolve("machine"));
+
+    assertThat(copy.starts()).isFalse();
+    copy.home.moveHere();
+    assertThat(copy.starts()).isTrue();
+  }
+
   /** Peers that hold different moves are told apart by any member, even while one is down. */
   @Test
   void noOrderOfCopiesMovesAndStartsLetsTwoMachinesRunUnderOneMove() throws IOException {

@@ -170,7 +170,11 @@ final class Reboots {
     return reboot.toBuilder().clearUnconfirmed().build();
   }
 
-  private boolean hasUnconfirmed() {
+  long lastMillis() {
+    return recorded.isEmpty() ? 0 : recorded.getLast().getStartMillis();
+  }
+
+  boolean hasUnconfirmed() {
     return recorded.stream().anyMatch(Reboot::getUnconfirmed);
   }
 

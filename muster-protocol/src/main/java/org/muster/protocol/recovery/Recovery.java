@@ -466,6 +466,11 @@ public final class Recovery {
     } else if (standing != Standing.INTACT && !incarnation.get().hasWithdrawalsOwedFrom()) {
       incarnation.update(next -> next.setWithdrawalsOwedFrom(numberAtStart));
     }
+    if (hasUnsettledLoss()) {
+      incarnation.dateLoss(history.sequenceAtOpening());
+      showLoss();
+      incarnation.save(_ -> {});
+    }
     reboots.confirmByOperator();
     if (standing == Standing.INTACT) {
       accepted = true;
@@ -491,6 +496,19 @@ public final class Recovery {
           endCheck();
           whenNoted(() -> done.accept(Acceptance.ACCEPTED));
         });
+  }
+
+  /**
+   * Whether the disk is empty or older, and no witness has said what that cost. None may ever do
+   * so, so an acceptance must leave the gap.
+   */
+  private boolean hasUnsettledLoss() {
+    return switch (standing()) {
+      case CHECKING ->
+          incarnation.get().getRefilling() || (witness.beganWithoutNotebook() && heard.isEmpty());
+      case INTACT -> wentBack && reboots.hasUnconfirmed() && lostUntilMillis < reboots.lastMillis();
+      case RECOVERING -> false;
+    };
   }
 
   /**

@@ -1964,10 +1964,31 @@ class RecoveryTest {
     site.ingest();
 
     site.restore(image);
-    world.network().heal();
+ world.runFor(60_000);
+ world.network().heal();
     assertThat(site.restart()).isEqualTo(INTACT);
 
     assertThat(site.unconfirmedReboots()).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceBeforeAnyWitnessRepliesLeavesAGapJustIfTheDiskWentBack(boolean isRestored) {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(20_000);
+    Backup backup = site.backUp();
+    site.ingest();
+    if (isRestored) {
+      site.restoreOnANewMachine(backup);
+    }
+    world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+
+    assertThat(site.accept()).isTrue();
+    site.restart();
+
+    assertThat(site.recovery.lostUntilMillis() > 0).isEqualTo(isRestored);
   }
 
   @Test

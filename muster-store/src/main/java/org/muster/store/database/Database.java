@@ -1,6 +1,5 @@
 package org.muster.store.database;
 
-import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileLock;
@@ -12,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -52,7 +52,7 @@ public final class Database {
 
   private static final long CACHED_BYTES_KEPT = 16 << 20;
   private static final long BYTES_CHECKED_AT_ONCE = 1 << 20;
- private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
+  private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
   private static final Duration CHECK_PAUSE_EVERY = Duration.ofMillis(50);
   private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
 
@@ -608,20 +608,23 @@ public final class Database {
       Uninterruptibles.sleepUninterruptibly(CANCEL_EVERY);
     }
     gate.writeLock().lock();
- try (OpenFiles open = files) {
- try {
+    try (OpenFiles open = files) {
+      try {
         if (open != null && !failed) {
           open.checkDatabase();
           execute("CHECKPOINT");
- open.followLastCheckpoint();
- } } finally {
+          open.followLastCheckpoint();
+        }
+      } finally {
         files = null;
         ConnectionPool.close(writer);
         ConnectionPool.close(origin);
       }
     } catch (SQLException | IOException e) {
       LOG.warn("The logs were closed without a checkpoint: {}", DuckDbErrors.reason(e));
- } finally { gate.writeLock().unlock(); }
- return true;
+    } finally {
+      gate.writeLock().unlock();
+    }
+    return true;
   }
 }

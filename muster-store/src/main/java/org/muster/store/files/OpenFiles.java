@@ -1,6 +1,5 @@
 package org.muster.store.files;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ public final class OpenFiles implements Closeable {
   private final Object databaseKey;
   private final LogChecksums checksums;
   private final BlockChecksums blocks;
- private ByteString headers;
+  private ByteString headers;
   private Log log;
 
   /** Once this has returned, it owns the checksums, and closes them. */
@@ -45,7 +45,7 @@ public final class OpenFiles implements Closeable {
     try {
       headers = readHeaders();
       checksums.begin(headers.toByteArray());
- blocks = new BlockChecksums(folder, database);
+      blocks = new BlockChecksums(folder, database);
     } catch (IOException e) {
       database.close();
       throw e;
@@ -128,7 +128,7 @@ public final class OpenFiles implements Closeable {
   }
 
   private ByteString readHeaders() throws IOException {
- return ByteString.copyFrom(BlockMap.read(database, 0, HEADER_BYTES));
+    return ByteString.copyFrom(BlockMap.read(database, 0, HEADER_BYTES));
   }
 
   private Log readLog() throws IOException {
@@ -143,7 +143,8 @@ public final class OpenFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (checksums; blocks) {
+    try (checksums;
+        blocks) {
       database.close();
     }
   }

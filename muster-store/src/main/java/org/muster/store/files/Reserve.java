@@ -1,10 +1,10 @@
 package org.muster.store.files;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
 import org.muster.core.files.Inodes;
 import org.slf4j.Logger;
@@ -32,9 +32,11 @@ public final class Reserve {
 
     Need(int pieces) {
       this.pieces = pieces;
- }
+    }
 
- private long bytes() { return (long) pieces * PIECE_BYTES; }
+    private long bytes() {
+      return (long) pieces * PIECE_BYTES;
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Reserve.class);
@@ -82,8 +84,7 @@ public final class Reserve {
   }
 
   private boolean isShortOf(Need need) {
-    return folder.freeBytes() < need.bytes()
-        || Inodes.of(path).free() < need.pieces;
+    return folder.freeBytes() < need.bytes() || Inodes.of(path).free() < need.pieces;
   }
 
   /** Takes back what it has lent, and grows with the store. */
