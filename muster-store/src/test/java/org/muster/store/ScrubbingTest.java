@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.flows;
@@ -85,6 +86,15 @@ class ScrubbingTest {
       store.scrub(1 << 30);
 
       assertThat(store.trouble()).get().asString().contains("is damaged");
+      assertThatThrownBy(() -> withPorts(store)).hasMessageContaining("Corrupt");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("zeroed-page-gave-wrong-rows")
+  void aQuestionFailsThatReadsTheDamageBeforeUpkeepDoes() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      zeroThePage();
       assertThatThrownBy(() -> withPorts(store)).hasMessageContaining("Corrupt");
     }
   }
