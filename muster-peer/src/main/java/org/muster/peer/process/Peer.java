@@ -134,6 +134,9 @@ final class Peer implements Closeable {
       Path state = configuration.stateDir();
       stack.keepDisputesWith(
           new DisputeFiles(state).keeperOn(resources.volumes.of(state).chores()));
+      closer.register(
+          resources.volumes.watch(state, loop::execute, stack.overlay().diskStalls()::setOwn)
+              ::cancel);
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       stack.sayReadyOnlyIf(warming::isWarmOrNeeded);
       loop.execute(() -> stack.membership().whenReady(() -> joined.complete(true)));
@@ -286,6 +289,9 @@ final class Peer implements Closeable {
             asker.equals(configuration.site())
                 || identity.directory().get().members().size()
                     < Appointments.SMALLEST_ENFORCING_PACT,
+        query ->
+            !query.getAskingSite().equals(configuration.site())
+                && Appointments.needsTheAskerToCheck(query, identity.directory().get()),
         metrics.ofContributions());
   }
 
