@@ -1,6 +1,6 @@
 # Going back to 0.3.0 misread the files beside the key
 
-**Fixed** from 0.5.0 on. Lost data, and a lock-out. An independent model tester found it at 4152a8b68.
+**Fixed.** Lost data, and a lock-out. An independent model tester found it at 4152a8b68.
 
 **How it showed.** A site went back to 0.3.0 by its backup. That release took 0.4.0's marks for damaged, and was counted without 500 unnoted flows. One token with a limit made it refuse all tokens.
 

@@ -1,6 +1,6 @@
 # An image lost acknowledged old records without a gap
 
-**Fixed**, but for a client that ignores `Batch-Noted`. Lost data. It was a documented limit, which two independent model testers showed at 4152a8b68.
+**Fixed.** Lost data. It was a documented limit, which two independent model testers showed at 4152a8b68.
 
 **How it showed.** A site that reached no member imported 500 flows of two days ago, and the command exited with 0. The machine was set back to an image. An answer counted 0 of 500, with no gap.
 

@@ -1,6 +1,6 @@
 # A zeroed page of the database gave wrong rows
 
-**Open** between two checks of a block, and fixed at a start and for backups. Wrong answer. An independent model tester found it at 4152a8b68.
+**Partly fixed.** Wrong answer, which is still possible between two checks of a block. An independent model tester found it at 4152a8b68.
 
 **How it showed.** With one page zeroed, an answer counted 87,232 flows for 120,000, under the same snapshot. `muster backup` accepted the file.
 

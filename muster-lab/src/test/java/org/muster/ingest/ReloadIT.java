@@ -80,6 +80,53 @@ class ReloadIT {
   }
 
   @Test
+  void aSenderThatIsNoLongerTrustedEndsAtItsNextMessage() throws Exception {
+    for (String name : List.of("kept", "stolen")) {
+      String make =
+          "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -out %1$s.pem -keyout %1$s.key"
+              + " && cat %1$s.pem >> senders.pem";
+      assertThat(shell(make.formatted(name)).waitFor()).isZero();
+    }
+    int port = SparePorts.next();
+    String source =
+        SOURCE.formatted(port)
+            + "default_action = 'drop'\ntls_certificate = '%1$s/kept.pem'\n".formatted(folder)
+            + "tls_key = '%1$s/kept.key'\ntls_client_ca = '%1$s/senders.pem'\n".formatted(folder);
+    String connect = "exec openssl s_client -cert %1$s.pem -key %1$s.key -connect 127.0.0.1:%2$d";
+    try (LoneSite peer = new LoneSite(folder, source)) {
+      List<Process> senders =
+          List.of(shell(connect.formatted("kept", port)), shell(connect.formatted("stolen", port)));
+      try {
+        writeALineTo(senders);
+        awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
+
+        Files.writeString(folder.resolve("senders.pem"), Files.readString(folder.resolve("kept.pem")));
+        reload(peer, Files.readString(LoneSite.configurationOf(peer.site())), RELOADED);
+        writeALineTo(senders);
+
+        assertThat(senders.getLast().waitFor(30, TimeUnit.SECONDS)).as("hung up on").isTrue();
+        awaitAnswer(peer, "SELECT count(*) FROM firewall", "3");
+      } finally {
+        senders.forEach(Process::destroyForcibly);
+      }
+    }
+  }
+
+  private Process shell(String script) throws IOException {
+    return new ProcessBuilder("sh", "-c", script)
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
+  private static void writeALineTo(List<Process> senders) throws IOException {
+    for (Process sender : senders) {
+      sender.outputWriter().append("<4>" + PACKET + "\n").flush();
+    }
+  }
+
+  @Test
   void aReloadAmidEveryStepOfAStartLeavesThePeerRunningAndReloading() throws Exception {
     try (LoneSite peer = new LoneSite(folder, "")) {
       peer.site().process().stop();

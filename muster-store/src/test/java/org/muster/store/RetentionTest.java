@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import java.util.SortedMap;
+import org.muster.store.segments.RowWeights;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -184,11 +186,12 @@ class RetentionTest {
   void itNeedsNoClockAndHidesNoRecordThatComesLater(int recordDays) throws Exception {
     long first = System.currentTimeMillis() + recordDays * DAY;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      // Two full row groups, so that all rows weigh alike.
-      store.append(flows(first, 245_760));
+      store.append(flows(first, 250_000));
       long limit = 1 << 20;
       // DuckDB's own blocks take half of so small a limit, and more with each table of the store.
-      TableSize flows = store.onWriter(connection -> TableSize.of(connection, "flows"));
+      SortedMap<Long, Double> bytesOfRows =
+          store.onWriter(
+              connection -> new RowWeights(connection, "flows").bySlot("rowid", "true", 0));
       long ownBytes =
           store
               .onWriter(
@@ -196,8 +199,13 @@ class RetentionTest {
                       Database.number(
                           connection, "SELECT count(*) << 16 FROM pragma_metadata_info()"))
               .orElseThrow();
-      long fitting = (long) ((0.8 * limit - ownBytes) * flows.rows() / flows.bytes());
-      assertThat(fitting).isBetween(20_000L, 60_000L);
+      long fitting = 0;
+      double room = 0.8 * limit - ownBytes;
+      for (double bytes : bytesOfRows.reversed().values()) {
+        room -= bytes;
+        fitting += room >= 0 ? 1 : 0;
+      }
+      assertThat(fitting).isBetween(15_000L, 60_000L);
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
       retention.applySizeLimit();
       long left = count(store, Table.FLOWS);

@@ -1,5 +1,11 @@
 package org.muster.ingest.sources;
 
+import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateException;
+import java.util.stream.Stream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,9 +28,25 @@ public record ListeningAddress(
   /**
    * TLS for syslog, as in RFC 5425.
    *
-   * @param checksSenders a sender must show a certificate that the context trusts
+   * @param senders if not null, a sender must show a certificate that this and the context trust
    */
-  public record Tls(SSLContext context, boolean checksSenders) {}
+  public record Tls(SSLContext context, @Nullable X509TrustManager senders) {
+    /** Whether the sender of a session, which may have begun under other settings, is trusted. */
+    boolean trusts(SSLSession session) {
+      try {
+        if (senders != null) {
+          X509Certificate[] chain =
+              Stream.of(session.getPeerCertificates())
+                  .map(X509Certificate.class::cast)
+                  .toArray(X509Certificate[]::new);
+          senders.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+        }
+        return true;
+      } catch (SSLPeerUnverifiedException | CertificateException distrusted) {
+        return false;
+      }
+    }
+  }
 
   public ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
     this(address, allowed, null);

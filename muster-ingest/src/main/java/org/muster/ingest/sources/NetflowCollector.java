@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import java.util.LinkedHashMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,7 +48,7 @@ final class NetflowCollector {
   /** One for each source. */
   private final List<Rereading> rereadings = new ArrayList<>();
 
-  private final Map<InetSocketAddress, SenderSettings> settingsOfSources = new HashMap<>();
+  private final Map<RowQueue, SenderSettings> settingsOfSources = new LinkedHashMap<>();
   private boolean failing;
   private int listeners;
 
@@ -103,13 +104,23 @@ final class NetflowCollector {
       @Override
       public void stopped() {
         leave(source);
-      }
+ forgetSettingsOf(source);
+ }
     };
   }
 
-  /** Takes one source's settings, in place of those that it had. */
-  synchronized void configure(InetSocketAddress source, SenderSettings settings) {
+  /** Takes one source's settings, in place of those that it had. They go when it stops. */
+  synchronized void configure(RowQueue source, SenderSettings settings) {
     settingsOfSources.put(source, settings);
+    useSettings();
+  }
+
+  private synchronized void forgetSettingsOf(RowQueue source) {
+    settingsOfSources.remove(source);
+    useSettings();
+  }
+
+  private void useSettings() {
     Map<String, ExporterSettings> all = new HashMap<>();
     settingsOfSources.values().forEach(each -> all.putAll(each.exporters()));
     decoder.use(new SenderSettings(LateLines.STORED, null, all));

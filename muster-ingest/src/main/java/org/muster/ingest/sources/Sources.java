@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import java.util.concurrent.atomic.AtomicReference;
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
@@ -132,11 +134,12 @@ public final class Sources implements Closeable {
     NetflowCollector collector =
         collectors.computeIfAbsent(
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
-    return listen(
-        "netflow " + listener,
+    AtomicReference<RowQueue> source = new AtomicReference<>();
+ return listen("netflow " + listener,
         listener,
         (queue, name) -> {
-          collector.configure(listener.address(), settings);
+          source.set(queue);
+ collector.configure(queue, settings);
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
             return new DatagramReceiver(listener, name, queue, handler);
@@ -147,7 +150,7 @@ public final class Sources implements Closeable {
         },
         (receiver, address, options) -> {
           receiver.allow(address);
-          collector.configure(address.address(), options.senders());
+          collector.configure(requireNonNull(source.get()), options.senders());
         });
   }
 

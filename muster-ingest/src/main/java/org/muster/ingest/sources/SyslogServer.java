@@ -136,7 +136,7 @@ final class SyslogServer implements Closeable {
     }
   }
 
-  /** Open connections go on, but one whose sender is no longer allowed ends at its next message. */
+  /** Open connections go on, but one whose sender is no longer allowed or trusted ends at its next message. */
   void reconfigure(ListeningAddress address, LineOptions chosen) {
     listener = address;
     if (datagrams != null) {
@@ -273,7 +273,9 @@ final class SyslogServer implements Closeable {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
       // found.
       socket.setKeepAlive(true);
-      BufferedInputStream in = new BufferedInputStream(input(socket));
+      ListeningAddress.Tls judgedBy = listener.tls();
+      Socket stream = secured(socket, judgedBy);
+      BufferedInputStream in = new BufferedInputStream(stream.getInputStream());
       lines = startsWithCount(in) ? null : LineReader.ofSyslog(in, LONGEST_MESSAGE_BYTES);
       for (String message = next(in, lines); message != null; message = next(in, lines)) {
         connections.replace(socket, System.nanoTime());
@@ -284,6 +286,14 @@ final class SyslogServer implements Closeable {
           isFinished = true;
           return;
         }
+        ListeningAddress.Tls tls = listener.tls();
+        if (tls != null && !tls.equals(judgedBy) && !tls.trusts(((SSLSocket) stream).getSession())) {
+          queue.malformed(
+              sender, new MalformedException(DropReason.TLS, "its certificate is no longer trusted"));
+          isFinished = true;
+          return;
+        }
+        judgedBy = tls;
         parser = parser.readsHeaders() ? parser : parsers.forConnection();
         if (fits(message, sender)) {
           Delivery delivery = deliveryOf(message, sender);
@@ -317,14 +327,13 @@ final class SyslogServer implements Closeable {
     }
   }
 
-  private InputStream input(Socket socket) throws IOException {
-    ListeningAddress.Tls tls = listener.tls();
-    if (tls == null) {
-      return socket.getInputStream();
+  private static Socket secured(Socket socket, ListeningAddress.@Nullable Tls tls) throws IOException {
+ if (tls == null) {
+ return socket;
     }
     SSLSocket secure =
         (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, true);
-    secure.setNeedClientAuth(tls.checksSenders());
+    secure.setNeedClientAuth(tls.senders() != null);
     try {
       secure.startHandshake();
       // Sessions do not expire here, so none may be resumed.
@@ -333,7 +342,7 @@ final class SyslogServer implements Closeable {
       throw new MalformedException(
           DropReason.TLS, "the TLS handshake failed: " + refused.getMessage());
     }
-    return secure.getInputStream();
+    return secure;
   }
 
   private boolean fits(String message, String sender) {

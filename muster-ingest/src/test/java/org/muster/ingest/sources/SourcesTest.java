@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.ExporterSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -105,6 +107,27 @@ class SourcesTest {
     sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
     await(() -> count(store, Table.FLOWS) == 29 + 1);
+  }
+
+  @Test
+  void theSettingsOfASourceThatWasRefusedGoWithIt() throws Exception {
+    ListeningAddress listener = new ListeningAddress(address, List.of());
+    sources.collectFlows(listener, templates, SenderSettings.NONE);
+    ExporterSettings sampled = new ExporterSettings(null, 1_000, null, false, false);
+    SenderSettings refused =
+        new SenderSettings(
+            LateLines.STORED, null, Map.of(address.getAddress().getHostAddress(), sampled));
+    assertThatThrownBy(() -> sources.collectFlows(listener, templates, refused))
+        .hasMessageContaining("stop what is using that port");
+
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.template(2, Exports.flow(Map.of()))));
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
+    await(() -> count(store, Table.FLOWS) == 1);
+
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "packets BETWEEN 1 AND 999", Table.FLOWS))
+          .containsExactly("true");
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.muster.peer.access;
 
+import java.security.KeyStore;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.JdkSslContext;
@@ -84,16 +87,39 @@ public final class ClientTls {
     }
   }
 
+  /** Judges certificates by the authorities in a PEM file. */
+  public static X509TrustManager trusting(Path authorities) throws IOException {
+    try {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (X509Certificate authority : certificatesIn(authorities)) {
+        trusted.setCertificateEntry("authority " + trusted.size(), authority);
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(trusted);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException e) {
+      throw new IOException(authorities + " must hold certificates, in PEM.", e);
+    }
+  }
+
+  private static List<X509Certificate> certificatesIn(Path file)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> chain = new ArrayList<>();
+    for (byte[] block : blocks(file, "CERTIFICATE")) {
+      chain.add(
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(block)));
+    }
+    return chain;
+  }
+
   private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority)
       throws IOException {
     try {
-      List<X509Certificate> chain = new ArrayList<>();
-      for (byte[] block : blocks(certificate, "CERTIFICATE")) {
-        chain.add(
-            (X509Certificate)
-                CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(block)));
-      }
+      List<X509Certificate> chain = certificatesIn(certificate);
       SslContextBuilder builder =
           SslContextBuilder.forServer(keyFor(chain.getFirst().getPublicKey(), key), chain)
               .sslProvider(SslProvider.JDK);

@@ -153,7 +153,7 @@ final class ConfiguredSources {
           new ListeningAddress.Tls(
               ClientTls.withCertificate(
                   source.tlsCertificate(), source.tlsKey(), source.tlsClientCa()),
-              source.tlsClientCa() != null);
+              source.tlsClientCa() == null ? null : ClientTls.trusting(source.tlsClientCa()));
     }
     return new ListeningAddress(
         SiteConfiguration.socket(requireNonNull(source.listen())), source.allowed(), tls);

@@ -6,10 +6,8 @@ import org.muster.store.database.Sql;
 
 /**
  * What a table takes in the database's file, as of the last checkpoint.
- *
- * @param rows how many lie in those bytes, including deleted ones
  */
-public record TableSize(long bytes, long rows) {
+public record TableSize(long bytes) {
   public static TableSize of(Connection connection, String table) throws SQLException {
     String sql =
         """
@@ -17,10 +15,9 @@ public record TableSize(long bytes, long rows) {
         SELECT
           (SELECT count(DISTINCT block) FILTER (block >= 0)
             FROM (SELECT unnest(list_append(additional_block_ids, block_id)) AS block FROM stored))
-            * (SELECT block_size FROM pragma_database_size()),
-          (SELECT sum(count)::BIGINT FROM stored WHERE column_path = '[0]')"""
+            * (SELECT block_size FROM pragma_database_size())"""
             .formatted(table);
-    return Sql.list(connection, sql, row -> new TableSize(row.getLong(1), row.getLong(2)))
+    return Sql.list(connection, sql, row -> new TableSize(row.getLong(1)))
         .getFirst();
   }
 }
