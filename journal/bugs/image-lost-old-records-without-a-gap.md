@@ -6,10 +6,10 @@
 
 **Cause.** Witnesses that knew of no lost batch shortened the gap `rebooted` to the hour before the last write. They did so even when their notes showed that the disk was an image, as they do once the site has restarted or stored anything for others since. And the importer and shippers were told that unnoted records were safe.
 
-**Fix.** A disk that is known to have gone back keeps a gap with no start. Records from over an hour ago are still stored at once, but a shipper gets a 503 for them and an import exits with 1, unless they are noted within ten seconds. A shipper's retry of such a batch is not held as a repeat.
+**Fix.** A disk that is known to have gone back keeps a gap with no start. The edition in its notes shows that, but only ten seconds after it rises, and the tester's case still failed. So the disk also lists its last runs, and a note of any other confirms nothing. Records from over an hour ago are still stored at once, but a shipper gets a 503 for them and an import exits with 1, unless they are noted within ten seconds. A shipper's retry of such a batch is not held as a repeat.
 
 **What stays.** These two histories leave the same bytes everywhere. In one, a machine loses power. In the other, it is imaged at that moment, is cut off before it writes anything that a witness hears of, takes old records, and is set back. A post to `/v1/tables` cannot be refused once it is stored, since its repeat may have no key. Its reply has `Batch-Noted: false`. A followed file is read again.
 
 **Test.** `RecoveryTest.anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart` and `RebootsIT.oldRecordsOfAnImportOrAShipperAreSafeOnlyOnceTheyAreNoted`.
 
-**Cost.** At a site that is cut off, a shipper stalls at its first old batch, and keeps what follows in its own buffer.
+**Cost.** At a site that is cut off, a shipper stalls at its first old batch, and keeps what follows in its own buffer. Each start writes the incarnation once.

@@ -32,6 +32,9 @@ made early in it, and vouched for nothing. The check now counts such a restart a
 
 An independent reader found that the first form of both rules excused too much, and tightened them. That reader holds the first wait to be unavoidable, but the second only cautious, since images of idle witnesses are believed elsewhere.
 
+**Without a reboot** the disk is no image, so such a site is now counted, with the gap `lost_logs`. Three whole sites had waited because their witnesses' notebooks had [rotted](rotten-notes-hid-a-loss.md).
+Doing the same after a reboot was tried, and turned twelve tests of true losses from `recovering` into a gap. There the operator may have a newer disk to put back, so the wait stays.
+
 **What is left.** Run `muster site accept-loss` at the site that waits.
 
 **Verdict of an independent model reader.** The proof holds, and the wait is what is promised of a site that cannot tell. The open test and `aLossThatOnlyAWipedWitnessKnewOfIsNotOverlooked` cannot both pass.

@@ -10,4 +10,4 @@
 
 **Test.** `SlotFilesTest.aHalfThatIsFlippedOrZeroedIsReported` and `RecoveryTest.witnessesWhoseNotebooksHaveRottedVouchForNothing`.
 
-**Cost.** A write that a loss of power has torn looks the same, and costs that witness its word until the next notes.
+**Cost.** A write that a loss of power has torn looks the same, and costs that witness its word until the next notes. A whole site that restarts while half of its witnesses have such damage gets the gap `lost_logs`, or waits for its operator if it has rebooted.

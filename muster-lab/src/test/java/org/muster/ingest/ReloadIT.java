@@ -85,7 +85,7 @@ class ReloadIT {
       String make =
           "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -out %1$s.pem -keyout %1$s.key"
               + " && cat %1$s.pem >> senders.pem";
-      assertThat(shell(make.formatted(name)).waitFor()).isZero();
+      assertThat(launch(make.formatted(name)).waitFor()).isZero();
     }
     int port = SparePorts.next();
     String source =
@@ -95,12 +95,14 @@ class ReloadIT {
     String connect = "exec openssl s_client -cert %1$s.pem -key %1$s.key -connect 127.0.0.1:%2$d";
     try (LoneSite peer = new LoneSite(folder, source)) {
       List<Process> senders =
-          List.of(shell(connect.formatted("kept", port)), shell(connect.formatted("stolen", port)));
+          List.of(
+              launch(connect.formatted("kept", port)), launch(connect.formatted("stolen", port)));
       try {
         writeALineTo(senders);
         awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
 
-        Files.writeString(folder.resolve("senders.pem"), Files.readString(folder.resolve("kept.pem")));
+        Files.writeString(
+            folder.resolve("senders.pem"), Files.readString(folder.resolve("kept.pem")));
         reload(peer, Files.readString(LoneSite.configurationOf(peer.site())), RELOADED);
         writeALineTo(senders);
 
@@ -112,7 +114,7 @@ class ReloadIT {
     }
   }
 
-  private Process shell(String script) throws IOException {
+  private Process launch(String script) throws IOException {
     return new ProcessBuilder("sh", "-c", script)
         .directory(folder.toFile())
         .redirectErrorStream(true)

@@ -218,7 +218,8 @@ class LossHistoriesTest {
                     found.contains(millis)
                         || gaps.stream()
                             .anyMatch(
-                                gap -> gap.getFromMillis() <= millis && millis <= gap.getToMillis()));
+                                gap ->
+                                    gap.getFromMillis() <= millis && millis <= gap.getToMillis()));
         assertThat(gaps).hasSameSizeAs(losses);
       }
       boolean isNewerThanAnyLoss =

@@ -1,7 +1,5 @@
 package org.muster.store;
 
-import java.util.SortedMap;
-import org.muster.store.segments.RowWeights;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -20,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -41,7 +40,7 @@ import org.muster.store.database.StoreLimits;
 import org.muster.store.errors.StoreException;
 import org.muster.store.ledger.Receipt;
 import org.muster.store.reading.Head;
-import org.muster.store.segments.TableSize;
+import org.muster.store.segments.RowWeights;
 
 class RetentionTest {
   private static final long DAY = Duration.ofDays(1).toMillis();

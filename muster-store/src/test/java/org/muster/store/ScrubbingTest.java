@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.flows;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Withdrawal;
 import org.muster.store.database.Database;

@@ -1,15 +1,15 @@
 package org.muster.ingest.sources;
 
-import javax.net.ssl.X509TrustManager;
-import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateException;
-import java.util.stream.Stream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;

@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import java.util.LinkedHashMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,8 +104,8 @@ final class NetflowCollector {
       @Override
       public void stopped() {
         leave(source);
- forgetSettingsOf(source);
- }
+        forgetSettingsOf(source);
+      }
     };
   }
 

@@ -1,7 +1,7 @@
 package org.muster.ingest.sources;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
@@ -135,11 +136,12 @@ public final class Sources implements Closeable {
         collectors.computeIfAbsent(
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     AtomicReference<RowQueue> source = new AtomicReference<>();
- return listen("netflow " + listener,
+    return listen(
+        "netflow " + listener,
         listener,
         (queue, name) -> {
           source.set(queue);
- collector.configure(queue, settings);
+          collector.configure(queue, settings);
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
             return new DatagramReceiver(listener, name, queue, handler);

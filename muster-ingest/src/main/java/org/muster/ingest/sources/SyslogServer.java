@@ -136,7 +136,10 @@ final class SyslogServer implements Closeable {
     }
   }
 
-  /** Open connections go on, but one whose sender is no longer allowed or trusted ends at its next message. */
+  /**
+   * Open connections go on, but one whose sender is no longer allowed or trusted ends at its next
+   * message.
+   */
   void reconfigure(ListeningAddress address, LineOptions chosen) {
     listener = address;
     if (datagrams != null) {
@@ -287,9 +290,12 @@ final class SyslogServer implements Closeable {
           return;
         }
         ListeningAddress.Tls tls = listener.tls();
-        if (tls != null && !tls.equals(judgedBy) && !tls.trusts(((SSLSocket) stream).getSession())) {
+        if (tls != null
+            && !tls.equals(judgedBy)
+            && !tls.trusts(((SSLSocket) stream).getSession())) {
           queue.malformed(
-              sender, new MalformedException(DropReason.TLS, "its certificate is no longer trusted"));
+              sender,
+              new MalformedException(DropReason.TLS, "its certificate is no longer trusted"));
           isFinished = true;
           return;
         }
@@ -327,9 +333,10 @@ final class SyslogServer implements Closeable {
     }
   }
 
-  private static Socket secured(Socket socket, ListeningAddress.@Nullable Tls tls) throws IOException {
- if (tls == null) {
- return socket;
+  private static Socket secured(Socket socket, ListeningAddress.@Nullable Tls tls)
+      throws IOException {
+    if (tls == null) {
+      return socket;
     }
     SSLSocket secure =
         (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, true);

@@ -337,7 +337,8 @@ class SenderHistoriesTest {
   private void collect(SiteHistory site, Disk disk, ExporterSettings settings) {
     queue = new RowQueue(site.store(), new SourceStatus("netflow"));
     NetflowCollector netflow = new NetflowCollector(disk, "templates");
-    netflow.configure(queue,
+    netflow.configure(
+        queue,
         new SenderSettings(LateLines.STORED, null, Map.of(SENDER.getHostAddress(), settings)));
     collector = netflow.handlerFor(queue);
   }

@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.ExporterSettings;
-import org.muster.ingest.SenderSettings.LateLines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,11 +39,13 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.DropReason;
+import org.muster.ingest.ExporterSettings;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.SenderSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
@@ -120,13 +120,13 @@ class SourcesTest {
     assertThatThrownBy(() -> sources.collectFlows(listener, templates, refused))
         .hasMessageContaining("stop what is using that port");
 
-    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.template(2, Exports.flow(Map.of()))));
-    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
+    Map<Integer, Number> threePackets = Exports.flow(Map.of(1, 180, 2, 3));
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.template(2, threePackets)));
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, threePackets)));
     await(() -> count(store, Table.FLOWS) == 1);
 
     try (Snapshot snapshot = store.pin()) {
-      assertThat(SampleRows.select(snapshot, "packets BETWEEN 1 AND 999", Table.FLOWS))
-          .containsExactly("true");
+      assertThat(SampleRows.select(snapshot, "packets", Table.FLOWS)).containsExactly("3");
     }
   }
 

@@ -1,8 +1,5 @@
 package org.muster.peer.access;
 
-import java.security.KeyStore;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.JdkSslContext;
@@ -18,6 +15,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
@@ -33,6 +31,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.configuration.SiteConfiguration;
 

@@ -29,6 +29,9 @@ final class Reboots {
   private final OwnIncarnation incarnation;
   private final long boot;
 
+  /** Empty if release 0.4.0 ran last. A note of any other run shows that the disk is an image. */
+  private final List<Long> earlierRuns;
+
   /** The members' replies that show a note from before the last reboot. */
   private final Map<String, NoteReply> replies = new LinkedHashMap<>();
 
@@ -44,6 +47,7 @@ final class Reboots {
     this.loop = overlay.loop();
     this.incarnation = incarnation;
     this.boot = boot;
+    earlierRuns = incarnation.get().getRunsList();
     recorded = incarnation.get().getRebootsList();
     wallClockSeen = loop.wallClock();
     seenAt = loop.now();
@@ -54,12 +58,14 @@ final class Reboots {
    *
    * @param lastWriteMillis the disk is known to be no older than this
    */
-  void start(boolean hasRunBefore, long lastWriteMillis, long lastBatch) {
+  void start(long run, boolean hasRunBefore, long lastWriteMillis, long lastBatch) {
     if (hasRunBefore && incarnation.get().getBoot() != boot) {
       add(boot, lastWriteMillis, lastBatch);
       incarnation.update(next -> next.setRosterPredatesReboot(true));
     }
-    incarnation.update(next -> next.setBoot(boot));
+    List<Long> kept =
+        earlierRuns.subList(Math.max(0, earlierRuns.size() - MOST_KEPT), earlierRuns.size());
+    incarnation.update(next -> next.setBoot(boot).clearRuns().addAllRuns(kept).addRuns(run));
   }
 
   /**
@@ -122,6 +128,7 @@ final class Reboots {
     if (hasUnconfirmed()
         && reply.hasEarlier()
         && note.getLastReboot() != lastId()
+        && (earlierRuns.isEmpty() || incarnation.get().getRunsList().contains(note.getRun()))
         && incarnation.isCredible(note)) {
       replies.put(member, reply);
     }

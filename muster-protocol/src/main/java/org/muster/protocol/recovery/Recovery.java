@@ -157,7 +157,7 @@ public final class Recovery {
     if (lostUntilMillis > 0) {
       incarnation.update(next -> next.setLastBatchBeforeLoss(lastBatchBeforeLoss));
     }
-    reboots.start(hasRunBefore, lastWriteMillis, history.sequenceAtOpening());
+    reboots.start(run, hasRunBefore, lastWriteMillis, history.sequenceAtOpening());
     if (witness.beganWithoutNotebook()) {
       incarnation.update(next -> next.setUnfilled(true));
     }
@@ -540,7 +540,13 @@ public final class Recovery {
       witness.ownDiskWasCompared();
     }
     if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone()) {
-      if (mayHaveLostEveryTrace()) {
+      if (mayHaveLostEveryTrace() && seemsIntact()) {
+        LOG.warn(
+            "No member remembers how far the logs of {} had got. It is counted, with a gap.",
+            overlay.self());
+        incarnation.dateLoss(history.sequenceAtOpening());
+        incarnation.save(_ -> {});
+      } else if (mayHaveLostEveryTrace()) {
         LOG.warn(
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
@@ -554,6 +560,11 @@ public final class Recovery {
       loop.schedule(CHECK_EVERY_MILLIS, this::check);
     }
   }
+
+  /** Without a reboot the disk is no image, so its operator has no newer one to put back. */
+  private boolean seemsIntact() {
+    Incarnation own = incarnation.get();
+    return own.getWitnessed() && !own.getRefilling() && !own.getRecovering() && !reboots.hasUnconfirmed(); }
 
   /** Whether the marks are known to have been lost or put back since the last check. */
   public boolean machineWentBack() {

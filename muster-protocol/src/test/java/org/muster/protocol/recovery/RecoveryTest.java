@@ -1952,20 +1952,26 @@ class RecoveryTest {
     }
   }
 
-  @Test
-  void anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart(boolean hasRestarted) {
     Site site = startPact();
     site.ingest();
     world.runFor(20_000);
     Backup image = site.backUp();
-    site.restart();
-    world.runFor(20_000);
+    if (hasRestarted) {
+      site.restart();
+    } else {
+      site.witnesses().forEach(Site::ingest);
+      site.copies++;
+      world.runFor(20_000);
+    }
     world.network().partition(List.of(site.name));
     site.ingest();
 
     site.restore(image);
- world.runFor(60_000);
- world.network().heal();
+    world.runFor(60_000);
+    world.network().heal();
     assertThat(site.restart()).isEqualTo(INTACT);
 
     assertThat(site.unconfirmedReboots()).containsExactly(true);
@@ -2009,10 +2015,11 @@ class RecoveryTest {
     world.runFor(20_000);
 
     assertThat(site.standing()).isNotEqualTo(INTACT);
-  }
+ assertThat(older.keySet()).allMatch(witness -> witness.standing() == INTACT);
+ }
 
-  @Test
-  void aRestartedProcessHasNoGap() {
+ @Test
+ void aRestartedProcessHasNoGap() {
     Site site = startPact();
     site.ingest();
     assertThat(site.restart()).isEqualTo(INTACT);
@@ -2734,18 +2741,20 @@ class RecoveryTest {
     assertThat(last.standing()).isEqualTo(INTACT);
   }
 
-  /** It may be an image from before batches that only that witness had noted. */
-  @Test
-  void aSiteWhoseOnlyWitnessDepartedInItsAbsenceCannotTell() {
+  /** After a reboot it may be an image from before batches that only that witness had noted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteWhoseOnlyWitnessDepartedInItsAbsenceCannotTell(boolean reboots) {
     SeededPact pact = SeededPact.of(2);
     roster = pact.roster();
     Site last = startPact();
     last.ingest();
-    last.host.crash();
+    if (reboots) { last.host.losePower(); } else { last.host.crash(); }
     expelOneByOne(last.witnesses());
     roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
     sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
-    assertThat(last.restart()).isEqualTo(RECOVERING);
+    assertThat(last.restart()).isEqualTo(reboots ? RECOVERING : INTACT);
+    assertThat(last.recovery.lostUntilMillis()).isPositive();
   }
 
   @Test

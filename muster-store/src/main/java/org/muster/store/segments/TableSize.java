@@ -4,9 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.store.database.Sql;
 
-/**
- * What a table takes in the database's file, as of the last checkpoint.
- */
+/** What a table takes in the database's file, as of the last checkpoint. */
 public record TableSize(long bytes) {
   public static TableSize of(Connection connection, String table) throws SQLException {
     String sql =
@@ -17,7 +15,6 @@ public record TableSize(long bytes) {
             FROM (SELECT unnest(list_append(additional_block_ids, block_id)) AS block FROM stored))
             * (SELECT block_size FROM pragma_database_size())"""
             .formatted(table);
-    return Sql.list(connection, sql, row -> new TableSize(row.getLong(1)))
-        .getFirst();
+    return Sql.list(connection, sql, row -> new TableSize(row.getLong(1))).getFirst();
   }
 }
