@@ -65,6 +65,9 @@ public final class AddedFunctions {
     ValueFunctions.register(connection);
     TextFunctions.register(connection);
     BucketFunctions.register(connection);
+    for (TotalFunction total : TotalFunction.ALL) {
+      total.register(connection);
+    }
     // The driver lists every function that was ever registered, though its database is long closed.
     DuckDBDriver.clearFunctionsRegistry();
   }

@@ -3,6 +3,8 @@ package org.muster.ingest.files;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.CountingInputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,8 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -52,6 +57,7 @@ import org.muster.store.errors.BadRowException;
 
 /** Decodes files where they lie, and sends their records to a peer. */
 public final class Importer implements RecordSink {
+  public static final Path STANDARD_INPUT = Path.of("/dev/stdin");
   private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
 
   /** The kind of the log that has the rows to which a default action gave their verdict. */
@@ -78,6 +84,10 @@ public final class Importer implements RecordSink {
   private final DifferingBatches differing = new DifferingBatches();
   private final Set<Setting> advised = EnumSet.noneOf(Setting.class);
   private final Set<Path> files = new LinkedHashSet<>();
+
+  /** The finished logs, with their files' last changes. */
+  private final Map<ImportedLog, Long> unsentGaps = new LinkedHashMap<>();
+
   private @Nullable LineOptions reading;
   private boolean mapHasMatched;
   private @Nullable Replacement replacement;
@@ -117,6 +127,11 @@ public final class Importer implements RecordSink {
   private boolean lacksZone;
 
   private long writtenMillis;
+
+  /** Of the present file's rows. */
+  private LongSummaryStatistics times = new LongSummaryStatistics();
+
+  private boolean lostRecords;
   private int rowsOfText;
   private int copiesOfText;
   private String datagram = "";
@@ -226,6 +241,8 @@ public final class Importer implements RecordSink {
     lacksZone = false;
     hasGaps = false;
     reading = options;
+    times = new LongSummaryStatistics();
+    lostRecords = false;
     files.add(path);
     about.setFile(path.toAbsolutePath().normalize().toString());
     about.setTimeZone(options.clock().getZone().getId()).setTimeFields(format.timeFields(options));
@@ -234,7 +251,10 @@ public final class Importer implements RecordSink {
       siteHasAList = marks != null;
       endings = new ListEndings(marks == null ? "" : marks);
     }
-    try (InputStream in = Files.newInputStream(path)) {
+    // Another user's pipe cannot be opened by its name.
+    boolean isPipedIn = path.equals(STANDARD_INPUT) && !Files.isRegularFile(path);
+    try (InputStream in =
+        isPipedIn ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
@@ -251,7 +271,7 @@ public final class Importer implements RecordSink {
               + ": the last line has no newline, and was taken as whole. If the file is cut, import it again when it is complete.");
     }
 
-    if (format.isLineLog() && rowsRead == rowsBefore) {
+    if ((format.isLineLog() || lostRecords) && rowsRead == rowsBefore) {
       problems.accept(path + ": no line of it gave a row");
     }
     if (hasGaps) {
@@ -275,12 +295,22 @@ public final class Importer implements RecordSink {
               .setMayBeRedated(reader.mayBeRedated())
               .build());
     }
-    // A file that gives no row has not been imported, as its operator is told. A list's bad
-    // rows are a gap of that list alone, which goes with it.
-    if (format != LogFormat.BLOCKLIST
-        && blocklist.rows() == listedBefore
-        && (rowsRead > rowsBefore || hasGaps)) {
-      log.sendGaps(Files.getLastModifiedTime(path).toMillis());
+    // A list's bad rows are a gap of that list alone, which goes with it.
+    if (format != LogFormat.BLOCKLIST && blocklist.rows() == listedBefore) {
+
+      // A table may be sorted by anything, so a lost row's neighbours do not date it.
+      if (lostRecords && format.isTable() && times.getCount() > 0) {
+        long lag = Gap.LONGEST_LAG.toMillis();
+        log.missing(new Gap(null, times.getMin(), times.getMax() + lag, GapCause.MALFORMED, 0L));
+      }
+      unsentGaps.put(log, Files.getLastModifiedTime(path).toMillis());
+    }
+    // A command that gives no row has imported nothing, as its operator is told.
+    if (rowsRead > blocklist.rows() || hasGaps) {
+      for (Map.Entry<ImportedLog, Long> unsent : unsentGaps.entrySet()) {
+        unsent.getKey().sendGaps(unsent.getValue());
+      }
+      unsentGaps.clear();
     }
     differing.finishFile();
   }
@@ -373,6 +403,7 @@ public final class Importer implements RecordSink {
 
   private void noteTime(Row row) {
     if (row instanceof LogRow record) {
+      times.accept(record.timeMillis());
       writtenMillis = record.timeMillis() + requireNonNullElse(record.durationMillis(), 0);
     }
   }
@@ -394,6 +425,12 @@ public final class Importer implements RecordSink {
             && gap.cause() != GapCause.ASSUMED_TIME
             && gap.cause() != GapCause.ASSUMED_DIRECTION;
     present().remark(remark);
+  }
+
+  @Override
+  public void notCaptured() {
+    hasGaps = true;
+    log.notCaptured();
   }
 
   @Override
@@ -498,6 +535,7 @@ public final class Importer implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     wording.malformed(problem);
+    lostRecords |= problem.missingRecords() > 0;
     present().malformed(place, problem);
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
       problems.accept(RecordTally.describe(place, problem));

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
@@ -101,6 +102,40 @@ class LineParsersTest {
     resumed.accept(ZeekLog.line(1).strip(), () -> "here", found);
     assertThat(found.rows).hasSize(rows);
     assertThat(found.problems).isEmpty();
+  }
+
+  @Test
+  void anAccessListsHitsAreEachARow() {
+    Findings found =
+        ofAsa(
+            "%ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt 500 300-second interval [0x1, 0x0]");
+    assertThat(found.rows).hasSize(500);
+  }
+
+  @Test
+  @ExpectedFailure("ftd-events-are-skipped")
+  void anFtdsConnectionEventIsARowOrAGap() {
+    Findings found =
+        ofAsa(
+            "%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
+    assertThat(found.rows.size() + found.remarks.size() + found.problems.size()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("open-connection-is-in-no-answer")
+  void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
+    Findings found =
+        ofAsa(
+            "%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
+    assertThat(found.rows.size() + found.remarks.size() + found.totals.size()).isPositive();
+  }
+
+  private static Findings ofAsa(String message) {
+    Findings found = new Findings();
+    LogFormat.ASA
+        .newParser("", Findings.OPTIONS)
+        .accept("Jan  4 11:00:00 fw : " + message, () -> "", found);
+    return found;
   }
 
   @Test
