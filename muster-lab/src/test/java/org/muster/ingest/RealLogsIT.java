@@ -120,8 +120,7 @@ class RealLogsIT {
       assertThat(peer.ask("SELECT count(*) FROM flows")).isEqualTo("0");
 
       String right = "--map=dst_port=port|dport,reply=answer|:false,rule=";
-      assertThat(at(peer, "import", "--format=jsonl", right, icmp, tcp).exit())
-          .isZero();
+      assertThat(at(peer, "import", "--format=jsonl", right, icmp, tcp).exit()).isZero();
       assertThat(peer.ask("SELECT sum(dst_port) + count(*) FROM flows")).isEqualTo("445");
     }
   }

@@ -564,7 +564,11 @@ public final class Recovery {
   /** Without a reboot the disk is no image, so its operator has no newer one to put back. */
   private boolean seemsIntact() {
     Incarnation own = incarnation.get();
-    return own.getWitnessed() && !own.getRefilling() && !own.getRecovering() && !reboots.hasUnconfirmed(); }
+    return own.getWitnessed()
+        && !own.getRefilling()
+        && !own.getRecovering()
+        && !reboots.hasUnconfirmed();
+  }
 
   /** Whether the marks are known to have been lost or put back since the last check. */
   public boolean machineWentBack() {

@@ -2015,11 +2015,11 @@ class RecoveryTest {
     world.runFor(20_000);
 
     assertThat(site.standing()).isNotEqualTo(INTACT);
- assertThat(older.keySet()).allMatch(witness -> witness.standing() == INTACT);
- }
+    assertThat(older.keySet()).allMatch(witness -> witness.standing() == INTACT);
+  }
 
- @Test
- void aRestartedProcessHasNoGap() {
+  @Test
+  void aRestartedProcessHasNoGap() {
     Site site = startPact();
     site.ingest();
     assertThat(site.restart()).isEqualTo(INTACT);
@@ -2749,7 +2749,11 @@ class RecoveryTest {
     roster = pact.roster();
     Site last = startPact();
     last.ingest();
-    if (reboots) { last.host.losePower(); } else { last.host.crash(); }
+    if (reboots) {
+      last.host.losePower();
+    } else {
+      last.host.crash();
+    }
     expelOneByOne(last.witnesses());
     roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
     sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
