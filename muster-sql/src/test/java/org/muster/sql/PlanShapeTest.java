@@ -247,7 +247,9 @@ final class PlanShapeTest {
   }
 
   @Test
-  @ExpectedFailure("join-with-all-blocklists-is-refused-late")
+  @ExpectedFailure(
+      value = "join-with-all-blocklists-is-refused-late",
+      showing = "distribution: BROADCAST")
   void aJoinWithEveryListingByAddressIsNotBroadcastOrIsTurnedAwayAtOnce() {
     assertNoListingIsBroadcast("f.dst_ip, count(DISTINCT b.site)");
   }

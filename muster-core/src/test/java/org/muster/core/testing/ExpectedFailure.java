@@ -11,8 +11,9 @@ import org.junit.jupiter.api.extension.ExtendWith;
  * runs. While an assertion of it fails, it is reported as skipped. Once it passes, it fails the
  * build, so that the mark and the README's entry are removed with the bug.
  *
- * <p>Only a failed assertion counts. Any other exception fails the build, since it more likely
- * means that the test itself is broken.
+ * <p>Only the failed assertion that {@link #showing} names counts. Any other failure fails the
+ * build, since it means another bug or a broken test. Assertions after the named one never run, so
+ * put it last.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -20,4 +21,10 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface ExpectedFailure {
   /** The name of the bug's file in {@code journal/bugs}, without {@code .md}. */
   String value();
+
+  /**
+   * Text that the failed assertion's message holds, such as its description. Any run of white space
+   * matches any other.
+   */
+  String showing();
 }

@@ -16,8 +16,8 @@ final class ExpectedFailures implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    expectFailure(
-        test::proceed, method.getExecutable().getAnnotation(ExpectedFailure.class).value());
+    ExpectedFailure mark = method.getExecutable().getAnnotation(ExpectedFailure.class);
+    expectFailure(test::proceed, mark.value(), mark.showing());
   }
 
   @Override
@@ -29,16 +29,29 @@ final class ExpectedFailures implements InvocationInterceptor {
     interceptTestMethod(test, method, context);
   }
 
-  static void expectFailure(Executable test, String bug) throws Throwable {
+  static void expectFailure(Executable test, String bug, String showing) throws Throwable {
+    if (showing.isBlank()) {
+      throw new IllegalArgumentException("The mark must name the failure that it expects");
+    }
     String file = "journal/bugs/" + bug + ".md";
     try {
       test.execute();
     } catch (AssertionError shown) {
+      if (!onOneLine(String.valueOf(shown.getMessage())).contains(onOneLine(showing))) {
+        throw new AssertionError(
+            "This test was expected to fail with \"%s\", as %s says, but failed with: %s"
+                .formatted(showing, file, shown.getMessage()),
+            shown);
+      }
       throw new TestAbortedException("This fails as expected: see " + file, shown);
     }
     throw new AssertionError(
         "This test was expected to fail, and passed. If the bug is fixed, remove the mark and the"
             + " README's entry, and describe the fix in "
             + file);
+  }
+
+  private static String onOneLine(String text) {
+    return text.replaceAll("\\s+", " ");
   }
 }

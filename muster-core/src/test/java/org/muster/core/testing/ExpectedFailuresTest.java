@@ -10,14 +10,27 @@ import org.opentest4j.TestAbortedException;
 class ExpectedFailuresTest {
   @Test
   void aTestThatShowsItsBugIsSkipped() {
-    assertThatThrownBy(() -> expectFailure(() -> fail("wrong rows"), "a-bug"))
+    assertThatThrownBy(() -> expectFailure(() -> fail("3 wrong\n  rows"), "a-bug", "wrong rows"))
         .isInstanceOf(TestAbortedException.class)
         .hasMessageContaining("journal/bugs/a-bug.md");
   }
 
   @Test
+  void aTestThatShowsAnotherBugFails() {
+    assertThatThrownBy(() -> expectFailure(() -> fail("no answer"), "a-bug", "wrong rows"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContainingAll("wrong rows", "no answer");
+  }
+
+  @Test
+  void aMarkThatNamesNoFailureFails() {
+    assertThatThrownBy(() -> expectFailure(() -> fail("no answer"), "a-bug", " "))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
   void aTestWhoseBugIsGoneFails() {
-    assertThatThrownBy(() -> expectFailure(() -> {}, "a-bug"))
+    assertThatThrownBy(() -> expectFailure(() -> {}, "a-bug", "wrong rows"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("expected to fail, and passed");
   }
@@ -31,7 +44,8 @@ class ExpectedFailuresTest {
                     () -> {
                       throw broken;
                     },
-                    "a-bug"))
+                    "a-bug",
+                    "wrong rows"))
         .isSameAs(broken);
   }
 }

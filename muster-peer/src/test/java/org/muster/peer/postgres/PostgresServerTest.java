@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.peer.postgres.ScriptedPact.READABLE_ID;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -745,7 +746,7 @@ class PostgresServerTest {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       client.send('Q', "SET statement_timeout = '%s'\0".formatted(deadline));
       client.readUntil('Z');
-      client.send('P', "\0SELECT port FROM muster_answer('answer_as_list')\0\0\0");
+      client.send('P', "\0SELECT port FROM muster_answer('" + READABLE_ID + "')\0\0\0");
       client.send('D', "S\0");
       for (int round = 0; round < 2; round++) {
         client.send('B', "\0".repeat(8));
@@ -885,7 +886,9 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure("answer-as-a-parameter-has-no-columns")
+  @ExpectedFailure(
+      value = "answer-as-a-parameter-has-no-columns",
+      showing = "RevalidateCachedQuery")
   void theColumnsOfAnUnknownAnswerAreReadAtTheFirstTry() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       assertThat(describeAndReadAnAnswer(client)).contains("9007199254740993");
@@ -908,7 +911,9 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure("ordinary-parameters-were-rejected")
+  @ExpectedFailure(
+      value = "ordinary-parameters-were-rejected",
+      showing = "expected: 't' but was: 'E'")
   void aSettingsNameMayBeAParameter() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       client.prepare("SELECT current_setting($1)");
@@ -955,7 +960,7 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure("ordinary-parameters-were-rejected")
+  @ExpectedFailure(value = "ordinary-parameters-were-rejected", showing = "actual: [25]")
   void aParameterOfTheCatalogueHasTheTypeOfItsUse() throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
       assertThat(client.prepare("SELECT typname FROM pg_type WHERE oid = $1"))
@@ -969,20 +974,20 @@ class PostgresServerTest {
     String sql = "SELECT 1 FROM muster_answer($1) WHERE coalesce(mean, 0) > $2";
     try (RawClient client = new RawClient(server.port(), "secret")) {
       assertThat(client.prepare(sql)).containsExactly(Oid.TEXT, Oid.INT4);
-      assertThat(client.execute("answer_as_list", "2")).contains("RevalidateCachedQuery");
+      assertThat(client.execute(READABLE_ID, "2")).contains("RevalidateCachedQuery");
       assertThat(pact.asked).isEmpty();
 
       assertThat(client.prepare(sql)).containsExactly(Oid.TEXT, Oid.FLOAT8);
-      client.execute("answer_as_list", "2.25");
+      client.execute(READABLE_ID, "2.25");
     }
     assertThat(pact.asked).map(Question::sql).singleElement().asString().contains("'2.25'");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "'muster_answer(?) WHERE count', answer_as_list, bigint",
-    "'muster_answer(?) WHERE mean', answer_as_list, double precision",
-    "'muster_answer(?) WHERE rule', answer_as_list, text",
+    "'muster_answer(?) WHERE count', " + READABLE_ID + ", bigint",
+    "'muster_answer(?) WHERE mean', " + READABLE_ID + ", double precision",
+    "'muster_answer(?) WHERE rule', " + READABLE_ID + ", text",
     "flows WHERE ts > now() - INTERVAL ? AND bytes, 1 hour, bigint",
     "firewall WHERE ts > now() - INTERVAL ? AND rule, 1 hour, text"
   })
@@ -1006,7 +1011,7 @@ class PostgresServerTest {
 
   private static String describeAndReadAnAnswer(RawClient client) throws IOException {
     client.prepare("SELECT * FROM muster_answer($1) WHERE yes");
-    return client.execute("answer_as_list");
+    return client.execute(READABLE_ID);
   }
 
   @ParameterizedTest
@@ -1188,7 +1193,7 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedFailure("types-lack-their-receiving-functions")
+  @ExpectedFailure(value = "types-lack-their-receiving-functions", showing = "(0 rows)")
   void typesAreListedThroughTheirReceivingFunctions() throws IOException {
     assertThat(psql("").run("SELECT typname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive"))
         .contains("inet");

@@ -15,6 +15,9 @@ import org.muster.peer.api.Verdict;
 
 /** Gives one answer, with a value of every type, to any question but "slow", which never ends. */
 final class ScriptedPact implements Questions {
+  /** Only an answer whose ID has the real form can be read as a table. */
+  static final String READABLE_ID = "a11ce0a11ce0a11ce0a11ce0a11ce0a11ce0a11c";
+
   private static final ByteString ANSWER =
       ByteString.copyFromUtf8(
           """
@@ -72,7 +75,7 @@ final class ScriptedPact implements Questions {
 
   @Override
   public boolean isAnswerId(String text) {
-    return text.startsWith("answer");
+    return text.startsWith("answer") || text.equals(READABLE_ID);
   }
 
   @Override
@@ -82,7 +85,7 @@ final class ScriptedPact implements Questions {
   }
 
   private CompletableFuture<Optional<ByteString>> textOf(String id) {
-    if (id.equals("answer_as_list")) {
+    if (id.equals(READABLE_ID)) {
       String json = ANSWER.toStringUtf8().replace("answer-1", id).replaceAll("[0-9]{39}", "1");
       return CompletableFuture.completedFuture(Optional.of(ByteString.copyFromUtf8(json)));
     }

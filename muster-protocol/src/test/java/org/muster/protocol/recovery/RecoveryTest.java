@@ -721,7 +721,7 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("slow-disk-multiplied-its-own-work")
+  @ExpectedFailure(value = "slow-disk-multiplied-its-own-work", showing = "frames with slow disks")
   void slowDisksDrawNoMoreFramesThanQuickOnes() {
     roster = SeededPact.of(48).roster();
     startPact();
@@ -729,7 +729,9 @@ class RecoveryTest {
     long quick = framesInTwoMinutesOfBatches();
     sites.values().forEach(site -> site.host.loop().slowDisk(4_000));
 
-    assertThat(framesInTwoMinutesOfBatches()).isLessThanOrEqualTo(quick);
+    assertThat(framesInTwoMinutesOfBatches())
+        .as("frames with slow disks")
+        .isLessThanOrEqualTo(quick);
   }
 
   private long framesInTwoMinutesOfBatches() {

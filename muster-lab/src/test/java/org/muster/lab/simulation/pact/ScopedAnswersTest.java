@@ -80,7 +80,7 @@ class ScopedAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("both-ends-had-to-find-a-cut")
+  @ExpectedFailure(value = "both-ends-had-to-find-a-cut", showing = "Expected size: 2 but was: 1")
   void evenIfTheCutIsNewsToBothEnds() {
     assertCoveredBehindACut(500, 250, 3_000);
   }

@@ -19,18 +19,22 @@ class ScoutTest {
   private static final int ASKER = 0;
 
   @Test
-  @ExpectedFailure("scout-used-up-the-time")
+  @ExpectedFailure(value = "scout-used-up-the-time", showing = "the scout's milliseconds")
   void leavesASlowSiteTheTimeForThePassThatAnswers() {
     for (int sites : new int[] {2, 4, 7, 20}) {
-      assertThat(millisOfAScout(sites, ASKER, 13_000, 0.45)).isLessThan(3_000);
+      assertThat(millisOfAScout(sites, ASKER, 13_000, 0.45))
+          .as("the scout's milliseconds with %d sites", sites)
+          .isLessThan(3_000);
     }
   }
 
   @Test
-  @ExpectedFailure("scout-used-up-the-time")
+  @ExpectedFailure(value = "scout-used-up-the-time", showing = "the scout's milliseconds")
   void evenIfThatSiteHasARoleAndOneCore() {
     for (int slow = 0; slow < 4; slow++) {
-      assertThat(millisOfAScout(4, slow, 13_000, 0.45)).as("site %d", slow).isLessThan(3_000);
+      assertThat(millisOfAScout(4, slow, 13_000, 0.45))
+          .as("the scout's milliseconds for site %d", slow)
+          .isLessThan(3_000);
     }
   }
 

@@ -52,13 +52,13 @@ class BreakingLinksTest {
   }
 
   @Test
-  @ExpectedFailure("last-check-misses-the-deadline")
+  @ExpectedFailure(value = "last-check-misses-the-deadline", showing = "unanswered")
   void theyCostTimeButNoAnswer() {
-    assertThat(unanswered).isZero();
+    assertThat(unanswered).as("unanswered").isZero();
     for (int seed = QUESTIONS / QUESTIONS_PER_SEED + 1;
         seed <= MOST_QUESTIONS / QUESTIONS_PER_SEED;
         seed++) {
-      assertThat(unansweredWith(seed)).as("seed %d", seed).isZero();
+      assertThat(unansweredWith(seed)).as("unanswered with seed %d", seed).isZero();
     }
   }
 

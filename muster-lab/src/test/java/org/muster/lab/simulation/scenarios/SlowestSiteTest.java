@@ -145,11 +145,13 @@ class SlowestSiteTest {
   }
 
   @Test
-  @ExpectedFailure("surge-leaves-healthy-sites-out")
+  @ExpectedFailure(value = "surge-leaves-healthy-sites-out", showing = "coverage")
   void aSurgeThatOneSiteCannotCarryStillCoversIt() {
     slowDown(1, 5);
 
-    assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).coverage()).isGreaterThan(0.999);
+    assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).coverage())
+        .as("coverage")
+        .isGreaterThan(0.999);
   }
 
   private void slowDown(int sites, int perSecond) {

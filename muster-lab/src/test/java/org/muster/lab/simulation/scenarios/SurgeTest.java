@@ -26,7 +26,9 @@ class SurgeTest {
 
   /** Half a core for these 48 is what 3,000 sites have of 32 cores. */
   @Test
-  @ExpectedFailure("large-pact-does-not-carry-its-analysts")
+  @ExpectedFailure(
+      value = "large-pact-does-not-carry-its-analysts",
+      showing = "questions that missed")
   void norOnTheCoresThatALargePactHasOnOneMachine() {
     new Machine(trial.pact.sites().stream().map(Site::model).toList(), 1, 0.5).moveIn();
     assertSurgeIsWhole();
@@ -77,7 +79,7 @@ class SurgeTest {
     Tally tally = new Tally(trial);
     new Load(trial).closedLoop(ANALYSTS, SURGE_MILLIS);
     tally.close();
-    assertThat(tally.misses()).as(tally.reasonsForMisses()).isZero();
+    assertThat(tally.misses()).as("questions that missed: %s", tally.reasonsForMisses()).isZero();
     assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
     trial.healAndFinish();
   }
