@@ -27,6 +27,11 @@ public final class MalformedException extends RuntimeException {
     return records > 0;
   }
 
+  /** The same problem, in words that quote nothing of its record. */
+  public MalformedException withoutDetail() {
+    return new MalformedException(reason, "its text is not shown", records);
+  }
+
   DropReason reason() {
     return reason;
   }

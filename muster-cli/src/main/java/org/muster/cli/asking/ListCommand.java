@@ -51,13 +51,13 @@ public final class ListCommand {
       @Option(
               names = "--refresh",
               paramLabel = "<time>",
-              defaultValue = "1h",
-              description = "How often it is fetched. Default: ${DEFAULT-VALUE}.")
-          Duration refresh,
+              description = "How often it is fetched. Default: as before, or 1h.")
+          @Nullable Duration refresh,
       @Option(
               names = "--tlp",
               paramLabel = "<label>",
-              description = "clear, green, amber or red. Default: as the list is marked.")
+              description =
+                  "clear, green, amber or red. Default: its restriction so far, or as it is marked.")
           @Nullable String tlp,
       @Parameters(paramLabel = "NAME") String name)
       throws IOException {
@@ -66,7 +66,7 @@ public final class ListCommand {
             .objectNode()
             .put("url", source.url)
             .put("file", source.file == null ? null : source.file.toAbsolutePath().toString())
-            .put("refresh_ms", refresh.toMillis())
+            .put("refresh_ms", refresh == null ? null : (Long) refresh.toMillis())
             .put("tlp", tlp);
     JsonNode list =
         peer.client()

@@ -45,12 +45,17 @@ final class FileRecords {
   private static final int MOST_DOUBTS_SHOWN = 5;
 
   /** The fields are trimmed. */
-  record Line(long number, List<String> fields) {}
+  record Line(long number, List<String> fields) {
+    String field(int column) {
+      return column < fields.size() ? fields.get(column) : "";
+    }
+  }
 
   private final List<Line> records = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final List<Line> comments = new ArrayList<>();
   private int doubts;
+  private List<String> commentedHeader = List.of();
 
   /** Throws {@link IllegalArgumentException} if the file is CSV, and malformed. */
   FileRecords(String file) {
@@ -87,6 +92,11 @@ final class FileRecords {
 
   List<Line> records() {
     return records;
+  }
+
+  /** The last comment before the records that has as many fields as they have, or nothing. */
+  List<String> commentedHeader() {
+    return commentedHeader;
   }
 
   /** Each has one field. */
@@ -150,6 +160,9 @@ final class FileRecords {
       if (record.isComment()) {
         comment(number, "#" + record.getField(0));
       } else if (!fields.stream().allMatch(String::isEmpty)) {
+        if (records.isEmpty()) {
+          commentedHeader = headerAmongComments(fields.size(), separator);
+        }
         records.add(new Line(number, fields));
         // Two stray quotes make one field of all the lines between them.
         record.getFields().stream()
@@ -157,6 +170,20 @@ final class FileRecords {
             .forEach(inside -> leaveOut(number, "a quoted field of several lines", inside));
       }
     }
+  }
+
+  private List<String> headerAmongComments(int width, char separator) {
+    Splitter names = Splitter.on(separator).trimResults(CharMatcher.anyOf("#\" "));
+    return comments.reversed().stream()
+        .map(comment -> names.splitToList(comment.field(0)))
+        .filter(header -> header.size() == width && header.stream().allMatch(FileRecords::isName))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** A date or a count in a comment changes with each version, and names no column. */
+  private static boolean isName(String field) {
+    return CharMatcher.inRange('0', '9').countIn(field) < 4 && !field.contains(":");
   }
 
   private void comment(long number, String text) {

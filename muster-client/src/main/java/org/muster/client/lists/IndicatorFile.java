@@ -31,12 +31,18 @@ import org.muster.core.schema.HostsFile;
  *
  * @param skipped how many records were left out for having no address
  * @param notes sentences for the analyst, about all that was left out
+ * @param marking the strictest label that it is marked with. Its table has only a restriction
  */
-public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
+public record IndicatorFile(
+    ListTable table, int skipped, List<String> notes, @Nullable Tlp marking) {
   private static final int MOST_LINES_SHOWN = 5;
   private static final int NONE = -1;
   private static final char UNREADABLE = '\uFFFD';
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][\\w -]*+");
+  private static final Pattern LIKE_A_VALUE = Pattern.compile("-?\\d++|\\d.*\\..*");
+  private static final Pattern NAME_OF_ADDRESSES =
+      Pattern.compile(
+          "(?i)[^.]++|[\\w.@ ]*(?:ip|ipv[46]|addr|address|cidr|value|indicator)|ip\\.(?:src|dst)");
 
   public static IndicatorFile read(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
@@ -51,10 +57,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
    * unusable.
    */
   public static IndicatorFile parse(String text) {
-    IndicatorFile file =
-        StixIndicators.isBundle(text) ? StixIndicators.parse(text) : parseRecords(text);
-    ListTable marked = new ListTable(file.table.columns(), file.table.rows(), Tlp.markedIn(text));
-    return new IndicatorFile(marked, file.skipped, file.notes);
+    return StixIndicators.isBundle(text) ? StixIndicators.parse(text) : parseRecords(text);
   }
 
   private static IndicatorFile parseRecords(String text) {
@@ -69,7 +72,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
         (long) width * all.size() <= 2L * ListEncoding.MOST_VALUES,
         "The file has too many lines or columns. A list may have 100,000 rows and 2,000,000 values.");
     int key = addressColumn(all, width);
-    boolean hasHeader = isHeader(all.getFirst().fields());
+    boolean hasHeader = isHeader(all, key);
     checkArgument(
         key != NONE || hasHeader,
         IndicatorText.mentionsAddress(text)
@@ -92,7 +95,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
       if (row.isEmpty() && ++skipped <= MOST_LINES_SHOWN) {
         notes.add(
             "Line %d has no address or network, and is left out: %s"
-                .formatted(line.number(), Ascii.truncate(field(line, key), 60, "...")));
+                .formatted(line.number(), Ascii.truncate(line.field(key), 60, "...")));
       }
     }
     if (skipped > MOST_LINES_SHOWN) {
@@ -126,8 +129,18 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     for (int column = 0; column < width; column++) {
       noteOnType(kept, column, columns.get(column)).ifPresent(notes::add);
     }
+    List<String> heading = hasHeader ? all.getFirst().fields() : file.commentedHeader();
+    Tlp marking = Markings.strictestIn(text, heading, records).orElse(null);
     return new IndicatorFile(
-        new ListTable(columns, List.copyOf(rows)), skipped, List.copyOf(notes));
+        new ListTable(columns, List.copyOf(rows)).marked(marking),
+        skipped,
+        List.copyOf(notes),
+        marking);
+  }
+
+  /** A note without what it quotes of the file. */
+  public static String withoutQuotation(String note) {
+    return note.replaceFirst("(?s)^(Line \\d[^:]*+): .*|, such as .*", "$1.");
   }
 
   private static List<String> doubtsAbout(List<Line> records, int key, boolean hasHeader) {
@@ -136,8 +149,8 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
             .filter(
                 line ->
                     key != NONE
-                        && IndicatorText.mentionsSeveral(field(line, key))
-                        && IndicatorText.addressIn(field(line, key)).isPresent())
+                        && IndicatorText.mentionsSeveral(line.field(key))
+                        && IndicatorText.addressIn(line.field(key)).isPresent())
             .toList();
     List<Line> beside =
         records.stream()
@@ -148,7 +161,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
                             .anyMatch(
                                 column ->
                                     column != key
-                                        && IndicatorText.mentionsAddress(field(line, column))))
+                                        && IndicatorText.mentionsAddress(line.field(column))))
             .toList();
     List<Line> unreadable =
         records.stream()
@@ -166,14 +179,12 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
   }
 
   private static Optional<String> noteOnType(List<Line> lines, int index, ListTable.Column column) {
-    List<Line> filled = lines.stream().filter(line -> !field(line, index).isEmpty()).toList();
-    return ColumnTypes.doubtAbout(column, Lists.transform(filled, line -> field(line, index)))
+    List<Line> filled = lines.stream().filter(line -> !line.field(index).isEmpty()).toList();
+    return ColumnTypes.doubtAbout(column, Lists.transform(filled, line -> line.field(index)))
         .flatMap(
             doubt ->
                 noteOn(
-                    filled.stream()
-                        .filter(line -> doubt.causes().test(field(line, index)))
-                        .toList(),
+                    filled.stream().filter(line -> doubt.causes().test(line.field(index))).toList(),
                     doubt.words()));
   }
 
@@ -199,42 +210,42 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
             .mapToObj(
                 column ->
                     lines.stream()
-                        .filter(line -> IndicatorText.addressIn(field(line, column)).isPresent())
+                        .filter(line -> IndicatorText.addressIn(line.field(column)).isPresent())
                         .count())
             .toList();
     long most = counts.stream().max(Comparator.naturalOrder()).orElseThrow();
     return most == 0 ? NONE : counts.indexOf(most);
   }
 
-  /** A host name, a hash or a number is not taken for a column's name. */
-  private static boolean isHeader(List<String> fields) {
+  /** A hash or a number is no column's name. Nor is a host's, unlike such as {@code source.ip}. */
+  private static boolean isHeader(List<Line> all, int key) {
+    List<String> fields = all.getFirst().fields();
+    String ofKey = key == NONE ? "" : fields.get(key);
+    boolean namesAddresses = NAME_OF_ADDRESSES.matcher(ofKey).matches();
     return fields.stream()
             .noneMatch(
                 field ->
                     IndicatorText.addressIn(field).isPresent()
                         || IndicatorText.mentionsAddress(field))
         && (fields.size() > 1
-            ? fields.stream()
-                .noneMatch(
-                    field ->
-                        field.contains(".") || ColumnTypes.WHOLE_NUMBER.matcher(field).matches())
-            : NAME.matcher(fields.getFirst()).matches() && fields.getFirst().length() < 32);
+            ? fields.stream().noneMatch(LIKE_A_VALUE.asMatchPredicate())
+                && (fields.stream().noneMatch(field -> field.contains("."))
+                    || namesAddresses && fields.stream().noneMatch(String::isEmpty))
+            : (namesAddresses || NAME.matcher(fields.getFirst()).matches())
+                && NAME.matcher(fields.getFirst().replace('.', '_')).matches()
+                && fields.getFirst().length() < 32);
   }
 
   private static Optional<List<@Nullable String>> rowOf(Line line, int width, int key) {
     List<@Nullable String> row = new ArrayList<>(width);
     for (int column = 0; column < width; column++) {
-      String field = field(line, column);
+      String field = line.field(column);
       row.add(
           column == key
               ? IndicatorText.addressIn(field).orElse(null)
               : field.isEmpty() ? null : field);
     }
     return key != NONE && row.get(key) == null ? Optional.empty() : Optional.of(row);
-  }
-
-  private static String field(Line line, int column) {
-    return column < line.fields().size() ? line.fields().get(column) : "";
   }
 
   /** Names that need no quotes in SQL, and differ from one another. */

@@ -17,6 +17,11 @@ public record ListTable(
     this(columns, rows, null);
   }
 
+  /** The same rows, restricted if that label restricts them. */
+  public ListTable marked(@Nullable Tlp label) {
+    return new ListTable(columns, rows, label != null && label.restricts() ? label : null);
+  }
+
   /** Its type is named as in PostgreSQL. */
   public record Column(String name, String type) {}
 }

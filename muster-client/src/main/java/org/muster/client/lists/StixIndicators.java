@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -88,7 +89,8 @@ final class StixIndicators {
               + narrowed
               + ".");
     }
-    return new IndicatorFile(plain.table(), skipped, List.copyOf(notes));
+    Tlp marking = Markings.strictestIn(text, List.of(), List.of()).orElse(null);
+    return new IndicatorFile(plain.table().marked(marking), skipped, List.copyOf(notes), marking);
   }
 
   /** A revocation is final, whatever its date. Objects with one ID and one date all count. */
@@ -120,8 +122,10 @@ final class StixIndicators {
           .filter(Objects::nonNull)
           .toList();
     } catch (JacksonException malformed) {
+      // The parser's own words quote the text, which may hold a feed's key.
+      JsonLocation place = requireNonNullElse(malformed.getLocation(), JsonLocation.NA);
       throw new IllegalArgumentException(
-          "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed);
+          "The file is not a STIX bundle: it is malformed at " + place.offsetDescription() + ".");
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }

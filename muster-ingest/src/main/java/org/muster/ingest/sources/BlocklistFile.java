@@ -30,6 +30,7 @@ final class BlocklistFile implements RecordSink {
   private final List<Remark> inDoubt = new ArrayList<>();
   private final ListWording wording = new ListWording();
   private boolean unterminated;
+  private boolean isOfAFeed;
 
   private BlocklistFile(Consumer<Row> entries, @Nullable SourceStatus status) {
     this.entries = entries;
@@ -41,9 +42,11 @@ final class BlocklistFile implements RecordSink {
     return new BlocklistFile(_ -> {}, null).readFrom(file, name);
   }
 
-  static BlocklistFile read(Path file, Consumer<Row> entries, SourceStatus status)
-      throws IOException {
-    return new BlocklistFile(entries, status).readFrom(file, file.toString());
+  static BlocklistFile read(
+      Path file, boolean isOfAFeed, Consumer<Row> entries, SourceStatus status) throws IOException {
+    BlocklistFile found = new BlocklistFile(entries, status);
+    found.isOfAFeed = isOfAFeed;
+    return found.readFrom(file, file.toString());
   }
 
   private BlocklistFile readFrom(Path file, String name) throws IOException {
@@ -103,6 +106,7 @@ final class BlocklistFile implements RecordSink {
   public void malformed(String place, MalformedException problem) {
     Interruption.check();
     wording.malformed(problem);
-    counts.malformed(place, problem);
+    // A feed's line may repeat its key.
+    counts.malformed(place, isOfAFeed ? problem.withoutDetail() : problem);
   }
 }

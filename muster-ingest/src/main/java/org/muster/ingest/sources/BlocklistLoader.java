@@ -233,8 +233,9 @@ final class BlocklistLoader {
   /** A download that fails tends to leave an error page, or nothing, in a list's place. */
   private BlocklistFile read(Path file, RowList list, ListEndings endings) throws IOException {
     BlocklistFile found;
+    boolean isOfAFeed = feeds.stream().anyMatch(feed -> feed.copy().equals(file));
     try {
-      found = reading.call(() -> BlocklistFile.read(file, list.rows::add, status));
+      found = reading.call(() -> BlocklistFile.read(file, isOfAFeed, list.rows::add, status));
     } catch (NoRoomException full) {
       throw list.rows.size() < MANY_ENTRIES
           ? new IOException("the peer's memory is nearly full", full)

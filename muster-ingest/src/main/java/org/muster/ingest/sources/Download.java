@@ -1,15 +1,21 @@
 package org.muster.ingest.sources;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.UnresolvedAddressException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 import org.muster.core.runtime.Interruption;
 
 /**
@@ -29,13 +35,17 @@ public record Download(Path file, boolean announcesItsEnd) {
     }
     return new Download(
         file,
-        reply.version() != HttpClient.Version.HTTP_1_1
-            || reply.headers().firstValue("Content-Length").isPresent()
+        reply.headers().firstValue("Content-Length").isPresent()
             || reply.headers().firstValue("Transfer-Encoding").isPresent());
   }
 
   private static HttpResponse<Path> fetch(URI url, Path file, long mostBytes) throws IOException {
-    HttpClient client = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+    // Asking for HTTP/2 takes the header Upgrade, for which some servers turn a request down.
+    HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
     try {
       CompletableFuture<HttpResponse<Path>> reply =
           client.sendAsync(
@@ -48,9 +58,26 @@ public record Download(Path file, boolean announcesItsEnd) {
       }
     } catch (CompletionException failure) {
       Interruption.check();
-      throw new RefusedListException("it cannot be fetched (" + failure.getCause() + ")");
+      throw new RefusedListException("it cannot be fetched (" + describe(failure, mostBytes) + ")");
     } finally {
       client.shutdownNow();
     }
+  }
+
+  /** An exception's message may quote the URL or the reply, and with them a subscriber's key. */
+  private static String describe(CompletionException failure, long mostBytes) {
+    if (Throwables.getRootCause(failure) instanceof UnresolvedAddressException) {
+      return "its host's name is unknown";
+    }
+    return switch (failure.getCause()) {
+      case ConnectException _ -> "no connection can be made";
+      case TimeoutException _ -> "it takes over " + PATIENCE.toMinutes() + " minutes";
+      case SSLException _ -> "TLS fails, as it does for a certificate that is not trusted";
+      case FileSystemException _ -> "the peer cannot write it to its disk";
+      case IllegalArgumentException _ -> "the server redirects to a malformed URL";
+      case null, default ->
+          "the reply is malformed, breaks off, cannot be saved or has over %d MB"
+              .formatted(mostBytes >> 20);
+    };
   }
 }

@@ -23,6 +23,18 @@ record ListSource(String name, URI url, long refreshMillis, @Nullable Tlp tlp) {
     return url.getHost() == null ? url.getPath() : url.getHost();
   }
 
+  /**
+   * A list that is added again without a label keeps the restriction that it was given.
+   *
+   * @param marking of the new text, which counts if it is stricter
+   */
+  ListSource replacing(ListSource last, @Nullable Tlp marking) {
+    if (tlp != null || last.tlp == null || !last.tlp.restricts()) {
+      return this;
+    }
+    return new ListSource(name, url, refreshMillis, marking == Tlp.RED ? marking : last.tlp);
+  }
+
   /** Blocks. A feed's reply is put in the scratch file. */
   Download fetch(Path scratch) throws IOException {
     if (url.getHost() != null) {

@@ -51,11 +51,17 @@ record ListVersion(
   /**
    * Throws unless the download is a whole list that may take the last one's place.
    *
-   * @param last null if there is none. If it had other settings, only its history counts
+   * @param inForce its restriction goes on, unless the source or the text gives another label
+   * @param last its file, unless that is damaged
    * @param readByAll see {@link ListHistory#after}
    */
   static ListVersion of(
-      ListSource source, Download download, @Nullable ListVersion last, long readByAll, long now)
+      ListSource source,
+      Download download,
+      @Nullable NamedList inForce,
+      @Nullable ListVersion last,
+      long readByAll,
+      long now)
       throws IOException {
     String text;
     try (var in = Files.newInputStream(download.file())) {
@@ -64,9 +70,11 @@ record ListVersion(
     IndicatorFile file = parse(text);
     ListVersion next =
         new ListVersion(
-            source,
+            inForce == null ? source : source.replacing(inForce.source(), file.marking()),
             now,
-            file.table(),
+            inForce == null || file.marking() != null
+                ? file.table()
+                : file.table().marked(inForce.tlp()),
             last == null
                 ? ListHistory.first(file.table(), now)
                 : last.history.after(last.table, file.table(), readByAll, now),

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
 import org.muster.client.lists.Tlp;
 import org.muster.core.plan.ListEncoding;
@@ -86,7 +87,9 @@ record NamedList(
             > source.refreshMillis() + pause().plus(Download.PATIENCE).toMillis();
   }
 
-  ObjectNode describe(long now) {
+  /** A feed's lines may repeat its key, and a file's may be restricted. */
+  ObjectNode describe(long now, boolean toAdministrator) {
+    boolean mayQuote = toAdministrator && source.url().getHost() == null;
     return JSON.createObjectNode()
         .put("name", source.name())
         .put("source", source.origin())
@@ -98,6 +101,8 @@ record NamedList(
         .put("newest_entry_at", Timestamps.format(grewAtMillis))
         .put("stale", isStale(now))
         .put("problem", problem)
-        .putPOJO("notes", notes);
+        .putPOJO(
+            "notes",
+            mayQuote ? notes : notes.stream().map(IndicatorFile::withoutQuotation).toList());
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.Tlp;
 import org.muster.ingest.sources.RefusedListException;
 import org.muster.peer.api.BlockingCalls;
+import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -46,10 +47,15 @@ public final class NamedListCalls {
     // A slow feed must hold up none of the peer's own threads.
     BlockingCalls table = new BlockingCalls(routes, Thread::startVirtualThread);
     table.add(
-        "GET /v1/named-lists", _ -> JSON.valueToTree(Map.of("named_lists", lists.describeAll())));
-    table.add("GET /v1/named-lists/{name}", call -> lists.describe(call.name()));
+        "GET /v1/named-lists",
+        call -> JSON.valueToTree(Map.of("named_lists", lists.describeAll(administers(call)))));
+    table.add("GET /v1/named-lists/{name}", call -> lists.describe(call.name(), administers(call)));
     table.addForAdministrators("PUT /v1/named-lists/{name}", calls::put);
     table.addForAdministrators("DELETE /v1/named-lists/{name}", calls::delete);
+  }
+
+  private static boolean administers(Call call) {
+    return call.caller().rights().contains(Right.ADMINISTER);
   }
 
   private JsonNode put(Call call) throws HttpException, IOException {
@@ -61,7 +67,10 @@ public final class NamedListCalls {
     } catch (IllegalArgumentException unusable) {
       throw HttpException.badRequest(String.valueOf(unusable.getMessage()));
     }
-    long refreshMillis = Objects.requireNonNullElse(request.refreshMs(), USUAL_MILLIS);
+    long refreshMillis =
+        Objects.requireNonNullElse(
+            request.refreshMs(),
+            lists.sourceOf(call.name()).map(ListSource::refreshMillis).orElse(USUAL_MILLIS));
     if (refreshMillis < SHORTEST_MILLIS || refreshMillis > LONGEST_MILLIS) {
       throw HttpException.badRequest(
           "The time between refreshes must be from a second to 30 days.");
@@ -71,11 +80,11 @@ public final class NamedListCalls {
     } catch (RefusedListException refused) {
       throw HttpException.badRequest("Nothing was changed, because " + refused.reason() + ".");
     }
-    return lists.describe(call.name());
+    return lists.describe(call.name(), true);
   }
 
   private JsonNode delete(Call call) throws HttpException, IOException {
-    lists.describe(call.name());
+    lists.describe(call.name(), true);
     lists.delete(call.name());
     return JSON.createObjectNode().put("deleted", true);
   }

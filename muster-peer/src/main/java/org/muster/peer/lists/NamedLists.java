@@ -197,16 +197,22 @@ public final class NamedLists implements Closeable {
         });
   }
 
-  List<ObjectNode> describeAll() {
-    return lists.values().stream().map(list -> list.describe(clock.millis())).toList();
+  List<ObjectNode> describeAll(boolean toAdministrator) {
+    return lists.values().stream()
+        .map(list -> list.describe(clock.millis(), toAdministrator))
+        .toList();
   }
 
-  ObjectNode describe(String name) throws HttpException {
+  Optional<ListSource> sourceOf(String name) {
+    return Optional.ofNullable(lists.get(name)).map(NamedList::source);
+  }
+
+  ObjectNode describe(String name, boolean toAdministrator) throws HttpException {
     NamedList list = lists.get(name);
     if (list == null) {
       throw new HttpException(404, "not_found", "There is no named list '" + name + "'.");
     }
-    return list.describe(clock.millis());
+    return list.describe(clock.millis(), toAdministrator);
   }
 
   /** Fetches the list at once. If that fails, nothing changes. */
@@ -278,7 +284,12 @@ public final class NamedLists implements Closeable {
             ListVersion last = lastVersion(source.name());
             ListVersion next =
                 ListVersion.of(
-                    source, download, last, readByAll.applyAsLong(source.name()), clock.millis());
+                    source,
+                    download,
+                    lists.get(source.name()),
+                    last,
+                    readByAll.applyAsLong(source.name()),
+                    clock.millis());
             if (isRefresh && last != null) {
               next.checkFollows(last, download);
             }

@@ -984,8 +984,8 @@ paths:
               properties:
                 url: {type: string, description: Of a feed. Give this or `file`.}
                 file: {type: string, description: An absolute path on the peer's machine.}
-                refresh_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 3600000}
-                tlp: {enum: [clear, green, amber, red], description: "By default, as each version's text is marked."}
+                refresh_ms: {type: integer, minimum: 1000, maximum: 2592000000, description: "By default, as before, or an hour."}
+                tlp: {enum: [clear, green, amber, red], description: "By default, the restriction that the list has, or else as its text is marked."}
       responses:
         "200": {$ref: "#/components/responses/NamedList"}
         default: {$ref: "#/components/responses/Error"}

@@ -170,7 +170,8 @@ class HealthReportTest {
                     storage,
                     answers,
                     Duration.ZERO,
-                    2, false,
+                    2,
+                    false,
                     List.of(),
                     List.of())
                 .problems())

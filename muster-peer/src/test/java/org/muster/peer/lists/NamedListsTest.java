@@ -3,7 +3,13 @@ package org.muster.peer.lists;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -71,7 +77,7 @@ class NamedListsTest {
     Question asked = lists.attachTo(ALL);
     assertThat(asked.lists().getFirst().reference().getRows()).isEqualTo(2);
     assertThat(asked.warnings()).map(Warning::getCode).containsExactly("stale_list");
-    assertThat(lists.describe("intel").path("problem").asText()).contains("stays in force");
+    assertThat(lists.describe("intel", true).path("problem").asText()).contains("stays in force");
 
     refreshTo(TWO);
     assertThat(lists.attachTo(ALL).warnings()).isEmpty();
@@ -86,7 +92,7 @@ class NamedListsTest {
     }
 
     assertThatThrownBy(() -> refreshTo(wide.toString())).hasMessageContaining("16 MB");
-    assertThat(lists.describe("intel").path("rows").asInt()).isEqualTo(2);
+    assertThat(lists.describe("intel", true).path("rows").asInt()).isEqualTo(2);
   }
 
   @Test
@@ -200,8 +206,63 @@ class NamedListsTest {
     assertThatThrownBy(() -> put("", Tlp.CLEAR)).isInstanceOf(RefusedListException.class);
     refreshTo(TWO + "192.0.2.3\n");
 
-    assertThat(lists.describe("intel").path("rows").asInt()).isEqualTo(3);
+    assertThat(lists.describe("intel", true).path("rows").asInt()).isEqualTo(3);
     assertThat(mayAsk(ALL)).isFalse();
+  }
+
+  @Test
+  void aRestrictionLastsUntilAnotherLabelIsGiven() throws Exception {
+    put(TWO, Tlp.AMBER);
+    put("# TLP:GREEN\n" + TWO, null);
+    assertThat(label()).isEqualTo("amber");
+    put("# TLP:RED\n" + TWO, null);
+    assertThat(label()).isEqualTo("red");
+    put(TWO, Tlp.CLEAR);
+    assertThat(label()).isEqualTo("clear");
+
+    put("# TLP:RED\n" + TWO, null);
+    refreshTo(TWO);
+    restart();
+    put(TWO, null);
+    assertThat(label()).isEqualTo("red");
+    refreshTo("# TLP:GREEN\n" + TWO);
+    assertThat(mayAsk(ALL)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/moved", "/echo", "/json"})
+  void aFeedsKeyIsNeverShown(String path) throws Exception {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          call.getResponseHeaders().add("Location", "/a b?key=s3cret");
+          int status = path.equals("/moved") ? 302 : 200;
+          call.sendResponseHeaders(
+              call.getRequestHeaders().containsKey("Upgrade") ? 400 : status, 0);
+          String body =
+              path.equals("/json") ? "{\"objects\": s3cret}" : TWO + call.getRequestURI() + "\n";
+          call.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+          call.close();
+        });
+    server.start();
+    String shown;
+    try {
+      URI url =
+          URI.create("http://localhost:" + server.getAddress().getPort() + path + "?key=s3cret");
+      lists.put(new ListSource("intel", url, MINUTE, null));
+      shown = lists.describe("intel", true).toString();
+    } catch (RefusedListException refused) {
+      shown = Throwables.getStackTraceAsString(refused);
+    } finally {
+      server.stop(0);
+    }
+    assertThat(shown).containsAnyOf("Line 3 has no address", "malformed").doesNotContain("s3cret");
+  }
+
+  private String label() throws Exception {
+    return lists.describe("intel", false).path("tlp").asText();
   }
 
   private boolean mayAsk(Question question) {

@@ -43,13 +43,12 @@ function openForm() {
   const name = element("input", { id: "named-list-name", required: true, autofocus: true, pattern: "[a-z_][a-z0-9_]*" });
   const source = element("input", { id: "named-list-source", required: true, placeholder: "https://" });
   const refresh = select(
-    INTERVALS.map((millis) => [millis, duration(millis)]),
+    [["", "as before, or 1 hour"], ...INTERVALS.map((millis) => [millis, duration(millis)])],
     { id: "named-list-refresh" },
   );
-  refresh.value = String(HOUR);
   const tlp = select(
     [
-      ["", "as the list is marked"],
+      ["", "as before, or as it is marked"],
       ["green", "every member (TLP:GREEN)"],
       ["amber", "sites that a question names (TLP:AMBER)"],
       ["red", "only this site (TLP:RED)"],
@@ -60,7 +59,7 @@ function openForm() {
     const place = source.value.trim();
     await send("PUT", pathOf(name.value), {
       [place.startsWith("/") ? "file" : "url"]: place,
-      refresh_ms: Number(refresh.value),
+      refresh_ms: Number(refresh.value) || undefined,
       tlp: tlp.value || undefined,
     });
     emit("library");

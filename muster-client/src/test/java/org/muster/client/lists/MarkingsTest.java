@@ -1,0 +1,38 @@
+package org.muster.client.lists;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MarkingsTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      ip,tlp~192.0.2.1,green~192.0.2.2,Red => RED
+      ip;TLP level~192.0.2.1;amber => AMBER
+      ip,tlp~192.0.2.1,AMBER + STRICT => RED
+      source.ip,extra.tlp~192.0.2.1,amber => AMBER
+      ip,tlp~192.0.2.1,white~bad.example,red => RED
+      ~# ip,tlp,family~192.0.2.1,amber,heron => AMBER
+      ~# indicator   tlp~192.0.2.1   amber => AMBER
+      ip | tlp~192.0.2.1 | red => RED
+      ~# **TLP**: RED~192.0.2.1 => RED
+      ~# TLP:\u00a0RED~192.0.2.1 => RED
+      ~# TLP\uff1aAMBER\u2013STRICT~192.0.2.1 => RED
+      ~# <b>TLP</b>:&nbsp;<font color=x>RED</font>~192.0.2.1 => RED
+      ~# Traffic Light Protocol (v2.0): Amber~192.0.2.1 => AMBER
+      ~# export_tlp_red_2027~192.0.2.1 => RED
+      {"objects": [{"type": "ipv4-addr", "value": "192.0.2.1", "x": {"tlp_2_0": "amber"}}]} => AMBER
+      ip,tlp,severity~192.0.2.1,green,red => null
+      ip,family~192.0.2.1,Amber~192.0.2.2,red => null
+      ~# TLP:GREEN, from the red team~192.0.2.1 red => null
+      ~# TLP:CLEAR~192.0.2.1 # RedLine => null
+      """)
+  void aRestrictionIsFoundAsToolsAndPeopleWriteIt(String lines, String label) {
+    assertThat(String.valueOf(IndicatorFile.parse(lines.replace('~', '\n')).table().tlp()))
+        .isEqualTo(label);
+  }
+}
