@@ -91,7 +91,9 @@ class ScrubbingTest {
   }
 
   @Test
-  @ExpectedFailure("zeroed-page-gave-wrong-rows")
+  @ExpectedFailure(
+      value = "zeroed-page-gave-wrong-rows",
+      showing = "Expecting code to raise a throwable")
   void aQuestionFailsThatReadsTheDamageBeforeUpkeepDoes() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       zeroThePage();
