@@ -46,3 +46,10 @@ It is kept because the link can bind before the processors do. In a surge of nin
 ## What is left
 
 A giant's contributions, and any over 1 MB, do not use the gateway. So it does nothing for a flooded site on a thin link.
+
+## Deleted
+
+A gateway was one more member that read a site's rows, and no budget was charged for it. With every step checked, a model tester's simulated surge of 376 sites gave 11.0 answers a second with gateways, and 11.1 without.
+By its count, thin links bind at 16 answers a second, and 3,000 sites reach 6: the processors are full first. So gateways were deleted, and the deltas kept. Commit 4152a8b68 has the code. Bring it back only if a pact nears that rate.
+
+`ThinLinksTest` keeps the surge of `GatewayTest`, with the same load and limits. It misses no question and no site without them.

@@ -1,5 +1,7 @@
 # Checking a sample of a large pass
 
+**This was deleted**, since [every step is now checked](checking-every-step.md). Commit 4152a8b68 has the code.
+
 ## The problem
 
 [Checking every step](checking-steps.md) doubles an answer's merging and its bytes. The simulator had put that at [a fifth of the rate](a-cheaper-shuffle.md#what-a-sample-would-gain).
