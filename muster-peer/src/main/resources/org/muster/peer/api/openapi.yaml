@@ -259,6 +259,17 @@ paths:
                               silent: {type: boolean}
                               lost_datagrams: {type: integer, description: Of NetFlow v9 and sFlow.}
                               lost_records: {type: integer, description: Of NetFlow v5 and IPFIX.}
+                              hosts:
+                                type: array
+                                description: The hosts that its lines name.
+                                items:
+                                  type: object
+                                  properties:
+                                    name: {type: string}
+                                    records: {type: integer}
+                                    seconds_since_last_record: {type: integer}
+                                    usual_pause_seconds: {type: integer}
+                                    silent: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/batches:
     get:
@@ -984,8 +995,8 @@ paths:
               properties:
                 url: {type: string, description: Of a feed. Give this or `file`.}
                 file: {type: string, description: An absolute path on the peer's machine.}
-                refresh_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 3600000}
-                tlp: {enum: [clear, green, amber, red], description: "By default, as each version's text is marked."}
+                refresh_ms: {type: integer, minimum: 1000, maximum: 2592000000, description: "By default, as before, or an hour."}
+                tlp: {enum: [clear, green, amber, red], description: "By default, the restriction that the list has, or else as its text is marked."}
       responses:
         "200": {$ref: "#/components/responses/NamedList"}
         default: {$ref: "#/components/responses/Error"}
@@ -1313,7 +1324,7 @@ components:
         state: {enum: [waiting, answering, unanswered, paused, expired]}
         problem: {type: [string, "null"], description: Why it is unanswered or paused.}
         every_ms: {type: integer}
-        paced_every_ms: {type: integer, description: The interval that the site's budgets allow.}
+        paced_every_ms: {type: integer, description: "The real interval. It is longer if the budgets demand that, and shorter if the question's window is."}
         local: {type: boolean, description: Only tokens with the right `local` are shown such a question.}
         sweeps:
           type: array
@@ -1344,6 +1355,16 @@ components:
             members: {type: integer}
             warnings: {type: [array, "null"], items: {$ref: "#/components/schemas/Warning"}}
         last_answer: {type: [string, "null"], description: The ID that was last reported.}
+        last_report:
+          type: [object, "null"]
+          description: When rows were last reported, and how many.
+          properties:
+            at: {type: string, format: date-time}
+            appeared: {type: integer}
+            changed: {type: integer}
+            sweep: {type: [string, "null"]}
+        dropped_reports: {type: integer, description: Reports of rows that are no longer among the events.}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}, description: "`not_swept` and `unknown_window`, which follow from its SQL."}
         undelivered: {type: integer, description: Events that wait for the webhook.}
         webhook_problem: {type: [string, "null"]}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
@@ -1380,7 +1401,18 @@ components:
         covered: {type: integer}
         members: {type: integer}
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
-        code: {type: string, description: "The error that a client would have got, `skipped` or `sweep_failed`."}
+        new_gaps:
+          type: array
+          maxItems: 50
+          description: The gaps that no earlier event has told of.
+          items:
+            type: object
+            properties:
+              site: {type: string}
+              cause: {type: string}
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+        code: {type: string, description: "The error that a client would have got, `paused`, `skipped` or `sweep_failed`."}
         from: {type: string, format: date-time, description: The start of the time that was skipped.}
         until: {type: string, format: date-time}
         message: {type: string}
