@@ -39,11 +39,13 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.DropReason;
+import org.muster.ingest.ExporterSettings;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.SenderSettings;
+import org.muster.ingest.SenderSettings.LateLines;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
@@ -105,6 +107,27 @@ class SourcesTest {
     sources.collectFlows(new ListeningAddress(address, List.of()), templates, SenderSettings.NONE);
     send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
     await(() -> count(store, Table.FLOWS) == 29 + 1);
+  }
+
+  @Test
+  void theSettingsOfASourceThatWasRefusedGoWithIt() throws Exception {
+    ListeningAddress listener = new ListeningAddress(address, List.of());
+    sources.collectFlows(listener, templates, SenderSettings.NONE);
+    ExporterSettings sampled = new ExporterSettings(null, 1_000, null, false, false);
+    SenderSettings refused =
+        new SenderSettings(
+            LateLines.STORED, null, Map.of(address.getAddress().getHostAddress(), sampled));
+    assertThatThrownBy(() -> sources.collectFlows(listener, templates, refused))
+        .hasMessageContaining("stop what is using that port");
+
+    Map<Integer, Number> threePackets = Exports.flow(Map.of(1, 180, 2, 3));
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.template(2, threePackets)));
+    send(Exports.ipfix(EXPORT_SECONDS, 0, 0, Exports.data(256, threePackets)));
+    await(() -> count(store, Table.FLOWS) == 1);
+
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "packets", Table.FLOWS)).containsExactly("3");
+    }
   }
 
   @Test
