@@ -112,9 +112,7 @@ record Agenda(
   private Optional<Work> newEntries() {
     return account.lists.entrySet().stream()
         .filter(list -> shape.isDated() && list.getValue().triedAt() != account.through)
-        .filter(
-            list ->
-                list.getValue().isBehind(versions.get(list.getKey())))
+        .filter(list -> list.getValue().isBehind(versions.get(list.getKey())))
         .map(
             list ->
                 new Work(Kind.NEW_ENTRIES, new Span(Spans.DAWN, account.through), list.getKey()))

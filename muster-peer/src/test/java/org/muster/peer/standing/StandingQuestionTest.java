@@ -778,7 +778,7 @@ class StandingQuestionTest {
   }
 
   @Test
-  @ExpectedFailure("changes-under-churn-are-hidden")
+  @ExpectedFailure(value = "changes-under-churn-are-hidden", showing = "a report of the fall")
   void aFallIsFoundThoughEveryAnswerLacksAnotherSite() throws Exception {
     pact.whileAsked = () -> pact.missing = new String[] {"site-" + pact.asOfs.size()};
     pact.rows = "['192.0.2.1', 100, 1]";
@@ -787,7 +787,9 @@ class StandingQuestionTest {
     pact.rows = "['192.0.2.1', 10, 1]";
     passAndCatchUp(3);
 
-    assertThat(posted).anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
+    assertThat(posted)
+        .as("a report of the fall")
+        .anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
   }
 
   @Test
