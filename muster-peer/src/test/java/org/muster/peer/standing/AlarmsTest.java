@@ -5,6 +5,8 @@ import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ import org.muster.testkit.world.SimulatedDisk;
  * A watch of a random kind, window and interval, against an oracle that knows every record and
  * entry. Each match is reported once, or lies in a span that is reported as skipped.
  */
+@SuppressWarnings("NullAway.Init") // Each seed makes its own.
 class AlarmsTest {
   private static final long SECOND = 1_000;
   private static final long DAY = 86_400_000;
@@ -46,7 +49,7 @@ class AlarmsTest {
   private final SimulatedDisk standing = new SimulatedDisk(random);
   private final SimulatedDisk listDisk = new SimulatedDisk(random);
   private final SimulatedDisk saved = new SimulatedDisk(random);
-  private final Map<String, List<String>> feeds = new TreeMap<>();
+  private final ListMultimap<String, String> feeds = MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<String> everListed = new HashSet<>();
 
   /** The flows that have been stored while their targets were listed. */
@@ -181,7 +184,7 @@ class AlarmsTest {
                 JSON.createObjectNode().put("sql", sql).put("local", isLocal)));
     restart();
     for (String list : isLocal ? List.of("one", "two") : List.<String>of()) {
-      feeds.put(list, new ArrayList<>(List.of("192.0.2.1", target(0))));
+      feeds.putAll(list, List.of("192.0.2.1", target(0)));
       refresh(list);
     }
     store(now - DAY);
@@ -311,7 +314,7 @@ class AlarmsTest {
 
   private void noteMatches() {
     logs.flows.stream()
-        .filter(flow -> feeds.values().stream().anyMatch(feed -> feed.contains(flow.target())))
+        .filter(flow -> feeds.containsValue(flow.target()))
         .forEach(matches::add);
   }
 

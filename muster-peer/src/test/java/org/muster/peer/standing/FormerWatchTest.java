@@ -29,6 +29,7 @@ import org.muster.testkit.world.SimulatedDisk;
  * Goes on from files that release 0.4.0 saved. Its two watches read the last 10 s every 2 s. One
  * flow had left their windows, one was in them, one was dated 20 s ahead, and a site was missing.
  */
+@SuppressWarnings("NullAway.Init") // Each test resumes its own watch.
 class FormerWatchTest {
   private static final long STOPPED = Instant.parse("2027-01-10T15:18:51.103Z").toEpochMilli();
   private static final long TWO_DAYS = 172_800_000;

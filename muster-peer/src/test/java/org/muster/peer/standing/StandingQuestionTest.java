@@ -151,7 +151,8 @@ class StandingQuestionTest {
         lateRecords.clear();
       }
       for (JsonNode site : asOfs.getLast() <= gapsEnd ? covered : List.<JsonNode>of()) {
-        if (gaps.get(site.path("site").asText()) instanceof Long time) {
+        Long time = gaps.get(site.path("site").asText());
+if (time != null) {
           String at = Timestamps.format(time);
           site.withArrayProperty("gaps")
               .addObject()
@@ -846,7 +847,7 @@ class StandingQuestionTest {
             services.lists(),
             services.permissions())) {
       assertThat(all.troubles()).containsExactly("scans cannot be read");
-      assertThat(all.describe("scans", analysts.get("alice")).path("state").asText())
+      assertThat(all.describe("scans", new Caller("alice", Set.of(Right.ASK))).path("state").asText())
           .isEqualTo("paused");
 
       all.put(question.settings());
