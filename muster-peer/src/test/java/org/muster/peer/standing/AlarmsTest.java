@@ -11,7 +11,6 @@ import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +47,8 @@ class AlarmsTest {
   private final SimulatedDisk standing = new SimulatedDisk(random);
   private final SimulatedDisk listDisk = new SimulatedDisk(random);
   private final SimulatedDisk saved = new SimulatedDisk(random);
-  private final ListMultimap<String, String> feeds = MultimapBuilder.treeKeys().arrayListValues().build();
+  private final ListMultimap<String, String> feeds =
+      MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<String> everListed = new HashSet<>();
 
   /** The flows that have been stored while their targets were listed. */
@@ -313,9 +312,7 @@ class AlarmsTest {
   }
 
   private void noteMatches() {
-    logs.flows.stream()
-        .filter(flow -> feeds.containsValue(flow.target()))
-        .forEach(matches::add);
+    logs.flows.stream().filter(flow -> feeds.containsValue(flow.target())).forEach(matches::add);
   }
 
   private static String target(int number) {

@@ -152,7 +152,7 @@ class StandingQuestionTest {
       }
       for (JsonNode site : asOfs.getLast() <= gapsEnd ? covered : List.<JsonNode>of()) {
         Long time = gaps.get(site.path("site").asText());
-if (time != null) {
+        if (time != null) {
           String at = Timestamps.format(time);
           site.withArrayProperty("gaps")
               .addObject()
@@ -847,7 +847,8 @@ if (time != null) {
             services.lists(),
             services.permissions())) {
       assertThat(all.troubles()).containsExactly("scans cannot be read");
-      assertThat(all.describe("scans", new Caller("alice", Set.of(Right.ASK))).path("state").asText())
+      assertThat(
+              all.describe("scans", new Caller("alice", Set.of(Right.ASK))).path("state").asText())
           .isEqualTo("paused");
 
       all.put(question.settings());
