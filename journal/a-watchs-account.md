@@ -41,4 +41,5 @@ On real processes, two watches that 0.4.0 had run were upgraded by a kill, with 
 - A member's peer that restarts with its clock set forward can overlook what it stored between its last tick and that restart.
 - Ticks have milliseconds. With a window that begins at a whole hour, a record inside the last millisecond of the hour is in none.
 - A sweep of late records repeats an alarm whose key is no longer among the latest 10,000, or that 0.4.0 had forgotten.
+- [A clock that is far behind for hours](bugs/clock-behind-repeats-alarms.md) can repeat or lose an alarm.
 - [A fall under churn](bugs/changes-under-churn-are-hidden.md) is still not reported.

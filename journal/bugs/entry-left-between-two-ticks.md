@@ -12,4 +12,4 @@
 
 **Test.** `NamedListsTest.anEntryThatHasLeftIsKeptUntilEveryWatchHasReadIt`, and `AlarmsTest`.
 
-**Cost.** An entry that has just left can still raise an alarm, usually for one interval.
+**Cost.** An entry that has just left can still raise an alarm, usually for two intervals, and for up to two hours while the site has records that are dated ahead. Letting it go at the next tick lost a match in 5 of 160 runs of the oracle.

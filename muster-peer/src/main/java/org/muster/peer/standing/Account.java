@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.core.schema.Timestamps;
@@ -122,7 +123,7 @@ final class Account {
   boolean hasJustFailed;
   long retriedUntil;
 
-  /** The tick that read the versions in {@link Mark#nextHeld}. */
+  /** The last time of the records that were there when {@link Mark#nextHeld} was read. */
   long heldAt;
 
   /** Ticks to ask again only so that their values can be compared over the same sites. */
@@ -200,9 +201,9 @@ final class Account {
                 .flatMap(span -> due.within(span.from(), span.until()).stream())
                 .toList());
     mayRetry = true;
-    if (due.within(Spans.DAWN, heldAt).isEmpty()) {
-      heldAt = through;
-      versions.forEach((name, version) -> hold(name, version.number(), due.isEmpty()));
+    if (setBackAt == 0 && through >= heldAt && due.within(Spans.DAWN, heldAt).isEmpty()) {
+      heldAt = newestStored(answer);
+      versions.forEach((name, version) -> hold(name, version.number()));
     }
   }
 
@@ -211,14 +212,22 @@ final class Account {
     return setBackAt != 0 && asOf - setBackAt >= ReportedRows.HOLD_MILLIS;
   }
 
-  private void hold(String list, long number, boolean isAllRead) {
+  /** Records that are dated ahead are still unread. One that is far ahead counts for an hour. */
+  private long newestStored(Answer answer) {
+    return answer.manifest().covered().stream()
+        .flatMap(site -> Stream.ofNullable(site.newestRecord()))
+        .map(time -> Math.min(Timestamps.parse(time), through + ReportedRows.HOLD_MILLIS))
+        .reduce(through, Math::max);
+  }
+
+  private void hold(String list, long number) {
     lists.computeIfPresent(
         list,
         (_, mark) ->
             new Mark(
                 mark.lineage,
                 mark.swept,
-                isAllRead ? number : mark.nextHeld,
+                mark.nextHeld,
                 number,
                 mark.triedAt,
                 mark.failures,

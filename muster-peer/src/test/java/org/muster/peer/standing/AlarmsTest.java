@@ -20,10 +20,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Timestamps;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
@@ -90,6 +93,21 @@ class AlarmsTest {
   void underFaultsEachMatchIsReportedOnceOrSkipped(int seed) throws Exception {
     hasFaults = true;
     run(seed);
+  }
+
+  /**
+   * In these, an entry leaves its list while a record of it is dated ahead, or the clock is behind.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {42, 48})
+  void anEntryThatLeavesIsStillHeldAgainstUnreadRecords(int seed) throws Exception {
+    underFaultsEachMatchIsReportedOnceOrSkipped(seed);
+  }
+
+  @Test
+  @ExpectedFailure(value = "clock-behind-repeats-alarms", showing = "reports of Flow")
+  void aClockThatIsADayBehindForHoursRepeatsNoAlarm() throws Exception {
+    underFaultsEachMatchIsReportedOnceOrSkipped(30);
   }
 
   private void run(int seed) throws Exception {

@@ -115,6 +115,11 @@ final class ModelLogs implements Pact {
         missing.addObject().put("site", site);
       } else {
         ObjectNode entry = covered.addObject().put("site", site).put("sequence", flows.size());
+        flows.stream()
+            .filter(flow -> flow.site.equals(site))
+            .mapToLong(Flow::millis)
+            .max()
+            .ifPresent(newest -> entry.put("newest_record", Timestamps.format(newest)));
         if (tick.earlierMillis() != 0) {
           tellOfLateRecords(site, question, entry.putArray("late_records"));
         }
