@@ -10,11 +10,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +32,7 @@ import org.muster.client.lists.ListTable;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
+import org.muster.lab.testpact.Strace;
 import org.muster.peer.access.TokenFile;
 import org.muster.peer.configuration.ConfigurationFile;
 
@@ -68,7 +67,8 @@ class EventLoopsIT {
     MusterClient client =
         new MusterClient(site.url(), tokens.add("analyst", EnumSet.allOf(Caller.Right.class)));
 
-    try (Tracer _ = new Tracer("-Y", "-y", "-s", "0", "-e", "trace=%file,%desc")) {
+    Strace strace = Strace.recordingFiles(pid(), folder);
+    try (strace) {
       upload(client, 10);
       upload(client, 10_000);
       var _ = client.fetch(client.ask(COUNT).id());
@@ -84,7 +84,7 @@ class EventLoopsIT {
       var _ = client.metrics();
     }
 
-    List<String> calls = Files.readAllLines(folder.resolve("trace"));
+    List<String> calls = strace.calls();
     assertThat(filesIn(calls, ".*"))
         .contains(site.logFile(), tokens.path().toString())
         .anyMatch(file -> file.contains("/upload-"));
@@ -107,12 +107,7 @@ class EventLoopsIT {
 
   @Test
   void aPeerWhoseDiskHangsSaysSoAndGoesOnAnswering() throws Exception {
-    try (Tracer _ =
-        new Tracer(
-            "-e",
-            "trace=fsync,fdatasync,unlink,unlinkat",
-            "-e",
-            "inject=fsync,fdatasync,unlink,unlinkat:delay_enter=600s")) {
+    try (Strace _ = Strace.stallingDisk(pid(), folder, Duration.ofMinutes(10))) {
       await().atMost(PATIENCE).until(() -> probe() == 503);
 
       assertThatThrownBy(() -> upload(site.client(), 10_000))
@@ -132,6 +127,10 @@ class EventLoopsIT {
     await().atMost(PATIENCE).until(() -> probe() == 200);
     upload(site.client(), 10_000);
     assertThat(pact.site(1).client().ask(COUNT.withMinCoverage(1)).manifest().missing()).isEmpty();
+  }
+
+  private long pid() {
+    return site.process().handle().orElseThrow().pid();
   }
 
   private int probe() throws IOException, InterruptedException {
@@ -155,28 +154,5 @@ class EventLoopsIT {
     return COUNT
         .withSql("SELECT count(*) FROM flows WHERE bytes IN (SELECT n FROM mine)")
         .withTables(Map.of("mine", list));
-  }
-
-  /** Has strace follow all of the peer's threads, until it is closed. */
-  private final class Tracer implements AutoCloseable {
-    private final Process strace;
-
-    Tracer(String... options) throws IOException {
-      long pid = site.process().handle().orElseThrow().pid();
-      List<String> command = new ArrayList<>(List.of("strace", "-f", "-p", Long.toString(pid)));
-      command.addAll(List.of("-o", folder.resolve("trace").toString()));
-      command.addAll(List.of(options));
-      Path messages = folder.resolve("messages");
-      strace = new ProcessBuilder(command).redirectError(messages.toFile()).start();
-      await()
-          .atMost(PATIENCE)
-          .untilAsserted(() -> assertThat(messages).content().contains("attached"));
-    }
-
-    @Override
-    public void close() {
-      strace.destroy();
-      var _ = strace.onExit().join();
-    }
   }
 }

@@ -136,7 +136,6 @@ public final class HealthMonitor {
   }
 
   private void complete(List<CompletableFuture<HealthReport>> waiting) {
-    awaitingDisk.removeAll(waiting);
     HealthReport report =
         new HealthReport(
             overlay.self(),
@@ -150,6 +149,7 @@ public final class HealthMonitor {
             onDisk.falsifiers(),
             failingWatches.get());
     waiting.forEach(each -> each.complete(report));
+    awaitingDisk.removeIf(CompletableFuture::isDone);
   }
 
   private boolean isDiskStalled() {

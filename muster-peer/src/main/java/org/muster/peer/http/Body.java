@@ -35,7 +35,7 @@ final class Body {
   private ByteArrayOutputStream memory = new ByteArrayOutputStream();
 
   private volatile @Nullable FileChannel file;
-  private volatile long length;
+  private long length;
   private boolean isSpooled;
   private boolean isClosed;
   private Optional<IOException> failure = Optional.empty();
