@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
@@ -22,6 +23,8 @@ import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
 import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.packets.SequenceGaps;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Decodes sFlow version 5, as specified at sflow.org. Each flow sample describes one packet, and
@@ -66,6 +69,20 @@ public final class SflowDecoder {
           .maximumSize(MOST_AGENTS)
           .<Agent, SequenceGaps>build()
           .asMap();
+
+  /** One of an agent's interfaces, or whatever else it samples by itself. */
+  private record DataSource(@Nullable Agent agent, long id) {}
+
+  private record Drops(long count, long timeMillis) {}
+
+  private final Map<DataSource, Drops> drops =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(10L * MOST_AGENTS)
+          .<DataSource, Drops>build()
+          .asMap();
+
+  private @Nullable Agent present;
 
   /** Whether the present datagram has come before. */
   private boolean isCopy;
@@ -150,6 +167,7 @@ public final class SflowDecoder {
         };
     Agent agent =
         new Agent(sender, ByteString.copyFrom(CheckedReads.take(datagram, agentBytes + 4)));
+    present = agent;
     number(
         agent,
         new SequenceGaps.Message(
@@ -167,14 +185,13 @@ public final class SflowDecoder {
             .asLong();
     sink.numbered(name, datagram.first(), 1, datagram.timeMillis());
     SequenceGaps numbers = agents.get(agent);
-    if (numbers != null && !numbers.isRestart(datagram)) {
+    if (numbers == null) {
+      agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
+    } else if (numbers.isRestart(datagram)) {
+      agents.put(agent, numbers.restartAt(datagram, datagram.timeMillis()));
+    } else {
       numbers.add(datagram, datagram.timeMillis());
-      return;
     }
-    if (numbers != null) {
-      numbers.giveUpBefore(Long.MAX_VALUE);
-    }
-    agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
   }
 
   /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */
@@ -197,10 +214,20 @@ public final class SflowDecoder {
    * Returns a sample's row, or empty if its packet is not IP. A sample may describe its packet in
    * several records, and only one of them counts. The packet's own header is preferred.
    */
-  private static Optional<Flow> flowSample(ByteBuffer sample, boolean expanded, long timeMillis) {
-    CheckedReads.skip(sample, expanded ? 12 : 8); // The sequence number and the data source.
+  private Optional<Flow> flowSample(ByteBuffer sample, boolean expanded, long timeMillis) {
+    CheckedReads.skip(sample, 4); // The sequence number.
+    DataSource source = new DataSource(present, CheckedReads.unsigned(sample, expanded ? 8 : 4));
     int rate = word(sample);
-    CheckedReads.skip(sample, expanded ? 24 : 16); // The pool, the drops and the two interfaces.
+    CheckedReads.skip(sample, 4); // The pool.
+    Drops now = new Drops(CheckedReads.unsigned(sample, 4), timeMillis);
+    Drops before = isCopy ? null : drops.put(source, now);
+    if (before != null && now.count() > before.count()) {
+      long dropped = now.count() - before.count();
+      sink.missing(
+          new Gap(Table.FLOWS, before.timeMillis(), timeMillis, GapCause.NOT_CAPTURED, dropped));
+    }
+    CheckedReads.skip(sample, expanded ? 16 : 8); // The two interfaces.
+
     Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
     Optional<Flow> fromHeader = Optional.empty();
     Optional<Flow> fromSummary = Optional.empty();
