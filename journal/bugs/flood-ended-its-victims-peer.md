@@ -27,4 +27,20 @@ A copy that could not grow even in an otherwise empty heap gives up that window,
 **Test.** `TableCopyTest`, `WorkspaceTest.aRunGrowsOnlyAsFarAsTheHeapHasGivenItRoom`, and `FloodedPeerIT`, which also shows that the answer then comes from the store.
 
 **Cost.** The largest flood that fits in memory is smaller, by the versions that were uncounted.
-RESULTS
+
+**Ten million sources, under 24 analysts.** One run each, of three peers on four shared cores, so the times are rough. No peer ended, no batch was refused, and the heap's alarm never rang.
+Afterwards five questions over the whole flood were asked, with deadlines of 40 s.
+
+| victim | sources | policy | answers with the victim, during the flood | of the five afterwards | most resident |
+| --- | --- | --- | --- | --- | --- |
+| 700m | IPv4 | unlimited | 28 of 163 | 5 | 644 MB |
+| 700m | IPv6 | default | 68 of 192 | 3, and it declined 2 | 620 MB |
+| 1g | IPv4 | unlimited | 34 of 199 | 3. It was late for 2, while a simulation had the cores | 854 MB |
+| 1g | IPv6 | unlimited | not asked | 5 | 862 MB |
+| 1365m | IPv4 | unlimited | 88 of 125 | 5, from memory | 1,140 MB |
+| 1365m | IPv6 | default | 120 of 197 | 3, and it declined 2 | 1,349 MB |
+
+From the store, a count takes about a second, and a grouping by source 9 to 30 s.
+
+**A wrong guess.** The first fix only reserved. The table's runs with IPv4 at 700m and 1365m are of that build. A load that the heap refused midway was then repeated by every scan, and at 1g with IPv6 the victim was late for rankings even in an idle pact.
+`RefusedLoad` now waits twenty times as long as the attempt took, unless the heap has a quarter more room. A fixed pause would have kept a large site on its store after a moment's shortage.

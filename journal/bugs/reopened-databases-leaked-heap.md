@@ -8,6 +8,6 @@
 
 **Fix.** `AddedFunctions.register` clears that list. Nothing reads it, and the functions' callbacks are held by their database.
 
-**Test.** `WorkspaceTest.aClosedDatabaseLeavesNoFunctionsOnTheHeap`.
+**Test.** `WorkspaceTest.aClosedDatabaseLeavesNoFunctionsOnTheHeap`. In the tester's run, no record stayed after 994 answers.
 
 **Cost.** None.
