@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -38,6 +39,7 @@ import org.muster.peer.configuration.ConfigurationFile;
 
 /** What the event loops of a real peer touch, and what the peer does while its disk hangs. */
 @EnabledOnOs(OS.LINUX)
+@Timeout(300)
 class EventLoopsIT {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String READ_ONLY_CALLS =
