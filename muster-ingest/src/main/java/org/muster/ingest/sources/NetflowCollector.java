@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +48,7 @@ final class NetflowCollector {
   /** One for each source. */
   private final List<Rereading> rereadings = new ArrayList<>();
 
-  private final Map<InetSocketAddress, SenderSettings> settingsOfSources = new HashMap<>();
+  private final Map<RowQueue, SenderSettings> settingsOfSources = new LinkedHashMap<>();
   private boolean failing;
   private int listeners;
 
@@ -103,13 +104,23 @@ final class NetflowCollector {
       @Override
       public void stopped() {
         leave(source);
+        forgetSettingsOf(source);
       }
     };
   }
 
-  /** Takes one source's settings, in place of those that it had. */
-  synchronized void configure(InetSocketAddress source, SenderSettings settings) {
+  /** Takes one source's settings, in place of those that it had. They go when it stops. */
+  synchronized void configure(RowQueue source, SenderSettings settings) {
     settingsOfSources.put(source, settings);
+    useSettings();
+  }
+
+  private synchronized void forgetSettingsOf(RowQueue source) {
+    settingsOfSources.remove(source);
+    useSettings();
+  }
+
+  private void useSettings() {
     Map<String, ExporterSettings> all = new HashMap<>();
     settingsOfSources.values().forEach(each -> all.putAll(each.exporters()));
     decoder.use(new SenderSettings(LateLines.STORED, null, all));

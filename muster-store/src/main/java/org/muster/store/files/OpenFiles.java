@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class OpenFiles implements Closeable {
 
   private final Object databaseKey;
   private final LogChecksums checksums;
+  private final BlockChecksums blocks;
   private ByteString headers;
   private Log log;
 
@@ -43,6 +45,7 @@ public final class OpenFiles implements Closeable {
     try {
       headers = readHeaders();
       checksums.begin(headers.toByteArray());
+      blocks = new BlockChecksums(folder, database);
     } catch (IOException e) {
       database.close();
       throw e;
@@ -91,6 +94,24 @@ public final class OpenFiles implements Closeable {
     }
     headers = headersNow;
     log = logNow;
+    if (checkpointed) {
+      blocks.followCheckpoint();
+    }
+  }
+
+  /** For the checkpoint of a closing, which confirms no batch. */
+  public void followLastCheckpoint() {
+    blocks.followCheckpoint();
+  }
+
+  public long bytesToCheck() {
+    return blocks.bytesInUse();
+  }
+
+  /** See {@link BlockChecksums#check}. No commit may be running. */
+  public List<Integer> checkBlocks(long bytes) throws IOException {
+    checkHeaders();
+    return blocks.check(bytes);
   }
 
   /** Gives back the room at the file's end that a failed write took, and no block owns. */
@@ -106,11 +127,8 @@ public final class OpenFiles implements Closeable {
     }
   }
 
-  private synchronized ByteString readHeaders() throws IOException {
-    byte[] bytes = new byte[HEADER_BYTES];
-    database.seek(0);
-    database.readFully(bytes);
-    return ByteString.copyFrom(bytes);
+  private ByteString readHeaders() throws IOException {
+    return ByteString.copyFrom(BlockMap.read(database, 0, HEADER_BYTES));
   }
 
   private Log readLog() throws IOException {
@@ -125,7 +143,8 @@ public final class OpenFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (checksums) {
+    try (checksums;
+        blocks) {
       database.close();
     }
   }
