@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,7 +57,7 @@ final class SyslogHeaders {
   /** Returns the host of a line's header, or of the one that a relay has put its own before. */
   static String host(String line) {
     Matcher host = HOST.matcher(line);
-    int time = SyslogTime.end(line);
+    int time = endOfTime(line);
     if (time == 0 || !host.region(time, line.length()).lookingAt()) {
       return "";
     }
@@ -69,6 +70,22 @@ final class SyslogHeaders {
     return inner > 0 && host.region(next + inner, line.length()).lookingAt()
         ? host.group(1)
         : outer;
+  }
+
+  /**
+   * A lower-case word is no part of a time, unless it is AM or PM. That spares most lines a
+   * pattern.
+   */
+  private static int endOfTime(String line) {
+    int clock = nextClock(line, 0, Math.min(line.length(), LONGEST_TIME));
+    int space = clock < 0 ? -1 : line.indexOf(' ', clock);
+    if (space < 0 || space + 3 > line.length()) {
+      return SyslogTime.end(line);
+    }
+    char first = line.charAt(space + 1);
+    boolean mayBeAHalf =
+        (first == 'a' || first == 'p') && "m.".indexOf(line.charAt(space + 2)) >= 0;
+    return Ascii.isLowerCase(first) && !mayBeAHalf ? space : SyslogTime.end(line);
   }
 
   /** Returns where a second line begins before the given place, or -1. */

@@ -41,10 +41,10 @@ public final class ShippedRecords {
   /** A hash by which a record is known, and the number under which it is indexed. */
   private record Mark(long stamp, long hash) {}
 
-  private record Shipped(FileRecord record, List<Mark> marks) {
+  private record Shipped(FileRecord record, List<Mark> marks, boolean isRestamped) {
     /** Its rows, if its shipped text changes when it is read again. */
     Stream<Row> restampedRows() {
-      return marks.size() > 1 ? record.possibleRows().stream() : Stream.empty();
+      return isRestamped ? record.possibleRows().stream() : Stream.empty();
     }
   }
 
@@ -119,7 +119,9 @@ public final class ShippedRecords {
         stamp == Stamps.NONE && !areWrapped && record.timeMillis() == arrivalMillis;
     Mark whole =
         new Mark(isKnownByArrival ? record.writtenSeconds() : stamp, FileRecord.hash(shipped));
-    records.add(new Shipped(record, lasting == null ? List.of(whole) : List.of(whole, lasting)));
+    records.add(
+        new Shipped(
+            record, lasting == null ? List.of(whole) : List.of(whole, lasting), lasting != null));
   }
 
   /** Says that the last record is also a repeat if it has the same members, apart from these. */
@@ -130,7 +132,7 @@ public final class ShippedRecords {
               Shipped last = records.removeLast();
               List<Mark> marks = new ArrayList<>(last.marks());
               marks.add(new Mark(digest.stamp(), digest.hash()));
-              records.add(new Shipped(last.record(), marks));
+              records.add(new Shipped(last.record(), marks, last.isRestamped()));
             });
   }
 
@@ -146,7 +148,8 @@ public final class ShippedRecords {
 
   /** Changes what the records give, and not how they are known. */
   public void replaceAll(UnaryOperator<FileRecord> change) {
-    records.replaceAll(each -> new Shipped(change.apply(each.record()), each.marks()));
+    records.replaceAll(
+        each -> new Shipped(change.apply(each.record()), each.marks(), each.isRestamped()));
   }
 
   /** Says that the shipper has given a record its place in a file, or a stamp of its own. */
