@@ -36,6 +36,21 @@ Sequence numbers stay with the decoders, since they belong to a port and a domai
 
 `RelayHistoriesTest` plays ten faults behind one relay, with restarts, by a made-up clock. It demands a gap over each missing or misdated row, and none for a backlog, a flood, or a server that stops.
 
+## What it costs
+
+One real peer with 3 GB on four shared cores took 300,000 lines, or 500,000 flows, by each path, after two rounds to warm up. The figures are its whole process's CPU, in microseconds for each record. The two builds ran alternately.
+
+| path | 0.4.0 | with the records |
+| --- | --- | --- |
+| syslog over TCP, 20 hosts | 11.8, 12.5, 12.3 | 12.9, 13.0, 12.3 |
+| a followed packet log, 20 hosts | 19.2, 20.5, 21.2 | 20.2, 20.3, 25.7 |
+| shipped JSON lines | 11.5, 12.5, 12.7 | 14.6, 14.7, 14.3 |
+| NetFlow 5 | 6.2, 4.8, 5.0 | 6.4, 6.5, 4.9 |
+
+The records, with the rules for templates and new streams, added about 1,200 lines to `muster-ingest`, which is more than was hoped: they replaced only two small watches.
+The shipped lines also pay for [the hash of their members](bugs/new-token-doubled-resent-lines.md). Finding each line's host by `SyslogTime`'s patterns took a fifth of the parser's samples, so a lower-case word after the time now skips them.
+A first timing with one short round to warm up had shipping 2.3 times slower. The profile showed nothing of that size, and the longer rounds did not bear it out.
+
 ## What stays
 
 - Programs that post to `/v1/tables` are not watched. Most are backfills, and each would be silent for a week.

@@ -635,10 +635,12 @@ public final class Importer implements RecordSink {
       }
     }
     if (!unmatched.isEmpty()) {
-      String why =
-          "Nothing was stored, since no record has the field of --map %s. Correct it, or if the field is only rare, add |: to it.";
-      throw new UncheckedIOException(new IOException(why.formatted(unmatched.getFirst())));
+      throw new UncheckedIOException(
+          new IOException(
+              "Nothing was stored, since no record has the field of --map %s. Correct it, or if the field is only rare, add |: to it."
+                  .formatted(unmatched.getFirst())));
     }
+
     mapHasMatched = true;
   }
 

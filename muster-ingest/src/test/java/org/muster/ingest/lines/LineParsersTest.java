@@ -113,21 +113,25 @@ class LineParsersTest {
   }
 
   @Test
-  @ExpectedFailure("ftd-events-are-skipped")
+  @ExpectedFailure(value = "ftd-events-are-skipped", showing = "rows and gaps")
   void anFtdsConnectionEventIsARowOrAGap() {
     Findings found =
         ofAsa(
             "%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
-    assertThat(found.rows.size() + found.remarks.size() + found.problems.size()).isPositive();
+    assertThat(found.rows.size() + found.remarks.size() + found.problems.size())
+        .as("rows and gaps")
+        .isPositive();
   }
 
   @Test
-  @ExpectedFailure("open-connection-is-in-no-answer")
+  @ExpectedFailure(value = "open-connection-is-in-no-answer", showing = "rows and gaps")
   void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
     Findings found =
         ofAsa(
             "%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
-    assertThat(found.rows.size() + found.remarks.size() + found.totals.size()).isPositive();
+    assertThat(found.rows.size() + found.remarks.size() + found.totals.size())
+        .as("rows and gaps")
+        .isPositive();
   }
 
   private static Findings ofAsa(String message) {

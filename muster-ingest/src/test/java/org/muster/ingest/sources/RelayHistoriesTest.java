@@ -63,7 +63,7 @@ class RelayHistoriesTest {
   @ParameterizedTest
   @EnumSource
   void eachFaultIsCovered(Fault fault) throws Exception {
-    try (SiteHistory site = new SiteHistory(top, fault.ordinal())) {
+    try (SiteHistory site = new SiteHistory(top, fault.name().length())) {
       play(site, fault);
     }
   }

@@ -485,7 +485,7 @@ class SourcesTest {
             .findFirst()
             .orElseThrow()
             .sequence();
-    importWithPort(file, "rare");
+    importWithPort(file, "rare|:");
     addRecord(file, "rare", 23);
     await(() -> count(store, Table.FLOWS) == 2);
 
