@@ -11,6 +11,26 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A watch without a webhook dropped its hits](watch-without-a-webhook-dropped-its-hits.md)
+- [An unreadable file among others left no gap](unreadable-file-among-others.md)
+- [Losses that the input stated left no gap](stated-losses-left-no-gap.md)
+- [The limit on size dropped every flow](size-limit-dropped-every-flow.md)
+- [Retention dropped held records that had not expired](retention-dropped-held-records-early.md)
+- [Repeated lines were lost without their gap](repeats-of-another-senders-line.md)
+- [One sender's lines were all skipped in silence](one-senders-lines-were-all-skipped.md)
+- [Numbers that a new port or a reboot passed over left no gap](new-stream-passed-over-numbers.md)
+- [Lines that went into a dead connection lay outside the gap](lines-went-into-a-dead-connection.md)
+- [An image lost acknowledged old records without a gap](image-lost-old-records-without-a-gap.md)
+- [Going back to 0.3.0 misread the files beside the key](going-back-misread-the-files-beside-the-key.md)
+- [A malformed record's gap was dropped with the repeat after it](gap-went-with-a-repeat.md)
+- [A stop's gap missed long flows](gap-of-a-stop-missed-long-flows.md)
+- [An FTD's connection events are skipped](ftd-events-are-skipped.md)
+- [A flood stopped a shipper for good](flood-stopped-a-shipper.md)
+- [A flipped bit in the journal of withdrawals could erase another address](flipped-bit-erased-another-address.md)
+- [An erasure during a loss destroyed acknowledged batches](erasure-during-a-loss-destroyed-batches.md)
+- [A loss that was accepted before any witness replied left no gap](early-acceptance-left-no-gap.md)
+- [A table's bad rows lay outside their gap](bad-rows-of-an-unsorted-table.md)
+- [Other members' answers used up a site's inodes](answers-used-up-the-inodes.md)
 - [A drop that was part of correcting a map barred good lines](drop-for-a-corrected-map-barred-good-lines.md)
 - [A pattern's log that was between two files at a stop lost a file with no gap](pattern-between-two-files-left-no-gap.md)
 - [A deleted file was closed while its writer still had it](deleted-file-was-closed-under-its-writer.md)
@@ -144,6 +164,50 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A zeroed page of the database gave wrong rows](zeroed-page-gave-wrong-rows.md)
+- [A window on a flow's end blinded the sweep](window-on-a-flows-end-blinded-the-sweep.md)
+- [`verify --config` accused an honest aggregator](verify-accused-an-honest-aggregator.md)
+- [A second exporter was read with the first one's template](template-was-lent-to-a-second-exporter.md)
+- [A sweep for first contacts found nothing](sweep-for-first-contacts-found-nothing.md)
+- [A stale earlier answer passed `max_lag_ms`](stale-earlier-answer-passed-max-lag.md)
+- [With softflowd's two-way IPFIX, a scanner became a reply](softflowds-scanner-became-a-reply.md)
+- [A slowed watch was blind between its windows](slowed-watch-was-blind-between-its-windows.md)
+- [A sender with a slow clock, or in another zone, was in no recent answer](slow-clock-hid-a-sender.md)
+- [Witnesses vouched for notebooks whose newer half had rotted](rotten-notes-hid-a-loss.md)
+- [A restore made a feed's old copy pass for fresh](restored-feed-passed-for-fresh.md)
+- [A restart forgot a sender's longest pause](restart-forgot-a-senders-pause.md)
+- [Elements 23 and 24 were guessed at, without a doubt](replies-were-guessed-without-a-doubt.md)
+- [Erased rows came back by a post, and withdrawn bytes by the next report](removed-data-came-back.md)
+- [Records fell between two ticks](records-fell-between-two-ticks.md)
+- [pmacct's flows with microseconds were dated by their export](pmaccts-microseconds-were-ignored.md)
+- [A stray record or another log silenced `partial_window`](partial-window-was-silenced.md)
+- [Parquet's unmarked text was stored with escapes](parquet-text-had-escapes.md)
+- [A connection that is reported as open is in no answer](open-connection-is-in-no-answer.md)
+- [One lying member changed a large answer 15 times in 16](one-liar-changed-large-answers.md)
+- [One old gap began and ended at every tick](old-gap-began-and-ended-at-every-tick.md)
+- [In a scope of two, the other site could change the asker's rows](nobody-checked-a-scope-of-two.md)
+- [A new token, or another order of members, doubled resent records](new-token-doubled-resent-lines.md)
+- [A table that was imported again with a map doubled its SYNs](mapped-table-doubled-its-syns.md)
+- [A site that had lost its blocklist gave an all-clear](lost-blocklist-gave-an-all-clear.md)
+- [Logs that were stored after the first sweep were never searched](logs-stored-after-the-first-sweep.md)
+- [One line from the future made a gap of years](line-from-the-future-dated-gaps.md)
+- [`LIMIT` cut a sweep short](limit-cut-a-sweep-short.md)
+- [A watch with an interval longer than its window missed most records](interval-longer-than-the-window.md)
+- [An import kept the rows of a misspelt map](import-kept-the-rows-of-a-misspelt-map.md)
+- [An import guessed a zone in silence](import-guessed-a-zone.md)
+- [An ASA's 500 hits counted once](hits-counted-once.md)
+- [A header with dots was taken for a row](header-with-dots-was-a-row.md)
+- [A gap at a second site was not posted](gap-at-a-second-site-was-not-posted.md)
+- [An expired token silenced its watches](expired-token-silenced-a-watch.md)
+- [An entry that left a list between two ticks was never sought](entry-left-between-two-ticks.md)
+- [After a wrong clock, new entries were never swept](entries-after-a-wrong-clock.md)
+- [A dead firewall behind a relay left no gap](dead-firewall-behind-a-relay.md)
+- [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
+- [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
+- [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
+- [Under churn, a standing question reports no fall](changes-under-churn-are-hidden.md)
+- [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
+- [An address that two feeds list was never swept](address-in-two-feeds-was-never-swept.md)
 - [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
 - [Withdrawing a shipped batch left its rows behind](shipped-batch-took-several-numbers.md)
 - [A webhook heard of warnings only with rows](webhook-heard-no-warnings.md)
@@ -401,6 +465,14 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [One upload to a frozen disk stopped the HTTP port](upload-stopped-the-http-port.md)
+- [A log that could not be written stopped the peer](stalled-log-stopped-the-peer.md)
+- [Each reopened database leaked heap](reopened-databases-leaked-heap.md)
+- [One source's held records stopped every other](one-source-filled-the-held-area.md)
+- [A hung disk let other sites' answers fill the heap](hung-disk-filled-the-heap-with-answers.md)
+- [A held flood stopped a listener for good](held-flood-stopped-a-listener.md)
+- [A disk that logs had filled stayed closed after they expired](full-disk-stayed-closed.md)
+- [A spoofed flood ended its victim's peer](flood-ended-its-victims-peer.md)
 - [One question of many filtered aggregates took a peer past its memory](filtered-aggregates-escaped-the-memory-limit.md)
 - [Imports' batches that waited for the store ended the peer](waiting-imports-ended-the-peer.md)
 - [A reload just after a start ended the peer](early-reload-ended-the-peer.md)
@@ -477,6 +549,19 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [The packaged service could not name its machine beside the key](service-could-not-name-its-machine.md)
+- [A revoked analyst's tab worked as the next analyst](revoked-tab-came-back-to-life.md)
+- [A reload left a distrusted syslog sender connected](reload-left-a-distrusted-sender-connected.md)
+- [The shell dropped a pasted `\local`, and asked the pact](pasted-local-was-dropped.md)
+- [A new secret for a kept webhook was ignored](new-secret-was-ignored.md)
+- [A red list that was added again became clear](list-added-again-lost-its-restriction.md)
+- [Invented rows passed for an earlier answer](invented-rows-passed-for-an-earlier-answer.md)
+- [Honest members were proved to be liars](honest-members-were-proved-liars.md)
+- [A feed's key was shown to every analyst](feeds-key-was-shown.md)
+- [After a failed SET, an unasked rollback or a pool's reset, a question went to every site](failed-set-widened-the-next-question.md)
+- [The console sent a replaced, local list to every site](console-sent-a-replaced-list.md)
+- [Nobody signed an answer's columns, warnings or late records](columns-and-warnings-were-unsigned.md)
+- [A feed whose column `tlp` said `red` went to the whole pact](column-of-labels-was-ignored.md)
 - [The copy of a torn log kept erased rows](copy-of-a-torn-log-kept-erased-rows.md)
 - [A recipe sent a private question to the whole pact](recipe-reset-the-scope.md)
 - [A question by kind showed an earlier answer to a site that it was not for](scoped-answer-shown-to-a-newcomer.md)
@@ -531,6 +616,14 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [An asking peer rejected an honest root's answer](root-sent-too-few-confirmations.md)
+- [Mattermost refused every event](mattermost-refused-every-event.md)
+- [An import could not read another user's pipe](import-could-not-read-anothers-pipe.md)
+- [One hung disk got an idle pact's questions refused](hung-disk-got-questions-refused.md)
+- [A full disk and a restart repeated alarms under new keys](full-disk-and-restart-repeated-alarms.md)
+- [A feed beside WebSockets could not be fetched](feed-was-asked-for-an-upgrade.md)
+- [An erasure on a full disk let the address back](erasure-on-a-full-disk-let-the-address-back.md)
+- [The missing sites could not be asked once one of them had left](departed-site-blocked-asking-the-missing.md)
 - [The catalogue's types lack their receiving functions](types-lack-their-receiving-functions.md)
 - [Drivers' look-ups of types and keys failed in the catalogue](drivers-look-ups-failed-in-the-catalogue.md)
 - [`EXPLAIN` at a site without logs predicted a wait of minutes](site-without-logs-predicted-a-long-wait.md)
