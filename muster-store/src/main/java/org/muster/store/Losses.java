@@ -17,6 +17,8 @@ public final class Losses {
   public static final long NO_BATCH = -1;
 
   /**
+   * One lost disk, or one reboot.
+   *
    * @param span of the log records that may be lost
    * @param lastBatch a list that was delivered up to this batch may have had a successor
    * @param outlastsRetention whether that stays in doubt once retention has passed the span

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,6 +66,12 @@ class LossHistoriesTest {
     return IntStream.range(0, Integer.getInteger("seeds", 4));
   }
 
+  @BeforeEach
+  void start() throws IOException {
+    folder = root.resolve("first");
+    store = SiteStore.open(folder, "site");
+  }
+
   @AfterEach
   void close() {
     store.close();
@@ -74,7 +81,7 @@ class LossHistoriesTest {
   @MethodSource("seeds")
   void everyTableHasItsTrueRowsOrAGapOverTheDifference(int seed) throws Exception {
     random.setSeed(seed);
-    folder = root.resolve("first");
+    store.close();
     open(StoreLimits.DEFAULT);
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(16)) {

@@ -160,7 +160,7 @@ public final class BlockChecksums implements Closeable {
 
   private Entry entryOf(int block, BlockMap blocks) throws IOException {
     ByteBuffer content = BlockMap.read(database, blocks.placeOf(block), blocks.blockBytes());
-    return new Entry(content.getLong(), Hashing.crc32c().hashBytes(content.array()).asInt());
+    return new Entry(content.getLong(0), Hashing.crc32c().hashBytes(content).asInt());
   }
 
   private Optional<Entry> get(int block) throws IOException {
@@ -190,7 +190,7 @@ public final class BlockChecksums implements Closeable {
   }
 
   private static int crcOf(ByteBuffer entry) {
-    return Hashing.crc32c().hashBytes(entry.array(), 0, CHECKED_BYTES).asInt();
+    return Hashing.crc32c().hashBytes(entry.duplicate().clear().limit(CHECKED_BYTES)).asInt();
   }
 
   @Override

@@ -73,7 +73,7 @@ record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
   }
 
   private static long hash(ByteBuffer header) {
-    return Hashing.farmHashFingerprint64().hashBytes(header.array()).asLong();
+    return Hashing.farmHashFingerprint64().hashBytes(header.duplicate()).asLong();
   }
 
   private static void check(boolean isSound) throws IOException {
@@ -115,7 +115,7 @@ record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
           part = read(file, start + (nextPart >>> 56) * partBytes, partBytes);
           nextPart = part.getLong();
         }
-        value |= Byte.toUnsignedLong(part.get()) << 8 * i;
+        value |= Byte.toUnsignedLong(part.get()) << (8 * i);
       }
       return value;
     }
