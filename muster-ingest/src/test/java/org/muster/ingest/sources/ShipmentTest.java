@@ -31,6 +31,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.SenderMemory;
+import org.muster.ingest.progress.FileRecord;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -54,6 +55,30 @@ class ShipmentTest {
 
   ShipmentTest(@TempDir Path folder) throws IOException {
     store = SiteStore.open(folder.resolve("store"), "site");
+  }
+
+  @Test
+  void aRepeatIsHeldUnderAnotherToken() throws IOException {
+    String line = yesterday + " fw " + PACKET.formatted(1);
+    ship(line, LogFormat.NETFILTER, null, at(now));
+    Shipper renewed = new Shipper("b", LogFormat.NETFILTER, status, memory);
+    Receipt again =
+        new Shipment(line.getBytes(UTF_8), renewed, "a", at(now), null)
+            .store(store, new RequestKey("b", null), false)
+            .receipt();
+    assertThat(again.heldRecords()).isOne();
+  }
+
+  @Test
+  void aRepeatIsKnownByItsMembersInAnyOrder() throws IOException {
+    String rest = "\"ts\":\"%s\",\"proto\":6,\"bytes\":60".formatted(yesterday);
+    String ends = "\"src_ip\":\"::%d\",\"dst_ip\":\"::%d\"";
+    ship("{" + rest + "," + ends.formatted(1, 2) + "}", LogFormat.JSONL, null, at(now));
+    String again = "{ " + ends + ", " + rest + "}\n";
+    Receipt receipt =
+        ship(again.formatted(1, 2) + again.formatted(2, 1), LogFormat.JSONL, null, at(now));
+    assertThat(receipt.heldRecords()).isOne();
+    assertThat(receipt.rows()).isOne();
   }
 
   @Test
@@ -123,7 +148,9 @@ class ShipmentTest {
     ship(object.formatted(1, 100), LogFormat.NETFILTER, "log", at(now));
     try (Snapshot snapshot = SampleRows.pinInDatabase(store);
         Statement statement = snapshot.connection().createStatement()) {
-      statement.execute("UPDATE shipped_hashes SET hashes = '12345678'");
+      statement.execute(
+          "UPDATE shipped_hashes SET hashes = '12345678', sender = "
+              + FileRecord.hash("shipper [a, netfilter, a]"));
       statement.execute(
           "UPDATE owner SET former_batch = (SELECT max(sequence) FROM ledger), former_until = epoch_ms(now())");
     }
@@ -356,7 +383,9 @@ class ShipmentTest {
   @Test
   void aSoundShipperDoesNotHideOneWhoseRecordsGiveNoRow() throws IOException {
     ship("some other log", LogFormat.NETFILTER, null, at(now));
-    status.shippers().note("b", 100, 0, 0);
+    Shipper sound = new Shipper("b", LogFormat.NETFILTER, status, memory);
+    new Shipment(PACKET.formatted(9).getBytes(UTF_8), sound, "b", at(now), null)
+        .store(store, new RequestKey("b", null), false);
     assertThat(status.trouble()).get().asString().contains("the token a ");
     ship(PACKET.formatted(1), LogFormat.NETFILTER, null, at(now));
     assertThat(status.trouble()).isEmpty();
