@@ -7,11 +7,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Infers the types of a file's columns, and finds those that its author may not have meant. */
 final class ColumnTypes {
-  static final Pattern WHOLE_NUMBER = Pattern.compile("-?(?:0|[1-9][0-9]{0,17})");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?(?:0|[1-9][0-9]{0,17})");
 
   private static final Pattern DECIMAL =
       Pattern.compile(WHOLE_NUMBER.pattern() + "(?:\\.[0-9]{1,18})?");
@@ -34,18 +35,20 @@ final class ColumnTypes {
   static String typeOf(Set<List<@Nullable String>> rows, int column) {
     List<String> values =
         rows.stream().flatMap(row -> Optional.ofNullable(row.get(column)).stream()).toList();
-    Predicate<Predicate<String>> allAre =
-        test -> !values.isEmpty() && values.stream().allMatch(test);
-    if (allAre.test(WHOLE_NUMBER.asMatchPredicate())) {
-      return "bigint";
-    }
-    if (allAre.test(DECIMAL.asMatchPredicate())) {
-      return "numeric";
-    }
-    if (allAre.test(value -> IndicatorText.addressIn(value).filter(value::equals).isPresent())) {
-      return "inet";
-    }
-    return allAre.test(ColumnTypes::isTime) ? "timestamp" : "text";
+    return Stream.of("bigint", "numeric", "inet", "timestamp")
+        .filter(type -> !values.isEmpty() && values.stream().allMatch(value -> fits(type, value)))
+        .findFirst()
+        .orElse("text");
+  }
+
+  static boolean fits(String type, String value) {
+    return switch (type) {
+      case "bigint" -> WHOLE_NUMBER.matcher(value).matches();
+      case "numeric" -> DECIMAL.matcher(value).matches();
+      case "inet" -> IndicatorText.addressIn(value).filter(value::equals).isPresent();
+      case "timestamp" -> isTime(value);
+      default -> true;
+    };
   }
 
   private static boolean isTime(String text) {

@@ -2,6 +2,9 @@ package org.muster.client.lists;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -42,6 +45,7 @@ final class FileRecords {
   /** It is put after a CSV file's last line. If it is not the last record, a quote is open. */
   private static final String END = "end of the file";
 
+  private static final List<String> DROP_COLUMNS = List.of("cidr", "sblid", "rir");
   private static final int MOST_DOUBTS_SHOWN = 5;
 
   /** The fields are trimmed. */
@@ -75,7 +79,9 @@ final class FileRecords {
             .or(() -> first.startsWith("\"") ? Optional.of(',') : Optional.empty());
     boolean onlyAddresses =
         WORDS.splitToStream(IndicatorText.refanged(first)).allMatch(FileRecords::isAddress);
-    if (separator.isEmpty() || onlyAddresses) {
+    if (first.startsWith("{") && first.endsWith("}") && first.contains("\"cidr\"")) {
+      readDropLines(text);
+    } else if (separator.isEmpty() || onlyAddresses || (declared.isEmpty() && hasBars(first))) {
       long number = 0;
       for (String line : text.lines().toList()) {
         readPlain(++number, line);
@@ -117,6 +123,11 @@ final class FileRecords {
     }
     String line = withoutComment(whole);
     List<String> words = WORDS.splitToList(IndicatorText.withUnspacedDots(line));
+    Optional<String> block = IndicatorText.blockIn(words);
+    if (block.isPresent()) {
+      records.add(new Line(number, List.of(block.get())));
+      return;
+    }
     List<String> found = words.stream().filter(FileRecords::isAddress).toList();
     // The two ends of a range must not pass for two single addresses.
     if (found.isEmpty() || RANGE.matcher(IndicatorText.refanged(line)).find()) {
@@ -132,6 +143,31 @@ final class FileRecords {
         .forEach(word -> leaveOut(number, "a word", word));
     if (found.size() > 1 && PARTS.splitToStream(line).anyMatch(IndicatorText::mentionsSeveral)) {
       doubt(number, "has several addresses, which are read one by one and not as a range", line);
+    }
+  }
+
+  /** Columns between bars, as Dataplane's are, may have commas in them. */
+  private static boolean hasBars(String line) {
+    return line.contains(" | ") && Cells.commonestSeparator(line, ",\t;|").equals(Optional.of('|'));
+  }
+
+  /** Spamhaus's DROP has an object to a line, and a last one about the list itself. */
+  private void readDropLines(String text) {
+    records.add(new Line(1, DROP_COLUMNS));
+    ObjectMapper json = new ObjectMapper();
+    long number = 0;
+    for (String line : text.lines().toList()) {
+      number++;
+      try {
+        JsonNode entry = json.readTree(line);
+        if (entry.has("cidr")) {
+          records.add(
+              new Line(
+                  number, DROP_COLUMNS.stream().map(name -> entry.path(name).asText()).toList()));
+        }
+      } catch (JacksonException malformed) {
+        records.add(new Line(number, List.of(line)));
+      }
     }
   }
 

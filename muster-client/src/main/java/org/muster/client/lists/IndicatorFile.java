@@ -17,14 +17,16 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.FileRecords.Line;
 import org.muster.core.files.TextInput;
+import org.muster.core.lists.HostsFile;
+import org.muster.core.lists.ListSurvey;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.runtime.Interruption;
-import org.muster.core.schema.HostsFile;
 
 /**
  * A file of indicators, read as a table. docs/lists.md gives the rules.
@@ -32,12 +34,19 @@ import org.muster.core.schema.HostsFile;
  * @param skipped how many records were left out for having no address
  * @param notes sentences for the analyst, about all that was left out
  * @param marking the strictest label that it is marked with. Its table has only a restriction
+ * @param heading the names that its header gives, even as a comment, or nothing
  */
 public record IndicatorFile(
-    ListTable table, int skipped, List<String> notes, @Nullable Tlp marking) {
+    ListTable table,
+    int skipped,
+    List<String> notes,
+    @Nullable Tlp marking,
+    List<String> heading,
+    ListSurvey survey) {
   private static final int MOST_LINES_SHOWN = 5;
   private static final int NONE = -1;
   private static final char UNREADABLE = '\uFFFD';
+  private static final String GZIP = "\u001f" + TextInput.UNREADABLE;
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][\\w -]*+");
   private static final Pattern LIKE_A_VALUE = Pattern.compile("-?\\d++|\\d.*\\..*");
   private static final Pattern NAME_OF_ADDRESSES =
@@ -57,6 +66,7 @@ public record IndicatorFile(
    * unusable.
    */
   public static IndicatorFile parse(String text) {
+    checkArgument(!text.startsWith(GZIP), "The file is compressed. Unpack it first.");
     return StixIndicators.isBundle(text) ? StixIndicators.parse(text) : parseRecords(text);
   }
 
@@ -87,6 +97,15 @@ public record IndicatorFile(
       Interruption.check();
       checkArgument(
           line.fields().size() <= width, "Line %s has more fields than the first.", line.number());
+      if (key != NONE
+          && line.equals(all.getLast())
+          && text.endsWith(line.field(key))
+          && IndicatorText.isCutNetwork(line.field(key))) {
+        noteOn(List.of(line), "seems to be cut inside its prefix length, and is left out")
+            .ifPresent(notes::add);
+        skipped++;
+        continue;
+      }
       Optional<List<@Nullable String>> row = rowOf(line, width, key);
       if (row.isPresent()) {
         rows.add(row.get());
@@ -135,7 +154,46 @@ public record IndicatorFile(
         new ListTable(columns, List.copyOf(rows)).marked(marking),
         skipped,
         List.copyOf(notes),
-        marking);
+        marking,
+        heading,
+        survey(text, all, kept, hasHeader, key));
+  }
+
+  private static ListSurvey survey(
+      String text, List<Line> all, List<Line> kept, boolean hasHeader, int key) {
+    List<String> lines = text.lines().toList();
+    boolean hasColumns = key == NONE || (hasHeader && all.getFirst().fields().size() > 1);
+    Set<Long> entries = kept.stream().map(Line::number).collect(Collectors.toSet());
+    ListSurvey survey = new ListSurvey();
+    long last = 0;
+    for (Line line : all.subList(hasHeader ? 1 : 0, all.size())) {
+      if (line.number() > last) {
+        last = line.number();
+        boolean isEntry = entries.contains(last);
+        survey.begin(
+            (isEntry && hasColumns) || last > lines.size() ? "," : lines.get((int) last - 1));
+        if (isEntry) {
+          survey.entry();
+        } else {
+          survey.noEntry();
+        }
+      }
+    }
+    lines.stream().skip(last).filter(line -> !line.isBlank()).forEach(survey::begin);
+    if (!text.endsWith("\n") && !text.endsWith("\r")) {
+      survey.unterminated();
+    }
+    return survey;
+  }
+
+  /**
+   * This file as the next version of a list, with the names and types that questions know. Throws
+   * {@link IllegalArgumentException} if its columns may mean something else.
+   */
+  public IndicatorFile following(ListTable last, List<String> lastHeading) {
+    List<String> all = new ArrayList<>(notes);
+    ListTable settled = SettledColumns.apply(last, lastHeading, table, heading, all::add);
+    return new IndicatorFile(settled, skipped, all, marking, heading, survey);
   }
 
   /** A note without what it quotes of the file. */
@@ -157,6 +215,7 @@ public record IndicatorFile(
             .filter(
                 line ->
                     !hasHeader
+                        && IndicatorText.blockIn(line.fields()).isEmpty()
                         && IntStream.range(0, line.fields().size())
                             .anyMatch(
                                 column ->
@@ -242,7 +301,11 @@ public record IndicatorFile(
       String field = line.field(column);
       row.add(
           column == key
-              ? IndicatorText.addressIn(field).orElse(null)
+              ? IndicatorText.blockIn(
+                      line.fields()
+                          .subList(Math.min(key, line.fields().size()), line.fields().size()))
+                  .or(() -> IndicatorText.addressIn(field))
+                  .orElse(null)
               : field.isEmpty() ? null : field);
     }
     return key != NONE && row.get(key) == null ? Optional.empty() : Optional.of(row);

@@ -1,5 +1,6 @@
 package org.muster.client.lists;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +27,10 @@ final class IndicatorText {
 
   private static final Pattern LIKE_AN_ADDRESS =
       Pattern.compile("(?i)[0-9](?:\\.[0-9]{1,3}){3}|\\b[0-9a-f]{1,4}::|(?:[0-9a-f]{1,4}:){3}");
+
+  private static final Pattern LENGTH = Pattern.compile("\\d{1,3}+");
+  private static final Pattern SHORT_LENGTH =
+      Pattern.compile("[\\d.]++/[1-3]|\\p{XDigit}*+:[\\p{XDigit}:]++/(?:[1-9]|1[0-2])");
 
   private static final Pattern WORD = Pattern.compile("[^\\s,;|]++");
 
@@ -71,6 +76,28 @@ final class IndicatorText {
     } catch (IllegalArgumentException noAddress) {
       return Optional.empty();
     }
+  }
+
+  /** Whether a prefix length could take another digit, and its address suggests that it had one. */
+  static boolean isCutNetwork(String text) {
+    return SHORT_LENGTH.matcher(text).matches()
+        && addressIn(text).isPresent()
+        && !IpNetwork.parseMasking(text)
+            .address()
+            .equals(IpNetwork.parseMasking(text.substring(0, text.indexOf('/'))).address());
+  }
+
+  /**
+   * The network that these begin with, if they are DShield's first address, last one and length.
+   */
+  static Optional<String> blockIn(List<String> fields) {
+    if (fields.size() < 3 || !LENGTH.matcher(fields.get(2)).matches()) {
+      return Optional.empty();
+    }
+    String block = fields.get(0) + "/" + fields.get(2);
+    return addressIn(fields.get(1) + "/" + fields.get(2))
+        .filter(block::equals)
+        .filter(_ -> !fields.get(0).equals(fields.get(1)));
   }
 
   /** Keeps the text defanged, but makes one word of such as {@code 203 [.] 0}. */

@@ -73,7 +73,7 @@ final class StixIndicators {
       narrowed += !found.isEmpty() && NARROWED.matcher(entry.pattern()).find() ? 1 : 0;
     }
     checkArgument(!addresses.isEmpty(), "The STIX bundle has no address or network.");
-    IndicatorFile plain = IndicatorFile.parse(String.join("\n", addresses));
+    IndicatorFile plain = IndicatorFile.parse(String.join("\n", addresses) + "\n");
     List<String> notes = new ArrayList<>(plain.notes());
     if (skipped > 0) {
       notes.add("Indicators that are revoked or name no address are left out: " + skipped + ".");
@@ -90,7 +90,13 @@ final class StixIndicators {
               + ".");
     }
     Tlp marking = Markings.strictestIn(text, List.of(), List.of()).orElse(null);
-    return new IndicatorFile(plain.table().marked(marking), skipped, List.copyOf(notes), marking);
+    return new IndicatorFile(
+        plain.table().marked(marking),
+        skipped,
+        List.copyOf(notes),
+        marking,
+        List.of(),
+        plain.survey());
   }
 
   /** A revocation is final, whatever its date. Objects with one ID and one date all count. */
@@ -118,6 +124,9 @@ final class StixIndicators {
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
               .readValue(new StoppableReader(text), Bundle.class);
+      checkArgument(
+          !bundle.more(),
+          "The file is only one page of a TAXII collection. Ask its server for all in one.");
       return requireNonNullElse(bundle.objects(), List.<Entry>of()).stream()
           .filter(Objects::nonNull)
           .toList();
@@ -131,7 +140,7 @@ final class StixIndicators {
     }
   }
 
-  private record Bundle(@Nullable List<Entry> objects) {}
+  private record Bundle(@Nullable List<Entry> objects, boolean more) {}
 
   /** Other kinds of object may have any JSON as their value, whose tree could fill the heap. */
   static final class TextOnly extends JsonDeserializer<String> {

@@ -31,6 +31,9 @@ class IndicatorFileTest {
       http://203.0.113.7?mail=a@198.51.100.1 => 203.0.113.7
       http://a@198.51.100.1@203.0.113.7#b@192.0.2.1 => 203.0.113.7
       c2.example|203.0.113.7 => 203.0.113.7
+      203.0.113.0 203.0.113.255 24 => 203.0.113.0/24
+      224.0.0.0/3 => 224.0.0.0/3
+      64496 | Heron, Inc. | 203.0.113.7 | sshpwauth => 203.0.113.7
       203.0.113.7/32 => 203.0.113.7
       203.0.113.7/24 => 203.0.113.0/24
       203.0.113.0/24 ; SBL123 => 203.0.113.0/24
@@ -100,6 +103,19 @@ class IndicatorFileTest {
   }
 
   @Test
+  void readsTheNetworksOfDShieldAndOfDrop() {
+    for (String feed :
+        List.of(
+            "Start\tEnd\tNetmask\tAttacks\n198.51.100.0\t198.51.100.255\t24\t7\n",
+            "198.51.100.0\t198.51.100.255\t24\t7\n",
+            "{\"cidr\":\"198.51.100.0/24\",\"sblid\":\"SBL1\"}\n{\"type\":\"metadata\"}\n")) {
+      IndicatorFile file = IndicatorFile.parse(feed);
+      assertThat(file.table().rows()).map(List::getFirst).containsExactly("198.51.100.0/24");
+      assertThat(file.notes()).isEmpty();
+    }
+  }
+
+  @Test
   void aValueKeepsItsSemicolon() {
     assertThat(IndicatorFile.parse("rule\nsid:3;").table().rows())
         .containsExactly(List.of("sid:3;"));
@@ -145,6 +161,7 @@ class IndicatorFileTest {
       ip,n|192.0.2.1,9|192.0.2.2,n/a => 2 => Line 3 has no plain number
       ip;n|192.0.2.1;900|192.0.2.2;1.200 => 2 => Line 3 has a point
       ip,seen|192.0.2.1,04/01/2027 10:00 => 1 => Line 2 has no ISO 8601 time
+      192.0.2.1|203.0.113.0/2 => 1 => Line 2 seems to be cut
       rule|block #2 => 1 => Line 2 has a comment
       rule,n|B\uFFFDro,1 => 1 => Line 2 is not in UTF-8
       ticket,ip|#4711,203.0.113.7|4712,203.0.113.8 => 1 => Line 2 has an address in a comment

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.muster.core.lists.ListShape;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -29,6 +30,9 @@ import org.muster.store.batches.Remarks;
 public final class ListEndings {
   /** The bookmark that imports of blocklists share. */
   public static final String OF_IMPORTS = "imported blocklists";
+
+  /** Stands for a list of which nothing is known but that it was one. */
+  private static final ListShape PLAIN = ListShape.ofCounts(1, 0, false);
 
   private final List<String> lastMarks;
   private final Set<String> marks = new TreeSet<>();
@@ -62,46 +66,39 @@ public final class ListEndings {
         .from(ImportedRecords.origin(notes.getFile(), notes.getImportId()));
   }
 
-  /**
-   * Throws if an imported file is no list, or may be a failed download of one.
-   *
-   * @param siteHasAList if so, a doubtful text passes only if the last import had it too
-   */
+  /** Throws if an imported file is no list, or may be a failed download of one. */
   public void checkIsAList(Path file, ListWording wording, boolean siteHasAList)
       throws IOException {
-    mayLackEntries |= wording.mayLackEntries();
-    String text = HexFormat.of().toHexDigits(FileRecord.hash(wording.outline()));
-    boolean isHarmless = wording.hasEntries() && (!siteHasAList || lastMarks.contains(text));
-    wording.doubt().ifPresent(_ -> marks.add(text));
-    Optional<String> flaw = wording.flaw().or(() -> wording.doubt().filter(_ -> !isHarmless));
-    if (flaw.isPresent()) {
+    // An import's file may have a new name each time.
+    String shape = "=" + wording.shape().encode();
+    boolean isAsBefore =
+        wording.hasEntries() && lastMarks.stream().anyMatch(mark -> mark.endsWith(shape));
+    ListShape last = siteHasAList || !wording.hasEntries() ? lastShapeOf(file).orElse(PLAIN) : null;
+    note(file, wording);
+    Optional<String> objection = wording.objectionToFile(isAsBefore ? null : last);
+    if (objection.isPresent()) {
       throw new IOException(
-          "%s %s, so the site's own has been left as it was.".formatted(file, flaw.get()));
+          "%s %s, so the site's own has been left as it was.".formatted(file, objection.get()));
     }
   }
 
-  /**
-   * Notes how a file is worded. Returns whether its last version was informal, and had the title
-   * that this one has, if any.
-   */
-  public boolean noteWording(Path file, ListWording wording) {
+  /** Remembers the file's shape, for its next version. */
+  public void note(Path file, ListWording wording) {
     mayLackEntries |= wording.mayLackEntries();
-    String informal = "~" + markOf(file);
-    String title = wording.firstOtherLine();
-    String titled =
-        title.isEmpty() ? informal : informal + HexFormat.of().toHexDigits(FileRecord.hash(title));
-    if (wording.isInformal()) {
-      marks.addAll(List.of(informal, titled));
-    }
-    if (wording.doubt().isEmpty()) {
-      marks.add("+" + markOf(file));
-    }
-    return lastMarks.contains(titled);
+    marks.add(markOf(file) + "=" + wording.shape().encode());
   }
 
-  /** Returns whether the file's last version is known not to have read like an error. */
-  public boolean wasBeyondDoubt(Path file) {
-    return lastMarks.contains("+" + markOf(file));
+  /** Release 0.4.0 marked only whether a file was beyond doubt (+), and informal (~). */
+  public Optional<ListShape> lastShapeOf(Path file) {
+    String name = markOf(file);
+    if (lastMarks.contains("+" + name) && !lastMarks.contains("~" + name)) {
+      boolean hadOtherLines = lastMarks.contains(Bookmark.INCOMPLETE_LIST.strip());
+      return Optional.of(hadOtherLines ? ListShape.ofCounts(1, Integer.MAX_VALUE, false) : PLAIN);
+    }
+    return lastMarks.stream()
+        .filter(mark -> mark.startsWith(name + "="))
+        .findFirst()
+        .map(mark -> ListShape.decode(mark.substring(name.length() + 1)));
   }
 
   public void noteLostEntries() {
@@ -133,7 +130,7 @@ public final class ListEndings {
     return List.copyOf(held);
   }
 
-  /** Names the files that have ended in a newline, and the doubtful texts, in one line. */
+  /** Names the files that have ended in a newline, and each file's shape, in one line. */
   public String marks() {
     String doubt = mayBeCut ? Bookmark.POSSIBLY_CUT_LIST : "";
     return String.join(" ", marks) + (mayLackEntries ? Bookmark.INCOMPLETE_LIST : doubt);

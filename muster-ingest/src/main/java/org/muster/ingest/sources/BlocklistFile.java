@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -38,8 +40,10 @@ final class BlocklistFile implements RecordSink {
   }
 
   /** Reads the file, and counts nothing. A failure calls it by this name. */
-  static BlocklistFile survey(Path file, String name) throws IOException {
-    return new BlocklistFile(_ -> {}, null).readFrom(file, name);
+  static BlocklistFile survey(Path file, String name, Consumer<IpNetwork> networks)
+      throws IOException {
+    Consumer<Row> entries = row -> networks.accept(((BlockedNetwork) row).network());
+    return new BlocklistFile(entries, null).readFrom(file, name);
   }
 
   static BlocklistFile read(
@@ -81,6 +85,7 @@ final class BlocklistFile implements RecordSink {
   @Override
   public void unterminated() {
     unterminated = true;
+    wording.unterminated();
   }
 
   @Override

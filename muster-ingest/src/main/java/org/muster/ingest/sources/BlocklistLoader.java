@@ -1,19 +1,18 @@
 package org.muster.ingest.sources;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 import org.muster.ingest.progress.ListEndings;
-import org.muster.ingest.progress.ListWording;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.Gap;
@@ -241,26 +240,13 @@ final class BlocklistLoader {
           ? new IOException("the peer's memory is nearly full", full)
           : new RefusedListException(file + " is too large for MUSTER_MEMORY");
     }
-    ListWording wording = found.wording();
-    if (wording.flaw().isPresent()) {
-      throw new RefusedListException(file + " " + wording.flaw().get());
-    }
-    Optional<String> doubt = wording.doubt();
-    boolean isAsBefore = endings.noteWording(file, wording) && wording.mayBeAShortList();
-    if (doubt.isPresent()
-        && !isAsBefore
-        && (endings.wasBeyondDoubt(file) || hadOtherContent(file))) {
-      throw new RefusedListException(file + " " + doubt.get());
+    endings.note(file, found.wording());
+    // A feed's copy was judged against the last one when it was fetched.
+    Optional<String> objection =
+        found.wording().objectionToFile(isOfAFeed ? null : endings.lastShapeOf(file).orElse(null));
+    if (objection.isPresent()) {
+      throw new RefusedListException(file + " " + objection.get());
     }
     return found;
-  }
-
-  /** A file's size comes last in its version. */
-  private boolean hadOtherContent(Path file) throws IOException {
-    String size = " " + Files.size(file) + "]";
-    return loaded
-        .lines()
-        .anyMatch(
-            line -> line.startsWith(file + " [") && !line.endsWith(" 0]") && !line.endsWith(size));
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -11,11 +13,15 @@ import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.runtime.Interruption;
 
 /**
@@ -27,16 +33,34 @@ import org.muster.core.runtime.Interruption;
 public record Download(Path file, boolean announcesItsEnd) {
   public static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private static final Pattern NEXT_PAGE = Pattern.compile("(?i);\\s*+rel\\s*+=\\s*+\"?next\\b");
+
   /** Blocks, until its {@link Interruption} at the latest. It throws unless the status is 200. */
   public static Download of(URI url, Path file, long mostBytes) throws IOException {
     HttpResponse<Path> reply = fetch(url, file, mostBytes);
     if (reply.statusCode() != 200) {
-      throw new RefusedListException("the server replied " + reply.statusCode());
+      throw new RefusedListException("the server replied " + reply.statusCode(), retryAfter(reply));
+    } else if (reply.headers().allValues("Link").stream().anyMatch(NEXT_PAGE.asPredicate())) {
+      throw new RefusedListException("the reply is only the first of several pages");
     }
     return new Download(
         file,
         reply.headers().firstValue("Content-Length").isPresent()
             || reply.headers().firstValue("Transfer-Encoding").isPresent());
+  }
+
+  /** The header gives seconds or a date. A wrong one must not stop a feed for over a day. */
+  private static Duration retryAfter(HttpResponse<?> reply) {
+    String wanted = reply.headers().firstValue("Retry-After").orElse("0");
+    try {
+      long seconds =
+          wanted.matches("\\d{1,18}")
+              ? Long.parseLong(wanted)
+              : Instant.now().until(RFC_1123_DATE_TIME.parse(wanted, Instant::from)).toSeconds();
+      return Duration.ofSeconds(Math.clamp(seconds, 0, TimeUnit.DAYS.toSeconds(1)));
+    } catch (DateTimeParseException malformed) {
+      return Duration.ZERO;
+    }
   }
 
   private static HttpResponse<Path> fetch(URI url, Path file, long mostBytes) throws IOException {

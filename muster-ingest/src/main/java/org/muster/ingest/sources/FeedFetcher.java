@@ -7,15 +7,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
+import org.muster.core.lists.FeedJudge;
+import org.muster.core.lists.ListShape;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.progress.ListWording;
 
-/** Keeps a feed's copy fresh. Only a download that is whole, and has entries, replaces it. */
+/** Keeps a feed's copy fresh. Only a download that its judge admits replaces it. */
 final class FeedFetcher {
   private static final long MOST_BYTES = 64 << 20;
 
+  private final FeedJudge judge = new FeedJudge();
   private volatile BlocklistFeed feed;
   private volatile Interruption work = new Interruption();
 
@@ -51,7 +58,6 @@ final class FeedFetcher {
       return work.call(
           () -> {
             replace(copy, Download.of(feed.url(), next, MOST_BYTES));
-            feed.noteFetch(System.currentTimeMillis());
             return false;
           });
     } finally {
@@ -59,42 +65,27 @@ final class FeedFetcher {
     }
   }
 
-  private static void replace(Path copy, Download reply) throws IOException {
-    BlocklistFile fetched = BlocklistFile.survey(reply.file(), "the reply");
-    checkIsAList(fetched.wording(), copy);
-    if (fetched.isUnterminated()
-        && !reply.announcesItsEnd()
-        && lastList(copy).filter(last -> !last.isUnterminated()).isPresent()) {
-      throw new RefusedListException("the reply breaks off inside a line");
-    }
-    try (FileChannel written = FileChannel.open(reply.file(), StandardOpenOption.WRITE)) {
-      written.force(true);
-    }
-    DurableFiles.move(reply.file(), copy);
-  }
-
-  private static void checkIsAList(ListWording reply, Path copy) throws RefusedListException {
-    if (!reply.hasEntries() && (reply.flaw().isPresent() || lastList(copy).isPresent())) {
-      throw new RefusedListException("the reply has no entries");
-    }
-    if (reply.flaw().isPresent()) {
-      throw new RefusedListException("the reply " + reply.flaw().get());
-    }
-    if (reply.isOneAddressAmidWords()) {
-      throw new RefusedListException("the reply has only one address, amid words");
-    }
-    if (reply.isMostlyMalformed()
-        && lastList(copy).filter(last -> !last.wording().isMostlyMalformed()).isPresent()) {
-      throw new RefusedListException("most lines of the reply are malformed");
+  private void replace(Path copy, Download reply) throws IOException {
+    AtomicReference<IpNetwork> lastEntry = new AtomicReference<>();
+    ListWording fetched = BlocklistFile.survey(reply.file(), "the reply", lastEntry::set).wording();
+    AtomicBoolean wasListed = new AtomicBoolean();
+    ListShape last =
+        shapeOf(copy, entry -> wasListed.compareAndSet(false, entry.equals(lastEntry.get())));
+    if (judge.admits(fetched, last, wasListed.get(), reply.announcesItsEnd())) {
+      try (FileChannel written = FileChannel.open(reply.file(), StandardOpenOption.WRITE)) {
+        written.force(true);
+      }
+      DurableFiles.move(reply.file(), copy);
+      feed.noteFetch(System.currentTimeMillis());
     }
   }
 
-  private static Optional<BlocklistFile> lastList(Path copy) {
+  private static @Nullable ListShape shapeOf(Path copy, Consumer<IpNetwork> entries) {
     try {
-      return Optional.of(BlocklistFile.survey(copy, "the copy"))
-          .filter(last -> last.wording().hasEntries());
+      ListWording last = BlocklistFile.survey(copy, "the copy", entries).wording();
+      return last.hasEntries() ? last.shape() : null;
     } catch (IOException worthReplacing) {
-      return Optional.empty();
+      return null;
     }
   }
 

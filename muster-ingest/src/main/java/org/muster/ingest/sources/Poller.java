@@ -1,10 +1,12 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.muster.core.lists.RefusedListException;
 
 /** A thread that repeats one step until it is closed, whatever the step throws. */
 final class Poller implements Closeable {
@@ -25,18 +27,21 @@ final class Poller implements Closeable {
   }
 
   private void loop(SourceStatus status, Duration pause, Step step) {
-    boolean more;
+    Duration wait;
     do {
       try {
-        more = step.run();
+        wait = step.run() ? Duration.ZERO : pause;
         status.working();
       } catch (IOException | RuntimeException e) {
-        more = false;
+        wait =
+            e instanceof RefusedListException feed
+                ? Comparators.max(pause, feed.retryAfter())
+                : pause;
         if (stop.getCount() > 0) {
           status.failing(e);
         }
       }
-    } while (!Uninterruptibles.awaitUninterruptibly(stop, more ? Duration.ZERO : pause));
+    } while (!Uninterruptibles.awaitUninterruptibly(stop, wait));
   }
 
   /**

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.BlockedNetwork;
@@ -159,6 +160,40 @@ class BlocklistsTest {
   @Test
   void norDoesAnErrorOfTheListsOwnSize() throws Exception {
     anErrorReplacesNeitherACopyNorAFile("Slow down\n192.0.2.8\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aVersionUnlikeTheLastReplacesNoListHoweverItComes(int kind) throws Exception {
+    String whole = "192.0.2.10\n".repeat(30);
+    String unlike =
+        List.of(
+                "bad.example\n".repeat(50) + TWO.repeat(3),
+                TWO.repeat(3) + "192.0.2.1",
+                TWO.repeat(3) + "Fatal error: out of memory\n")
+            .get(kind);
+    fetch(head(whole) + whole);
+    assertThatThrownBy(() -> fetch(head(unlike) + unlike)).hasMessageContaining("stays in force");
+    save(whole, new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+    BlocklistLoader restarted = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    assertThatThrownBy(() -> save(unlike, restarted)).hasMessageContaining("stays in force");
+    save(TWO, restarted);
+    assertThat(entries()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"86400", "Fri, 01 Jan 2100 00:00:00 GMT"})
+  void aServerSaysWhenItIsAskedAgain(String time) {
+    assertThatThrownBy(() -> fetch("HTTP/1.1 429 No\r\nRetry-After: " + time + "\r\n\r\n"))
+        .cause()
+        .isInstanceOfSatisfying(
+            RefusedListException.class, refused -> assertThat(refused.retryAfter()).hasDays(1));
+  }
+
+  @Test
+  void aFirstPageIsNoList() {
+    assertThatThrownBy(() -> fetch(OK + "Link: </drop.txt?p=2>; rel=\"next\"\r\n\r\n" + TWO))
+        .hasMessageContaining("several pages");
   }
 
   @Test

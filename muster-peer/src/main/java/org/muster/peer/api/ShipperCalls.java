@@ -80,7 +80,7 @@ public final class ShipperCalls implements Routes.Endpoint {
     // Shippers send no key of their own, or always the same one, so a retry is known by its
     // content.
     Optional<String> key = exchange.header("Idempotency-Key");
-    
+
     List<Optional<String>> reading = new ArrayList<>();
     for (String name : List.of("field", "map", "time_zone", "default_action")) {
       reading.add(exchange.parameter(name));

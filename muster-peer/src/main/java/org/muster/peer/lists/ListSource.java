@@ -1,13 +1,17 @@
 package org.muster.peer.lists;
 
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.Tlp;
+import org.muster.core.lists.RefusedListException;
+import org.muster.ingest.files.Compression;
 import org.muster.ingest.sources.Download;
-import org.muster.ingest.sources.RefusedListException;
 
 /**
  * Where a named list comes from, as its administrator has chosen.
@@ -35,17 +39,24 @@ record ListSource(String name, URI url, long refreshMillis, @Nullable Tlp tlp) {
     return new ListSource(name, url, refreshMillis, marking == Tlp.RED ? marking : last.tlp);
   }
 
-  /** Blocks. A feed's reply is put in the scratch file. */
-  Download fetch(Path scratch) throws IOException {
-    if (url.getHost() != null) {
-      return Download.of(url, scratch, MOST_BYTES);
+  /** Blocks. A feed's reply is put in the first scratch file, and the list's text in the second. */
+  Download fetch(Path reply, Path unpacked) throws IOException {
+    Download packed =
+        url.getHost() == null
+            ? new Download(Path.of(url), true)
+            : Download.of(url, reply, MOST_BYTES);
+    if (!Files.isRegularFile(packed.file()) || !Files.isReadable(packed.file())) {
+      throw new RefusedListException("there is no file that the peer can read at " + packed.file());
     }
-    Path file = Path.of(url);
-    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-      throw new RefusedListException("there is no file that the peer can read at " + file);
-    } else if (Files.size(file) > MOST_BYTES) {
+    try (InputStream raw = Files.newInputStream(packed.file());
+        InputStream text = ByteStreams.limit(Compression.undo(raw), MOST_BYTES + 1)) {
+      Files.copy(text, unpacked, StandardCopyOption.REPLACE_EXISTING);
+    } catch (IOException damaged) {
+      throw new RefusedListException("it cannot be read or unpacked (" + damaged + ")");
+    }
+    if (Files.size(unpacked) > MOST_BYTES) {
       throw new RefusedListException("the file has over %d MB".formatted(MOST_BYTES >> 20));
     }
-    return new Download(file, true);
+    return new Download(unpacked, packed.announcesItsEnd());
   }
 }

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
 import org.muster.client.lists.Tlp;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.schema.Timestamps;
 import org.muster.ingest.sources.Download;
-import org.muster.ingest.sources.RefusedListException;
 import org.muster.sql.lists.AttachedList;
 
 /**

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.Tlp;
-import org.muster.ingest.sources.RefusedListException;
+import org.muster.core.lists.RefusedListException;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes;

@@ -19,6 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.IndicatorFile;
+import org.muster.core.lists.FeedJudge;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -29,7 +32,6 @@ import org.muster.core.runtime.Disk;
 import org.muster.core.schema.Timestamps;
 import org.muster.ingest.sources.Download;
 import org.muster.ingest.sources.Polling;
-import org.muster.ingest.sources.RefusedListException;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.http.HttpException;
@@ -224,7 +226,7 @@ public final class NamedLists implements Closeable {
       }
       stopRefreshing(source.name());
       try {
-        load(source, false);
+        load(source, new FeedJudge(), false);
       } finally {
         startRefreshing(source.name());
       }
@@ -246,8 +248,9 @@ public final class NamedLists implements Closeable {
   private void startRefreshing(String name) {
     NamedList list = lists.get(name);
     if (list != null) {
+      FeedJudge judge = new FeedJudge();
       refreshing.computeIfAbsent(
-          name, _ -> polling.start("list " + name, list.pause(), () -> refreshIfDue(name)));
+          name, _ -> polling.start("list " + name, list.pause(), () -> refreshIfDue(name, judge)));
     }
   }
 
@@ -258,13 +261,13 @@ public final class NamedLists implements Closeable {
     }
   }
 
-  private void refreshIfDue(String name) throws IOException {
+  private void refreshIfDue(String name, FeedJudge judge) throws IOException {
     NamedList list = lists.get(name);
     if (list == null || !list.isDue(clock.millis())) {
       return;
     }
     try {
-      load(list.source(), true);
+      load(list.source(), judge, true);
     } catch (CancellationException stopped) {
       throw stopped;
     } catch (IOException | RuntimeException trouble) {
@@ -273,33 +276,36 @@ public final class NamedLists implements Closeable {
     }
   }
 
-  private void load(ListSource source, boolean isRefresh) throws IOException {
+  private void load(ListSource source, FeedJudge judge, boolean isRefresh) throws IOException {
     Path reply = Files.createDirectories(scratch).resolve("list-" + source.name());
+    Path unpacked = scratch.resolve("unpacked-" + source.name());
     Files.deleteIfExists(reply);
     try {
-      Download download = source.fetch(reply);
+      Download download = source.fetch(reply, unpacked);
       ReadingRoom.read(
           BYTES_OF_A_BYTE * Files.size(download.file()),
           () -> {
             ListVersion last = lastVersion(source.name());
-            ListVersion next =
-                ListVersion.of(
-                    source,
-                    download,
-                    lists.get(source.name()),
-                    last,
-                    readByAll.applyAsLong(source.name()),
-                    clock.millis());
-            if (isRefresh && last != null) {
-              next.checkFollows(last, download);
+            Optional<IndicatorFile> file =
+                ListVersion.judged(download, judge, isRefresh ? last : null);
+            if (file.isPresent()) {
+              ListVersion next =
+                  ListVersion.of(
+                      source,
+                      file.get(),
+                      lists.get(source.name()),
+                      last,
+                      readByAll.applyAsLong(source.name()),
+                      clock.millis());
+              putInForce(next, NamedList.of(next));
             }
-            putInForce(next, NamedList.of(next));
             return true;
           });
     } catch (NoRoomException full) {
       throw new RefusedListException("this peer has too little memory to read it just now");
     } finally {
       Files.deleteIfExists(reply);
+      Files.deleteIfExists(unpacked);
     }
   }
 

@@ -3,7 +3,9 @@ package org.muster.peer.lists;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,21 +15,29 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.client.lists.Tlp;
+import org.muster.core.lists.RefusedListException;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
 import org.muster.ingest.sources.Polling;
-import org.muster.ingest.sources.RefusedListException;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.runtime.files.FileDisk;
 import org.muster.sql.InvalidQueryException;
 
@@ -63,6 +73,14 @@ class NamedListsTest {
         "",
         "# nothing today\n",
         "Forbidden\n",
+        "Sorry, 203.0.113.5, you are blocked\n",
+        "Rate limit exceeded for 203.0.113.5\n",
+        "Zugriff verweigert: 2001:db8::5\n",
+        "Client 203.0.113.5 is blocked\nServer 203.0.113.6 says so\n",
+        "192.0.2.1\n203.0.113.0/2",
+        "192.0.2.1\n192.0.2.9",
+        "a.example\nb.example\nc.example\n192.0.2.1\n192.0.2.2\n",
+        "{\"more\": true, \"objects\": [{\"type\": \"ipv4-addr\", \"value\": \"192.0.2.9\"}]}",
         "error,code\nrate limit,429\n",
         "198.51.100.9 is not allowed\n",
         "<html>\n<p>Your address:</p>\n198.51.100.9\n</html>\n",
@@ -81,6 +99,118 @@ class NamedListsTest {
 
     refreshTo(TWO);
     assertThat(lists.attachTo(ALL).warnings()).isEmpty();
+  }
+
+  private static String lines(int count, String form) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(n -> form.formatted("198.51.100." + n) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  static Stream<Arguments> versionsUnlikeTheLast() {
+    String plain = lines(50, "%s");
+    String table = lines(50, "%s,443,online,heron");
+    return Stream.of(
+        Arguments.of(plain, lines(60, "Too many requests from %s"), "no entries"),
+        Arguments.of(plain, lines(6, "%s is not allowed here"), "error"),
+        Arguments.of(plain, lines(20, "%s") + "Fatal error: out of memory\n", "error"),
+        Arguments.of(plain + "# END\n", lines(20, "%s"), "breaks off"),
+        Arguments.of(lines(50, "deny from %s"), "Rate limit exceeded for 203.0.113.5\n", "error"),
+        Arguments.of(
+            lines(50, "%s scans"), "203.0.113.5 is blocked\n203.0.113.6 is too\n", "error"),
+        Arguments.of(table, lines(50, "%s,443,False,online,heron"), "moved"),
+        Arguments.of(plain, "203.0.113.5,rate limit exceeded\n", "error"),
+        Arguments.of(lines(50, "%s scans"), "Error 429\n203.0.113.5\n203.0.113.6\n", "error"),
+        Arguments.of(table, lines(50, "%s,443,heron,online"), "moved"),
+        Arguments.of(
+            "# ip,a,b\n" + lines(9, "%s,0,0"), "# ip,c,a,b\n" + lines(9, "%s,0,0,0"), "moved"),
+        Arguments.of("ip,n\n" + lines(9, "%s,1"), "ip,n\n" + lines(9, "%s,high"), "type bigint"),
+        Arguments.of(
+            "ip,n\n" + lines(9, "%s,1"), "ip,n\n::1,9.5\n" + lines(9, "%s,1"), "type bigint"));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void versionsUnlikeTheLast(String last, String next, String reason) throws Exception {
+    put(last, null);
+    int rows = rows();
+    restart();
+    assertThatThrownBy(
+            () -> {
+              refreshTo(next);
+              refreshTo(next);
+            })
+        .hasMessageContaining(reason);
+    assertThat(rows()).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s scans us", "deny from %s", "2027-01-04 10:00:00,%s,c2 server"})
+  void aFeedThatHasShrunkComesIntoForceOnceItHasStoppedGrowing(String form) throws Exception {
+    put(lines(50, form), null);
+    refreshTo(lines(5, form));
+    refreshTo(lines(15, form));
+    assertThat(rows()).isEqualTo(50);
+    assertThat(lists.attachTo(ALL).warnings()).isEmpty();
+    refreshTo(lines(15, form));
+    assertThat(rows()).isEqualTo(15);
+    refreshTo(lines(1, form));
+    refreshTo(lines(1, form));
+    assertThat(rows()).isOne();
+  }
+
+  @Test
+  void columnsKeepTheirTypesAndMayGainOthers() throws Exception {
+    put("ip,score,seen\n" + lines(3, "%s,90,"), null);
+    refreshTo("ip,score,seen,tag\n::1,n/a,7,x\n" + lines(3, "%s,90,,x"));
+    assertThat(lists.describe("intel", true).toString())
+        .contains("\"score\",\"type\":\"bigint", "\"seen\",\"type\":\"text", "tag", "NULL: 1");
+
+    put(lines(9, "%s,443,online"), null);
+    refreshTo(lines(9, "%s,80,offline"));
+    refreshTo(lines(10, "%s,80,offline,heron"));
+    assertThat(rows()).isEqualTo(10);
+  }
+
+  @Test
+  void aListThatTheLastReleaseSavedGoesOn() throws Exception {
+    put(lines(9, "%s,scanner"), null);
+    Path saved = MoreFiles.listFiles(folder.resolve("lists")).getFirst();
+    ObjectNode former = (ObjectNode) JsonFiles.JSON.readTree(saved.toFile());
+    former.remove(List.of("shape", "heading", "history"));
+    former
+        .put("skipped", 1)
+        .put("ended_in_newline", true)
+        .putPOJO("added_at_millis", Collections.nCopies(9, now));
+    Files.writeString(saved, former.toString());
+    restart();
+
+    assertThatThrownBy(() -> refreshTo("198.51.100.1,scan")).hasMessageContaining("breaks off");
+    refreshTo("source.ip,event.kind\n" + lines(10, "%s,scanner"));
+    refreshTo("source.ip,event.kind\n" + lines(11, "%s,scanner"));
+    assertThat(rows()).isEqualTo(11);
+    assertThat(lists.describe("intel", true).toString()).contains("column2");
+  }
+
+  @Test
+  void aShortListOfRulesIsNoError() throws Exception {
+    put(lines(3, "deny from %s"), null);
+    refreshTo("deny from 192.0.2.1\n");
+    assertThat(rows()).isOne();
+  }
+
+  @Test
+  void aCompressedFeedIsRead() throws Exception {
+    Path file = folder.resolve("feed.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(TWO.getBytes(StandardCharsets.UTF_8));
+    }
+    lists.put(new ListSource("intel", file.toUri(), MINUTE, null));
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  private int rows() throws Exception {
+    return lists.describe("intel", true).path("rows").asInt();
   }
 
   @Test

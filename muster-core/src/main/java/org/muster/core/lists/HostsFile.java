@@ -1,4 +1,4 @@
-package org.muster.core.schema;
+package org.muster.core.lists;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
