@@ -15,7 +15,7 @@ Following, fetching and attaching it did the same. Each line is, by itself, an a
 **Wrong guess:** that any word after a loopback address would do. `::1,scanner` is a sound entry, and a test had it. The name must have a dot, or be one of those that every hosts file begins with.
 
 **What it cost.** One anchored pattern for each entry, which was not measured. A list that is mostly one address with three or more of its names is refused until those are put after a `#`, as the message says.
-A list of names with a few addresses among them is still loaded, with a `malformed` gap, because feeds of that kind exist.
+A list of names with a few addresses among them is still loaded, with a `malformed` gap, because feeds of that kind exist. [It no longer replaces a list of addresses](judging-a-feed.md).
 
 **Also.** A bad row in a CSV of networks left a gap on every table, since the importer cannot tell a bad row's table. It now sends no gap of logs for a file that gave entries. The list has its own, which goes with it.
 

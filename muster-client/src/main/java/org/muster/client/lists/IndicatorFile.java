@@ -166,7 +166,10 @@ public record IndicatorFile(
     Set<Long> entries = kept.stream().map(Line::number).collect(Collectors.toSet());
     ListSurvey survey = new ListSurvey();
     long last = 0;
-    for (Line line : all.subList(hasHeader ? 1 : 0, all.size())) {
+    // A sentence above one column passes for its name.
+    boolean skipsFirst =
+        hasHeader && (hasColumns || CharMatcher.is(' ').countIn(all.getFirst().field(0)) < 3);
+    for (Line line : all.subList(skipsFirst ? 1 : 0, all.size())) {
       if (line.number() > last) {
         last = line.number();
         boolean isEntry = entries.contains(last);

@@ -124,7 +124,7 @@ public class ListSurvey {
   }
 
   /** Says why this text is never taken for a list, whatever came before it. */
-  public Optional<String> flaw() {
+  private Optional<String> flaw() {
     if (hostsFile.isLikely()) {
       return Optional.of(HostsFile.FLAW);
     }

@@ -76,7 +76,7 @@ public final class SavedQuestionCalls {
     SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants, networks, withNamedLists);
     BlockingCalls table = new BlockingCalls(routes, threads);
     table.addText("GET /v1/saved-questions", _ -> saved.list());
-    table.addText("GET /v1/saved-questions/{name}", call -> saved.text(call.name()));
+    table.addText("GET /v1/saved-questions/{name}", call -> saved.text(call.name(), call.caller()));
     table.add(
         "PUT /v1/saved-questions/{name}",
         LargeRequests.MAX_BYTES,

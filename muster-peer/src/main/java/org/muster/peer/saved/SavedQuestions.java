@@ -3,9 +3,11 @@ package org.muster.peer.saved;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
@@ -25,6 +27,11 @@ public final class SavedQuestions {
 
   /** A longer text belongs in an attached list, which is not held in memory. */
   private static final int MOST_BRIEF_CHARACTERS = 32_000;
+
+  /**
+   * {@link QuestionBodyReader} writes tables without blanks, and a text's own quotes are escaped.
+   */
+  private static final Pattern RED_TABLE = Pattern.compile("\"tlp\":\"(?i:red)\"");
 
   private final JsonFiles<SavedQuestion> records;
   private final MemoryAccount account;
@@ -74,9 +81,21 @@ public final class SavedQuestions {
     }
   }
 
-  /** Returns the JSON of the whole question, or throws a 404. */
-  synchronized ByteString text(String name) throws HttpException, IOException {
-    return records.text(brief(name).name());
+  /**
+   * Returns the JSON of the whole question, or throws a 404. Only a local question can read a red
+   * list, so another analyst is shown one only with the right to ask those.
+   */
+  synchronized ByteString text(String name, Caller caller) throws HttpException, IOException {
+    boolean maySeeRed =
+        caller.mayActFor(brief(name).savedBy()) || caller.rights().contains(Caller.Right.LOCAL);
+    ByteString text = records.text(name);
+    if (!maySeeRed && RED_TABLE.matcher(text.toString(StandardCharsets.ISO_8859_1)).find()) {
+      throw new HttpException(
+          403,
+          "forbidden",
+          "'%s' has a list that is TLP:RED. %s".formatted(name, Caller.MAY_NOT_ASK_LOCALLY));
+    }
+    return text;
   }
 
   /** Reads the whole question, in its turn among large lists, as if it were asked at that time. */

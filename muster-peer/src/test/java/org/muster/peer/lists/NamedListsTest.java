@@ -120,7 +120,8 @@ class NamedListsTest {
             lines(50, "%s scans"), "203.0.113.5 is blocked\n203.0.113.6 is too\n", "error"),
         Arguments.of(table, lines(50, "%s,443,False,online,heron"), "moved"),
         Arguments.of(plain, "203.0.113.5,rate limit exceeded\n", "error"),
-        Arguments.of(lines(50, "%s scans"), "Error 429\n203.0.113.5\n203.0.113.6\n", "error"),
+        Arguments.of(
+            lines(50, "%s scans"), "Error 429: slow down\n203.0.113.5\n203.0.113.6\n", "error"),
         Arguments.of(table, lines(50, "%s,443,heron,online"), "moved"),
         Arguments.of(
             "# ip,a,b\n" + lines(9, "%s,0,0"), "# ip,c,a,b\n" + lines(9, "%s,0,0,0"), "moved"),
@@ -190,6 +191,12 @@ class NamedListsTest {
     refreshTo("source.ip,event.kind\n" + lines(11, "%s,scanner"));
     assertThat(rows()).isEqualTo(11);
     assertThat(lists.describe("intel", true).toString()).contains("column2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Access denied for client\n203.0.113.5\n", "No key for 203.0.113.5"})
+  void anErrorIsNoFirstVersion(String error) {
+    assertThatThrownBy(() -> put(error, null)).hasMessageContaining("error");
   }
 
   @Test

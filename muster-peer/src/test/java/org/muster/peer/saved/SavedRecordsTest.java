@@ -44,6 +44,22 @@ class SavedRecordsTest {
   }
 
   @Test
+  void aRedListIsShownOnlyToThoseWhoCouldAskWithIt() throws Exception {
+    SavedQuestions saved = new SavedQuestions(new FileDisk(folder));
+    Caller bob = new Caller("bob", Set.of(Right.ASK));
+    saved.save(ALICE, question("alice", "SELECT '\"tlp\":\"red\"'"));
+    assertThat(saved.text("../scans", bob).toStringUtf8()).contains("rows");
+
+    String red =
+        "{'name': 'hunt', 'saved_by': 'alice', 'question': {'tables': {'a': {'tlp' : 'RED', 'rows': []}}}}";
+    saved.save(ALICE, JsonFiles.JSON.readValue(red.replace('\'', '"'), SavedQuestion.class));
+    assertThatThrownBy(() -> saved.text("hunt", bob)).hasMessageContaining("TLP:RED");
+    for (Caller allowed : Set.of(ALICE, new Caller("bob", Set.of(Right.ASK, Right.LOCAL)))) {
+      assertThat(saved.text("hunt", allowed).toStringUtf8()).contains("rows");
+    }
+  }
+
+  @Test
   void questionsAreKeptOnlyWithinTheirAccount() throws Exception {
     MemoryAccount account = MemoryAccount.alone(1_000);
     SavedQuestions saved = new SavedQuestions(new FileDisk(folder), account);

@@ -1,0 +1,13 @@
+# A cut feed listed a quarter of the Internet
+
+**Fixed.** Wrong answer. A model tester found it, at 4152a8b68.
+
+**How it showed.** A file was served while it was written, with a true length, and ended in `203.0.113.0/2`. The list fell from 50 entries to 2, and twenty innocent flows matched.
+
+**Cause.** A lost last newline was doubted only if the reply announced no end.
+
+**Fix.** [One judge](../judging-a-feed.md) refuses a reply that loses its newline and has not grown, and takes a second look at one that halves. In a first version or an attached file, a last network is left out, with a note, if its length could take another digit and it has host bits.
+
+**Test.** `NamedListsTest.aBadDownloadKeepsTheLastGoodListAndSaysSo`, `aFeedThatHasShrunkComesIntoForceOnceItHasStoppedGrowing` and `IndicatorFileTest.noAddressIsLostWithoutANote`.
+
+**Cost.** A feed that truly halves comes into force one try later.
