@@ -1,5 +1,7 @@
 package org.muster.ingest;
 
+import org.muster.client.Question;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -194,6 +196,29 @@ class ReloadIT {
       sent.incrementAndGet();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Test
+  void whatIsSentBetweenAListenersRemovalAndItsReturnLiesInAGap() throws Exception {
+    int port = SparePorts.next();
+    String source = SOURCE.formatted(port) + "default_action = 'drop'\n";
+    try (LoneSite peer = new LoneSite(folder, source);
+        DatagramSocket firewall = new DatagramSocket()) {
+      String listening = Files.readString(LoneSite.configurationOf(peer.site()));
+      AtomicInteger sent = new AtomicInteger();
+      send(firewall, port, sent);
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "1");
+
+      reload(peer, listening.replace(source, ""), RELOADED);
+      Instant lostAt = Instant.ofEpochMilli(System.currentTimeMillis());
+      send(firewall, port, sent);
+      reload(peer, listening, RELOADED);
+      send(firewall, port, sent);
+
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
+      String sql = "SELECT count(*) FROM firewall WHERE ts = '%s'".formatted(lostAt);
+      assertThat(peer.site().client().ask(Question.of(sql)).json()).contains("not_listening");
     }
   }
 

@@ -126,6 +126,38 @@ class LackOfMemoryTest {
     }
   }
 
+  /** Each failed batch has the database closed and opened. A crash in DuckDB would end this JVM. */
+  @Test
+  void batchesThatFailAmidACompactionCrashNothingAndLoseNoRow() throws Exception {
+    int hours = 6;
+    int rows = 130_000;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      BulkBatch failing =
+          new BulkBatch(Table.FLOWS, List.of(), "FROM nowhere", HashCode.fromInt(0), 1);
+      for (int hour = 1; hour <= hours; hour++) {
+        store.append(flows(hour * 3_600_000L, rows));
+        FutureTask<Boolean> compaction = new FutureTask<>(() -> compacts(store));
+        Thread.ofPlatform().daemon().start(compaction);
+        Thread.sleep(5L * (hour - 1));
+        assertThatThrownBy(() -> store.appendInBulk(failing)).isInstanceOf(StoreException.class);
+        store.append(flows(0, 1));
+        System.out.println("PROBE "+compaction.get());
+      }
+
+      assertThat(compacts(store)).isTrue();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(hours * (rows + 1L));
+    }
+  }
+
+  private static boolean compacts(SiteStore store) {
+    try {
+      SampleRows.compact(store, 1);
+      return true;
+    } catch (StoreException cancelled) {
+      return false;
+    }
+  }
+
   @Test
   void aConnectionThatIsStuckInATransactionIsNotLentAgain() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {

@@ -114,6 +114,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
             .filter(
                 inquiry ->
                     !inquiry.outcome().label().equals(Outcome.Failed.OVERLOADED)
+                        || inquiry.waitMillis() > inquiry.terms().deadline().toMillis()
                         || (inquiry.waitMillis() > PROMPT_MILLIS
                             && openBeside(inquiry, flood) >= SURELY_FULL))
             .map(

@@ -55,4 +55,25 @@ class ShareIT {
       share.kill(0);
     }
   }
+
+  /** A killed process keeps its port only for a moment, so one takeover shows little. */
+  @Test
+  void anEarlierShareHasEndedWhenItsFolderIsClaimed(@TempDir Path folder) throws IOException {
+    Fleet fleet = new Fleet(1, Hosts.loopback(1), 1, 1, false);
+    Share share = new Share(fleet, fleet.design(null, List.of()), _ -> true, folder);
+    for (int turn = 0; turn < 50; turn++) {
+      Process earlier =
+          new ProcessBuilder("sh", "-c", "echo; read line", "muster-lab.jar", "share", "--serve").start();
+      try {
+        assertThat(earlier.getInputStream().read()).isPositive();
+        Files.writeString(folder.resolve("share.pid"), Long.toString(earlier.pid()));
+
+        share.claim("a pact");
+
+        assertThat(earlier.toHandle().isAlive()).isFalse();
+      } finally {
+        earlier.destroyForcibly();
+      }
+    }
+  }
 }

@@ -148,6 +148,17 @@ class CrowdedPeerIT {
     assertThat(atOnce(1, "POST /v1/queries", question)).containsExactly(status);
   }
 
+  @Test
+  void nestedDeviationsAreRejectedBeforeTheyFillTheHeap() {
+    String sql = "SELECT bytes AS a, src_ip AS ip FROM flows";
+    for (int level = 0; level < 18; level++) {
+      sql = "SELECT stddev(a) AS a, ip FROM (" + sql + ") t GROUP BY ip";
+    }
+    String question = "{\"deadline_ms\": 60000, \"sql\": \"" + sql + "\"}";
+
+    assertThat(atOnce(1, "POST /v1/queries", question)).containsExactly(400);
+  }
+
   private static String nested(int arrays) {
     return "{\"objects\": [{\"value\": [" + (NESTED + ",").repeat(arrays) + "1]}]}";
   }

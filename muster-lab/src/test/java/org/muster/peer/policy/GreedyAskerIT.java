@@ -54,15 +54,9 @@ class GreedyAskerIT {
             folder.resolve("pact"),
             PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
     victim = pact.site(0);
-    List<Path> files = ConfigurationFile.within(Path.of(victim.command().getLast()));
-    for (Path file : files) {
-      // The flood takes about as much as the default budget, and only the victim is to run out.
-      String rule =
-          file.equals(files.getFirst())
-              ? "audit_megabytes = " + AUDIT_MEGABYTES
-              : "per_hour = { audit_bytes = 8388608 }";
-      Files.writeString(file, Files.readString(file) + "\n[policy]\n" + rule + "\n");
-    }
+    Path file = ConfigurationFile.within(Path.of(victim.command().getLast())).getFirst();
+    Files.writeString(
+        file, Files.readString(file) + "\n[policy]\naudit_megabytes = " + AUDIT_MEGABYTES + "\n");
     pact.start();
     StringBuilder csv = new StringBuilder("ts,src_ip,dst_ip,dst_port,proto,packets,bytes\n");
     long start = System.currentTimeMillis() - 60_000;
@@ -161,11 +155,15 @@ class GreedyAskerIT {
         Question.of("SELECT count(*) FROM sites /*" + "é".repeat(10_000) + "*/")
             .withMinCoverage(0.5);
     List<Answer.Missing> missing = List.of();
+    List<Answer.Missing> firstMissing = List.of();
     for (int attempt = 0; attempt < 300; attempt++) {
-      missing = flooder.client().ask(bulky).manifest().missing();
+      missing = missingFrom(flooder, bulky);
+      firstMissing = firstMissing.isEmpty() ? missing : firstMissing;
     }
-    assertThat(missing).extracting(Answer.Missing::site).containsExactly(victim.site());
-    assertThat(missing).extracting(Answer.Missing::rule).containsExactly("audit_bytes");
+    assertThat(firstMissing).extracting(Answer.Missing::site).containsExactly(victim.site());
+    // The flood takes about as much as the default budget, so the others may run out in the end.
+    assertThat(missing).extracting(Answer.Missing::site).contains(victim.site());
+    assertThat(missing).extracting(Answer.Missing::rule).containsOnly("audit_bytes");
     assertThat(
             pact.site(1)
                 .client()
@@ -191,6 +189,15 @@ class GreedyAskerIT {
     try (Stream<Path> files = Files.walk(audit.folder())) {
       assertThat(files.mapToLong(file -> file.toFile().length()).sum())
           .isLessThan((AUDIT_MEGABYTES << 20) / 10);
+    }
+  }
+
+  private static List<Answer.Missing> missingFrom(PactSite asker, Question question)
+      throws IOException {
+    try {
+      return asker.client().ask(question).manifest().missing();
+    } catch (PeerException failure) {
+      return failure.refusal().orElseThrow(() -> failure).missing();
     }
   }
 

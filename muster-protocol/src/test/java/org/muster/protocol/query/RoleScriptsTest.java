@@ -1,5 +1,6 @@
 package org.muster.protocol.query;
 
+import org.muster.testkit.world.SimulatedLoop;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,7 +110,7 @@ class RoleScriptsTest {
   private record Peer(Host host, Overlay overlay, NameEngine engine, Dataflow dataflow) {}
 
   private final World world = new World(1);
-  private final Roster roster =
+  private final SeededPact pact =
       new SeededPact(
               "",
               SITES.length(),
@@ -117,8 +118,9 @@ class RoleScriptsTest {
                   SeededPact.plainDetails(number).toBuilder()
                       .setSite(SITES.substring(number, number + 1))
                       .build(),
-              4)
-          .roster();
+              4);
+  private final Roster roster = pact.roster();
+  private final Map<String, Roster> newerRosters = new TreeMap<>();
   private final Map<String, Peer> peers = new TreeMap<>();
   private final List<String> transcript = new ArrayList<>();
   private final Set<List<String>> routesThatLoseBlocks = new HashSet<>();
@@ -277,6 +279,35 @@ class RoleScriptsTest {
     }
     world.runFor(DEADLINE_MILLIS);
     assertThat(answers()).hasSize(5).allMatch(RoleScriptsTest::isExact);
+  }
+
+  /** The asking peer has no role in its own queries. */
+  @Test
+  void manyQueriesAllowTicksWhichAreLongestAtASiteWithoutRoles() {
+    SimulatedLoop ofTheRoot = requireNonNull(peers.get("h")).host().loop();
+    SimulatedLoop withoutRoles = requireNonNull(peers.get("c")).host().loop();
+    for (int query = 0; query < 40; query++) {
+      if (query == 20) {
+        assertThat(ofTheRoot.allowedTickMillis() + withoutRoles.allowedTickMillis()).isZero();
+      }
+      ask(KEY + query, "c", "h", 1);
+      world.runFor(100);
+    }
+
+    assertThat(ofTheRoot.allowedTickMillis()).isEqualTo(40);
+    assertThat(withoutRoles.allowedTickMillis()).isEqualTo(80);
+  }
+
+  /** Checkers cannot confirm a seal that covers an expelled site, and d puts g into every one. */
+  @Test
+  void anAggregatorThatCoversADepartedSiteIsExcusedOnlyOnce() {
+    Roster withoutG = roster.with(List.of(pact.expel("g")));
+    List.of("a", "b", "c", "e", "f", "h").forEach(site -> newerRosters.put(site, withoutG));
+    ask(KEY, "c", "h", 1);
+    world.runFor(DEADLINE_MILLIS);
+
+    assertThat(transcript).filteredOn(line -> line.endsWith("g -> d: contribution")).hasSize(2);
+    assertThat(answers()).isEmpty();
   }
 
   static Stream<Arguments> lies() {
@@ -582,7 +613,7 @@ class RoleScriptsTest {
     String site = host.site();
     Overlay overlay =
         new Overlay(
-            site, host.loop(), transportOf(host), () -> roster, ModelNotary.of(roster, site));
+            site, host.loop(), transportOf(host), () -> newerRosters.getOrDefault(site, roster), ModelNotary.of(roster, site));
     NameEngine engine = new NameEngine(site, host.loop());
     Dataflow dataflow =
         new Dataflow(

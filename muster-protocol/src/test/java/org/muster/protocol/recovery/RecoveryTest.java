@@ -489,6 +489,24 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedFailure(value = "absent-witness-costs-many-notes", showing = "writes for an absence")
+  void aShortAbsenceCostsOneNoteAndOneWriteForEachWitnessedSite() {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS + 5_000);
+    Multiset<String> requests = HashMultiset.create();
+    world.network().observe((_, _, frame) -> requests.add(frame.getRequest().getProcedure()));
+    long witnessed = sites.values().stream().filter(each -> each.nearest(8).contains(site)).count();
+    long before = writes();
+    site.host.crash();
+    world.runFor(30_000);
+
+    assertThat(writes() - before).as("writes for an absence").isEqualTo(witnessed);
+    assertThat((long) requests.count("note")).isEqualTo(witnessed);
+    assertThat(requests).doesNotContain("note.pass");
+  }
+
+  @Test
   void aWitnessThatCannotVouchYetIsAskedOnceMoreAndRepliesWhenItCan() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();

@@ -1,5 +1,6 @@
 package org.muster.runtime.loop;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,9 @@ import java.util.List;
 final class ProcessorWait {
   /** Nanoseconds of running, nanoseconds of waiting, and the number of runs. */
   private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
+
+  /** So one long wait, as in a throttled container, does not keep the mean high for long. */
+  private static final long MOST_RISE_NANOS = MILLISECONDS.toNanos(8);
 
   private final Path statistics;
   private long waitedNanos;
@@ -30,7 +34,8 @@ final class ProcessorWait {
       List<String> counts = Splitter.on(' ').splitToList(Files.readString(statistics).strip());
       long waited = Long.parseLong(counts.get(1));
       long ran = Long.parseLong(counts.get(2));
-      meanNanos = (meanNanos + (waited - waitedNanos) / Math.max(1, ran - runs)) / 2;
+      long latestNanos = (waited - waitedNanos) / Math.max(1, ran - runs);
+      meanNanos = Math.min((meanNanos + latestNanos) / 2, meanNanos + MOST_RISE_NANOS);
       waitedNanos = waited;
       runs = ran;
       return meanNanos;

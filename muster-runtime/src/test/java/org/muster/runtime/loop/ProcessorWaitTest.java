@@ -1,5 +1,7 @@
 package org.muster.runtime.loop;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,9 +28,10 @@ class ProcessorWaitTest {
     assertThat(millisAfter(20, 100, 0)).isZero();
   }
 
-  @Test
-  void oneLongWaitCountsForLittle() throws IOException {
-    waitedNanos = MILLISECONDS.toNanos(500);
+  @ParameterizedTest
+  @ValueSource(longs = {500, 60_000})
+  void oneLongWaitCountsForLittle(long waitMillis) throws IOException {
+    waitedNanos = MILLISECONDS.toNanos(waitMillis);
 
     assertThat(millisAfter(1, 100, 0)).isLessThan(10);
   }

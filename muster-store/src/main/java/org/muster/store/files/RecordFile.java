@@ -40,6 +40,11 @@ public final class RecordFile implements Closeable {
   /** A sound record, and where the next would begin. */
   public record Found(ByteString content, long end) {}
 
+  /** Reads as {@link FileChannel#read(ByteBuffer, long)} does. */
+  interface Source {
+    int read(ByteBuffer into, long position) throws IOException;
+  }
+
   private record State(@Nullable Object key, long bytes, FileTime modified) {
     static final State ABSENT = new State(null, 0, FileTime.fromMillis(0));
   }
@@ -94,17 +99,21 @@ public final class RecordFile implements Closeable {
    */
   static byte[] copyOf(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
-      byte[] bytes = new byte[Math.toIntExact(channel.size())];
-      for (int page = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; page >= 0; page--) {
-        int start = page * PAGE_BYTES;
-        ByteBuffer rest = ByteBuffer.wrap(bytes, start, Math.min(PAGE_BYTES, bytes.length - start));
-        int read = 0;
-        while (rest.hasRemaining() && read >= 0) {
-          read = channel.read(rest, rest.position());
-        }
-      }
-      return bytes;
+      return copyOf(channel::read, Math.toIntExact(channel.size()));
     }
+  }
+
+  static byte[] copyOf(Source file, int size) throws IOException {
+    byte[] bytes = new byte[size];
+    for (int page = Math.ceilDiv(size, PAGE_BYTES) - 1; page >= 0; page--) {
+      int start = page * PAGE_BYTES;
+      ByteBuffer rest = ByteBuffer.wrap(bytes, start, Math.min(PAGE_BYTES, size - start));
+      int read = 0;
+      while (rest.hasRemaining() && read >= 0) {
+        read = file.read(rest, rest.position());
+      }
+    }
+    return bytes;
   }
 
   /** Where the next record goes. */

@@ -28,6 +28,7 @@ public final class SimulatedLoop implements Loop {
   private long diskDelayMillis;
   private boolean computingStalls;
   private long tickMillis;
+  private long allowedTickMillis;
   private long stepsToFault;
   private Runnable fault = () -> {};
 
@@ -82,6 +83,16 @@ public final class SimulatedLoop implements Loop {
   /** Has the protocol behave as on a loop that ticks. Events still come at once. */
   public void claimTicksOf(long millis) {
     tickMillis = millis;
+  }
+
+  @Override
+  public void allowTicksFor(long millis, long longestPeriodMillis) {
+    allowedTickMillis = longestPeriodMillis;
+  }
+
+  /** The longest tick that the protocol last allowed, or zero. */
+  public long allowedTickMillis() {
+    return allowedTickMillis;
   }
 
   @Override

@@ -9,7 +9,8 @@ import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
  * Finds the pact's best rate of answers, then sends three times as many questions. Answers must go
- * on at 90% of that rate in every minute, the rest must get a 429, and state must stop growing.
+ * on at 90% of that rate in every minute, the rest must get a 429, which is prompt once the line is
+ * full, and state must stop growing.
  */
 final class Overload {
   private static final String NAME = "overload";
@@ -21,6 +22,14 @@ final class Overload {
 
   /** The largest share of the unanswered questions that may have been refused instead. */
   private static final double MOST_REFUSED = 0.05;
+
+  /** The line has this many places, or as many as the pact answers in {@link #FULL_SECONDS}. */
+  private static final int PLACES = 256;
+
+  private static final int FULL_SECONDS = 10;
+
+  /** Look-ups come on top, and peers hear of the count a little late. */
+  private static final double MOST_OVERFILL = 1.5;
 
   private static final double MOST_GROWTH = 1.5;
 
@@ -66,6 +75,9 @@ final class Overload {
     long late = Tally.quantile(state.subList(state.size() / 2, state.size()), 1);
     tally.report("three times the best rate");
     windows.forEach(window -> window.judge(best));
+    demand(
+        tally.mostWaiting() <= MOST_OVERFILL * Math.max(PLACES, FULL_SECONDS * best),
+        "at most %d questions waited at once".formatted(tally.mostWaiting()));
     demand(
         late <= MOST_GROWTH * early,
         "the most state at a peer was %d entries and bytes, then %d".formatted(early, late));

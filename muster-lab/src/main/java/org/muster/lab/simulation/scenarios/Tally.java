@@ -32,6 +32,11 @@ final class Tally implements Auditor {
       new TreeMap<>(Comparator.comparing(ModelQuestion::name));
   private final List<Long> waits = new ArrayList<>();
   private final Multiset<String> misses = TreeMultiset.create();
+  private final List<Long> turnedAwayMillis = new ArrayList<>();
+
+  /** By time, the change in the number of open questions that got no prompt reply. */
+  private final Map<Long, Integer> waitingChanges = new TreeMap<>();
+
   private long until = Long.MAX_VALUE;
   private int slowMisses;
   private long healthy;
@@ -74,6 +79,10 @@ final class Tally implements Auditor {
     if (!(reply instanceof Reply.Answered) && now - question.sentAt() > PROMPT_MILLIS) {
       slowMisses++;
     }
+    if (now - question.sentAt() > PROMPT_MILLIS) {
+      waitingChanges.merge(question.sentAt(), 1, Integer::sum);
+      waitingChanges.merge(now, -1, Integer::sum);
+    }
     switch (reply) {
       case Reply.Answered(SeenAnswer answer) -> {
         waits.add(now - question.sentAt());
@@ -86,8 +95,10 @@ final class Tally implements Auditor {
       }
       case Reply.Refused(Outcome.Refusal refusal) ->
           misses.add(refusal.getMessage().replaceAll("[0-9][0-9.]*", "N"));
-      case Reply.Overloaded _ ->
-          misses.add(now - question.sentAt() > PROMPT_MILLIS ? "slow 429" : "429");
+      case Reply.Overloaded _ -> {
+        turnedAwayMillis.add(now - question.sentAt());
+        misses.add(turnedAwayMillis.getLast() > PROMPT_MILLIS ? "slow 429" : "429");
+      }
       case Reply.Failed _, Reply.TimedOut _ -> misses.add(reply.toString());
     }
   }
@@ -107,6 +118,22 @@ final class Tally implements Auditor {
 
   int slowMisses() {
     return slowMisses;
+  }
+
+  /** How long each 429 took. */
+  List<Long> turnedAwayMillis() {
+    return turnedAwayMillis;
+  }
+
+  /** The most questions that were open at once, of those that got no prompt reply. */
+  int mostWaiting() {
+    int waiting = 0;
+    int most = 0;
+    for (int change : waitingChanges.values()) {
+      waiting += change;
+      most = Math.max(most, waiting);
+    }
+    return most;
   }
 
   List<Long> waitsOf(Shape shape) {

@@ -62,9 +62,9 @@ class BreakingLinksTest {
     }
   }
 
-  /** One question in 14 would fail if a lost reply had the rows sent again. */
+  /** One in 150 fails at worst. One in 14 would if a lost reply had the rows sent again. */
   @Test
   void theyCostFewAnswers() {
-    assertThat(unanswered).isLessThan(QUESTIONS / 24);
+    assertThat(unanswered).isLessThanOrEqualTo(QUESTIONS / 60);
   }
 }

@@ -52,6 +52,20 @@ class ExcessiveBurstTest {
     assertThat(replies).hasSize(20).allMatch(Reply.Answered.class::isInstance);
   }
 
+  /** Fewer than 256 are open, so the excess first waits for two fifths of its time. */
+  @Test
+  void aBurstThatGoesOnIsTurnedAwayInUnderHalfOfItsTime() {
+    Load load = new Load(trial, List.of(Shape.HISTOGRAM));
+    load.openLoop(10, 35_000);
+
+    Tally later = Tally.of(trial, () -> load.openLoop(10, 15_000));
+
+    assertThat(later.refusals()).as(later.reasonsForMisses()).isZero();
+    assertThat(later.turnedAwayMillis())
+        .isNotEmpty()
+        .allMatch(millis -> millis < Trial.TERMS.getDeadlineMillis() / 2);
+  }
+
   @Test
   void beyond256OpenQuestionsTheAskingPeersTurnTheRestAwayAtOnce() {
     for (int question = 0; question < 1_500; question++) {
@@ -64,8 +78,9 @@ class ExcessiveBurstTest {
       trial.world.runFor(5);
     }
 
-    assertThat(turnedAwayMillis.stream().filter(millis -> millis <= Tally.PROMPT_MILLIS).count())
-        .isGreaterThan(turnedAwayMillis.size() / 2);
+    // A 429 takes one round trip to the keepers.
+    assertThat(turnedAwayMillis).hasSizeGreaterThan(400);
+    assertThat(Tally.quantile(turnedAwayMillis, 0.95)).isLessThan(300);
   }
 
   @Test

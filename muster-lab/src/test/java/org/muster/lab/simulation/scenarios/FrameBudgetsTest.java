@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -55,10 +56,23 @@ class FrameBudgetsTest {
   @ParameterizedTest
   @CsvSource({"PAUSE, 6", "CRASH, 5", "POWER_LOSS, 11"})
   void aSiteThatIsAwayForTwentySecondsCostsAFewFramesForEachLink(Outage outage, int frames) {
+    assertFramesForEachLink(outage, 1, frames);
+  }
+
+  /** One seed in eight passes by luck. */
+  @Test
+  @ExpectedFailure(value = "power-loss-costs-many-probes", showing = "frames that POWER_LOSS costs")
+  void aLossOfPowerCostsNoMoreThanACrash() {
+    for (int seed = 1; seed <= 8; seed++) {
+      assertFramesForEachLink(Outage.POWER_LOSS, seed, 5);
+    }
+  }
+
+  private static void assertFramesForEachLink(Outage outage, int seed, int frames) {
     SetMultimap<String, String> linked = HashMultimap.create();
     Trial trial =
         settledPact(
-            1, pact -> pact.world().network().observe((from, to, _) -> linked.put(from, to)));
+            seed, 1, pact -> pact.world().network().observe((from, to, _) -> linked.put(from, to)));
     Site site = trial.anyServing();
     int links = linked.get(site.name()).size();
     long idle = liveness(idle(trial));
@@ -73,7 +87,7 @@ class FrameBudgetsTest {
               trial.world.runFor(SPAN_MILLIS - 20_000);
             });
 
-    assertThat(liveness(count) - idle).as("%s", count).isLessThanOrEqualTo((long) frames * links);
+    assertThat(liveness(count) - idle).as("frames that %s costs, of %s", outage, count).isLessThanOrEqualTo((long) frames * links);
   }
 
   private static long liveness(FrameCount count) {
@@ -108,11 +122,11 @@ class FrameBudgetsTest {
   }
 
   private static Trial settledPact(double cores) {
-    return settledPact(cores, _ -> {});
+    return settledPact(1, cores, _ -> {});
   }
 
-  private static Trial settledPact(double cores, Consumer<Pact> preparation) {
-    Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1, cores, preparation);
+  private static Trial settledPact(int seed, double cores, Consumer<Pact> preparation) {
+    Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(SITES, 1, cores, preparation);
     trial.world.runFor(20_000);
     return trial;
   }

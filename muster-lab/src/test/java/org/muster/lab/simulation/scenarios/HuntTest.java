@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,8 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** The hunt on two machines. Its times are simulated, so they are the same on any computer. */
 class HuntTest {
-  private static final Setup SMALL =
-      new Setup(1, OptionalInt.of(16), OptionalInt.of(9), OptionalDouble.of(1), Conditions.USUAL);
+  private static final Setup SMALL = small(1);
 
   @Test
   void aSeedGivesTheSameRunOnOneThreadAndOnThree() {
@@ -34,10 +34,19 @@ class HuntTest {
     String cost = "answer: ([\\d.]+) \\(engine";
     assertThat(first(dear, cost) / first(usual, cost)).isBetween(1.6, 2.6);
     assertThat(waitForComputing(dear)).isGreaterThan(waitForComputing(usual));
-    // Which peers get the roles moves the wait by as much as twice the costs do.
-    List<String> dearest = run(SMALL.withConditions(costing(4, 10_000)));
-    assertThat(first(dearest, "calm: p50 ([\\d.]+)"))
-        .isGreaterThan(first(usual, "calm: p50 ([\\d.]+)"));
+    assertThat(medianWait(dear) + medianWaitsOfOtherSeeds(2))
+        .isGreaterThan(medianWait(usual) + medianWaitsOfOtherSeeds(1));
+  }
+
+  /** Which peers get the roles can move one run's wait by as much as twice the costs do. */
+  private static double medianWaitsOfOtherSeeds(double factor) {
+    return IntStream.of(2, 3)
+        .mapToDouble(seed -> medianWait(run(small(seed).withConditions(costing(factor, 10_000)))))
+        .sum();
+  }
+
+  private static double medianWait(List<String> lines) {
+    return first(lines, "calm: p50 ([\\d.]+)");
   }
 
   @Test
@@ -45,6 +54,10 @@ class HuntTest {
     String syncs = "([\\d.]+) syncs";
     assertThat(first(run(SMALL.withConditions(costing(1, 1_000))), syncs))
         .isGreaterThan(first(run(SMALL.withConditions(costing(1, 10_000))), syncs));
+  }
+
+  private static Setup small(int seed) {
+    return new Setup(seed, OptionalInt.of(16), OptionalInt.of(9), OptionalDouble.of(1), Conditions.USUAL);
   }
 
   private static Conditions costing(double factor, int commitMillis) {

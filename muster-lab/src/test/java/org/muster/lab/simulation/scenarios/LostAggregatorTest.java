@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -103,18 +104,36 @@ class LostAggregatorTest {
   @ParameterizedTest
   @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
   void aCellThatIsLostBeforeItsCheckCostsJustItsOwnSites(Shape shape) {
-    // Otherwise a small seal's verdict may be on its way by then, and that rightly counts.
+    slowTheCheckers();
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
+    assertThat(lost).isNotEmpty();
+    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
+  @ExpectedFailure(value = "lost-cell-takes-its-checker", showing = "covered sites")
+  void aCellThatIsLostOnceItsRowsAreOutCostsNothing(Shape shape) {
+    slowTheCheckers();
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+
+    int covered = covered(trial.ask(asker, shape));
+
+    assertThat(lost).isNotEmpty();
+    assertThat(covered).as("covered sites").isEqualTo(SITES);
+    assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
+  }
+
+  /** Otherwise a seal's verdict is mostly on its way before its rows are out. */
+  private void slowTheCheckers() {
     watch(
         (_, to, purpose, _) -> {
           if (purpose.equals("exhibit")) {
             trial.pact.site(to).model().delayEachJob(300);
           }
         });
-    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
-
-    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
-    assertThat(lost).isNotEmpty();
-    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2);
   }
 
   /** These questions have a reducer in every cell, and only that peer of the cell survives. */

@@ -107,5 +107,8 @@ class ScenariosTest {
     assertThat(peaks.find()).isTrue();
     assertThat(Math.max(Long.parseLong(peaks.group(1)), Long.parseLong(peaks.group(2))))
         .isLessThan(118_000);
+    Matcher waiting = Pattern.compile("at most (\\d+) questions waited").matcher(notes);
+    assertThat(waiting.find()).isTrue();
+    assertThat(Integer.parseInt(waiting.group(1))).isLessThan(320);
   }
 }

@@ -74,6 +74,7 @@ class SlowestSiteTest {
 
     assertThat(tally.answers()).isGreaterThan(perSecond * 45);
     assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
+    assertTurnedAwayEarly(tally);
     assertThat(tally.coverage()).isGreaterThan(0.999);
   }
 
@@ -140,6 +141,7 @@ class SlowestSiteTest {
 
     // Fewer than 256 are open, so none may be turned away at once.
     assertThat(tally.slowMisses()).isPositive().isEqualTo(tally.misses());
+    assertTurnedAwayEarly(tally);
     assertThat(tally.refusals()).as(tally.reasonsForMisses()).isZero();
     assertThat(tally.coverage()).isGreaterThan(0.99);
   }
@@ -152,6 +154,12 @@ class SlowestSiteTest {
     assertThat(tally(() -> load.closedLoop(ANALYSTS, 20_000)).coverage())
         .as("coverage")
         .isGreaterThan(0.999);
+  }
+
+  /** A question that waits for its turn is given up after two fifths of its time. */
+  private static void assertTurnedAwayEarly(Tally tally) {
+    assertThat(Tally.quantile(tally.turnedAwayMillis(), 0.95))
+        .isLessThan(Trial.TERMS.getDeadlineMillis() / 2);
   }
 
   private void slowDown(int sites, int perSecond) {

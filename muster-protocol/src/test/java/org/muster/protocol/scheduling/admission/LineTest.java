@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling.admission;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -30,9 +31,16 @@ class LineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 1", "13, 1", "13, 6"})
+  @CsvSource({"12, 1", "12, 6", "13, 1", "13, 6"})
   void norAreAnalystsWhoseAnswersComeJustInTime(int perSecond, int atATime) {
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, atATime, 0);
+  }
+
+  @Test
+  void norAreThoseWhoseAnswersTakeAllTheirTime() {
+    pact.awaitSitesToTheLast();
+
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(11, 1, 0);
   }
 
   @ParameterizedTest
@@ -80,22 +88,19 @@ class LineTest {
   /** Its first seconds cannot be told from analysts who arrive one by one, and are let in. */
   @ParameterizedTest
   @CsvSource({
-    "5, 1, false, 180",
-    "5, 1, true, 180",
-    "10, 1, false, 100",
-    "15, 1, false, 20",
-    "15, 1, true, 20",
-    "15, 15, true, 40",
-    "100, 50, false, 0",
-    "100, 50, true, 0"
+    "5, 1, false, 175, 15500",
+    "5, 1, true, 175, 15500",
+    "10, 1, false, 92, 15500",
+    "15, 1, false, 2, 16900",
+    "15, 1, true, 2, 16900",
+    "15, 15, false, 12, 16300",
+    "15, 15, true, 12, 16300",
+    "100, 50, false, 0, 12000",
+    "100, 50, true, 0, 12000"
   })
   void aFloodSoonCostsOnlyItsExcessAndThePactStaysBusy(
-      int perSecond, int atATime, boolean followsHeavyUse, int mostLostAtFirst) {
-    pact.serve(perSecond, atATime);
-    if (followsHeavyUse) {
-      useHeavily(perSecond);
-    }
-    pact.flood(3 * perSecond, 90);
+      int perSecond, int atATime, boolean followsHeavyUse, int mostLostAtFirst, long longestMillis) {
+    beginFlood(perSecond, atATime, followsHeavyUse);
     pact.runFor(45_000);
     var early = pact.takeWaits();
     int lostAtFirst = pact.lostLate();
@@ -105,6 +110,55 @@ class LineTest {
     assertThat(lostAtFirst).isLessThanOrEqualTo(mostLostAtFirst);
     assertThat(pact.lostLate() - lostAtFirst).isLessThan(perSecond / 3);
     assertThat(early.getCount() + later.getCount()).isGreaterThan(88L * perSecond);
+    assertThat(later.getMax()).isLessThan(longestMillis);
+  }
+
+  /** Until it has missed, a slow pact cannot be told from one with a single slow site. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 1, false, 80", "5, 1, true, 80", "10, 1, false, 0", "15, 1, false, 0", "15, 1, true, 0", "15, 15, false, 0", "15, 15, true, 0"
+  })
+  @ExpectedFailure(value = "flood-starts-questions-that-it-loses", showing = "started and lost")
+  void aFloodLosesHardlyAnyQuestionThatItHasStarted(
+      int perSecond, int atATime, boolean followsHeavyUse, int mostLost) {
+    beginFlood(perSecond, atATime, followsHeavyUse);
+    pact.runFor(60_000);
+
+    assertThat(pact.lostLate()).as("started and lost").isLessThanOrEqualTo(mostLost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 1, false, 50000, 12000", "5, 1, true, 50000, 12000", "10, 1, false, 50000, 15000", "15, 1, false, 35000, 12000", "15, 1, true, 35000, 12000", "15, 15, false, 35000, 12000", "15, 15, true, 35000, 12000"
+  })
+  @ExpectedFailure(value = "flood-starts-questions-that-it-loses", showing = "the longest wait")
+  void aFloodIsSoonKeptFarFromItsDeadline(
+      int perSecond, int atATime, boolean followsHeavyUse, long settlingMillis, long longestMillis) {
+    beginFlood(perSecond, atATime, followsHeavyUse);
+    pact.runFor(settlingMillis);
+    var _ = pact.takeWaits();
+    pact.runFor(60_000 - settlingMillis);
+
+    assertThat(pact.takeWaits().getMax()).as("the longest wait").isLessThan(longestMillis);
+  }
+
+  private void beginFlood(int perSecond, int atATime, boolean followsHeavyUse) {
+    pact.serve(perSecond, atATime);
+    if (followsHeavyUse) {
+      useHeavily(perSecond);
+    }
+    pact.flood(3 * perSecond, 90);
+  }
+
+  @Test
+  void aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers() {
+    pact.startAnalysts(ANALYSTS, ANALYSTS);
+    pact.runFor(6_000);
+    pact.serve(13, 1);
+    pact.runFor(60_000);
+
+    assertThat(pact.lostLate()).isPositive();
+    assertThat(pact.takeTurnedAway()).isZero();
   }
 
   @ParameterizedTest
@@ -213,9 +267,20 @@ class LineTest {
     assertThat(pact.takeWaits().getCount()).isEqualTo(170);
   }
 
+  @Test
+  void norDoesOneThatTakesAllItsTime() {
+    pact.awaitSitesToTheLast();
+
+    aBurstThatIsServedJustInTimeLosesNothing(10, 10);
+  }
+
   @ParameterizedTest
-  @CsvSource({"2", "10"})
-  void mostOfABurstsExcessIsGivenUpEarlyAndNoneLate(int perSecond) {
+  @CsvSource({"2, false, 16", "10, false, 16", "2, true, 17", "10, true, 17"})
+  void mostOfABurstsExcessIsGivenUpEarlyAndNoneLate(
+      int perSecond, boolean awaitsSitesToTheLast, long secondsOfAnswers) {
+    if (awaitsSitesToTheLast) {
+      pact.awaitSitesToTheLast();
+    }
     pact.burst(60 * perSecond);
     pact.serveFor(perSecond, 8);
     assertThat(pact.takeTurnedAway()).isGreaterThan(30 * perSecond);
@@ -224,7 +289,7 @@ class LineTest {
     pact.serveFor(perSecond, 7);
 
     assertThat(pact.takeTurnedAway()).isZero();
-    assertThat(pact.takeWaits().getCount()).isGreaterThanOrEqualTo(16L * perSecond);
+    assertThat(pact.takeWaits().getCount()).isGreaterThanOrEqualTo(secondsOfAnswers * perSecond);
   }
 
   @Test

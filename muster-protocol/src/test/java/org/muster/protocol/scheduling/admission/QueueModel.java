@@ -18,9 +18,6 @@ import org.muster.testkit.world.World;
 final class QueueModel {
   static final long DEADLINE_MILLIS = 20_000;
 
-  /** Sites that have not contributed by then are left out. */
-  private static final long CEILING_MILLIS = 16_850;
-
   /** When a root gives its query up. */
   private static final long LAST_MILLIS = 18_600;
 
@@ -36,6 +33,9 @@ final class QueueModel {
   private boolean analystsAskAgain;
   private long laterStepsMillis;
 
+  /** Sites that have not contributed by then are left out. */
+  private long ceilingMillis = 16_850;
+
   /** From a question's start to its arrival at the sites. */
   private long lagMillis = 300;
 
@@ -50,6 +50,11 @@ final class QueueModel {
   /** As in a large pact, a query stays open for this long after its turn, and holds up no other. */
   void letLaterStepsTake(long millis) {
     laterStepsMillis = millis;
+  }
+
+  /** As for a question that requires every site. */
+  void awaitSitesToTheLast() {
+    ceilingMillis = LAST_MILLIS;
   }
 
   void letStartsTake(long millis) {
@@ -215,7 +220,7 @@ final class QueueModel {
   }
 
   private void judge(Seat seat) {
-    boolean isLate = ageOf(seat) >= Math.min(CEILING_MILLIS, LAST_MILLIS - laterStepsMillis);
+    boolean isLate = ageOf(seat) >= Math.min(ceilingMillis, LAST_MILLIS - laterStepsMillis);
     if (isLate || seat.verdict == Verdict.TURNED_AWAY) {
       tell(seat, isLate ? Awaited.LATE_SITES_NO_LONGER : Awaited.MANY_SITES);
       queue.remove(seat);
