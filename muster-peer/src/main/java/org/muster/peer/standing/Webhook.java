@@ -2,7 +2,7 @@ package org.muster.peer.standing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,8 +33,15 @@ record Webhook(URI url, @Nullable String secret) {
    * Posts an event, and returns what went wrong, if anything. It follows no redirect and reads no
    * reply but its status, so an analyst can neither steer the call nor read a page through it.
    */
-  Optional<String> post(JsonNode event) throws InterruptedException {
-    byte[] body = event.toString().getBytes(UTF_8);
+  Optional<String> post(ObjectNode event) throws InterruptedException {
+    // Mattermost takes a type that is not its own only beside an attachment.
+    ObjectNode posted = event.deepCopy();
+    posted
+        .putArray("attachments")
+        .addObject()
+        .put("footer", "Muster")
+        .set("fallback", event.get("text"));
+    byte[] body = posted.toString().getBytes(UTF_8);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
             .timeout(PATIENCE)
