@@ -141,7 +141,7 @@ class LackOfMemoryTest {
         Thread.sleep(5L * (hour - 1));
         assertThatThrownBy(() -> store.appendInBulk(failing)).isInstanceOf(StoreException.class);
         store.append(flows(0, 1));
-        System.out.println("PROBE "+compaction.get());
+        System.out.println("PROBE " + compaction.get());
       }
 
       assertThat(compacts(store)).isTrue();

@@ -63,7 +63,8 @@ class ShareIT {
     Share share = new Share(fleet, fleet.design(null, List.of()), _ -> true, folder);
     for (int turn = 0; turn < 50; turn++) {
       Process earlier =
-          new ProcessBuilder("sh", "-c", "echo; read line", "muster-lab.jar", "share", "--serve").start();
+          new ProcessBuilder("sh", "-c", "echo; read line", "muster-lab.jar", "share", "--serve")
+              .start();
       try {
         assertThat(earlier.getInputStream().read()).isPositive();
         Files.writeString(folder.resolve("share.pid"), Long.toString(earlier.pid()));

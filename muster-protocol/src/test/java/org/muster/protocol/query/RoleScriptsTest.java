@@ -1,6 +1,5 @@
 package org.muster.protocol.query;
 
-import org.muster.testkit.world.SimulatedLoop;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,6 +73,7 @@ import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
+import org.muster.testkit.world.SimulatedLoop;
 import org.muster.testkit.world.World;
 
 /**
@@ -112,13 +112,13 @@ class RoleScriptsTest {
   private final World world = new World(1);
   private final SeededPact pact =
       new SeededPact(
-              "",
-              SITES.length(),
-              number ->
-                  SeededPact.plainDetails(number).toBuilder()
-                      .setSite(SITES.substring(number, number + 1))
-                      .build(),
-              4);
+          "",
+          SITES.length(),
+          number ->
+              SeededPact.plainDetails(number).toBuilder()
+                  .setSite(SITES.substring(number, number + 1))
+                  .build(),
+          4);
   private final Roster roster = pact.roster();
   private final Map<String, Roster> newerRosters = new TreeMap<>();
   private final Map<String, Peer> peers = new TreeMap<>();
@@ -613,7 +613,11 @@ class RoleScriptsTest {
     String site = host.site();
     Overlay overlay =
         new Overlay(
-            site, host.loop(), transportOf(host), () -> newerRosters.getOrDefault(site, roster), ModelNotary.of(roster, site));
+            site,
+            host.loop(),
+            transportOf(host),
+            () -> newerRosters.getOrDefault(site, roster),
+            ModelNotary.of(roster, site));
     NameEngine engine = new NameEngine(site, host.loop());
     Dataflow dataflow =
         new Dataflow(

@@ -1,6 +1,7 @@
 package org.muster.runtime.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;

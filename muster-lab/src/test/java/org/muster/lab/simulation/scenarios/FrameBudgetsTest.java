@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Pact;
@@ -87,7 +87,9 @@ class FrameBudgetsTest {
               trial.world.runFor(SPAN_MILLIS - 20_000);
             });
 
-    assertThat(liveness(count) - idle).as("frames that %s costs, of %s", outage, count).isLessThanOrEqualTo((long) frames * links);
+    assertThat(liveness(count) - idle)
+        .as("frames that %s costs, of %s", outage, count)
+        .isLessThanOrEqualTo((long) frames * links);
   }
 
   private static long liveness(FrameCount count) {

@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The hunt on two machines. Its times are simulated, so they are the same on any computer. */
@@ -57,7 +57,8 @@ class HuntTest {
   }
 
   private static Setup small(int seed) {
-    return new Setup(seed, OptionalInt.of(16), OptionalInt.of(9), OptionalDouble.of(1), Conditions.USUAL);
+    return new Setup(
+        seed, OptionalInt.of(16), OptionalInt.of(9), OptionalDouble.of(1), Conditions.USUAL);
   }
 
   private static Conditions costing(double factor, int commitMillis) {

@@ -1,6 +1,5 @@
 package org.muster.protocol.scheduling.admission;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -8,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 
 class LineTest {
   private static final int ANALYSTS = 200;
@@ -99,7 +99,11 @@ class LineTest {
     "100, 50, true, 0, 12000"
   })
   void aFloodSoonCostsOnlyItsExcessAndThePactStaysBusy(
-      int perSecond, int atATime, boolean followsHeavyUse, int mostLostAtFirst, long longestMillis) {
+      int perSecond,
+      int atATime,
+      boolean followsHeavyUse,
+      int mostLostAtFirst,
+      long longestMillis) {
     beginFlood(perSecond, atATime, followsHeavyUse);
     pact.runFor(45_000);
     var early = pact.takeWaits();
@@ -116,7 +120,13 @@ class LineTest {
   /** Until it has missed, a slow pact cannot be told from one with a single slow site. */
   @ParameterizedTest
   @CsvSource({
-    "5, 1, false, 80", "5, 1, true, 80", "10, 1, false, 0", "15, 1, false, 0", "15, 1, true, 0", "15, 15, false, 0", "15, 15, true, 0"
+    "5, 1, false, 80",
+    "5, 1, true, 80",
+    "10, 1, false, 0",
+    "15, 1, false, 0",
+    "15, 1, true, 0",
+    "15, 15, false, 0",
+    "15, 15, true, 0"
   })
   @ExpectedFailure(value = "flood-starts-questions-that-it-loses", showing = "started and lost")
   void aFloodLosesHardlyAnyQuestionThatItHasStarted(
@@ -129,11 +139,21 @@ class LineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5, 1, false, 50000, 12000", "5, 1, true, 50000, 12000", "10, 1, false, 50000, 15000", "15, 1, false, 35000, 12000", "15, 1, true, 35000, 12000", "15, 15, false, 35000, 12000", "15, 15, true, 35000, 12000"
+    "5, 1, false, 50000, 12000",
+    "5, 1, true, 50000, 12000",
+    "10, 1, false, 50000, 15000",
+    "15, 1, false, 35000, 12000",
+    "15, 1, true, 35000, 12000",
+    "15, 15, false, 35000, 12000",
+    "15, 15, true, 35000, 12000"
   })
   @ExpectedFailure(value = "flood-starts-questions-that-it-loses", showing = "the longest wait")
   void aFloodIsSoonKeptFarFromItsDeadline(
-      int perSecond, int atATime, boolean followsHeavyUse, long settlingMillis, long longestMillis) {
+      int perSecond,
+      int atATime,
+      boolean followsHeavyUse,
+      long settlingMillis,
+      long longestMillis) {
     beginFlood(perSecond, atATime, followsHeavyUse);
     pact.runFor(settlingMillis);
     var _ = pact.takeWaits();
