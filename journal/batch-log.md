@@ -98,7 +98,7 @@ An independent model tester read the change and probed a store. It lost, doubled
 
 All five are fixed, each with a test in `BatchLogTest`.
 
-- **A backup** reads the file into memory from its last page to its first, against the order of writing, so no pause can leave a hole. Reading until two copies agree could starve under load. The test pauses the copy's receiver; the order of pages is only argued.
+- **A backup** reads the file into memory from its last page to its first, against the order of writing, so no pause can leave a hole. Reading until two copies agree could starve under load. One test pauses the copy's receiver, and `RecordFileTest` pauses it between any two pages.
 - **While a loss is marked**, the file is neither cut nor written, and batches go straight to the database, at the old cost. A file set aside would have been one more for backups, erasures and recovery to know.
 - **Each page's first byte** says whether a record begins there, so no content passes for a record. That costs a byte in 4,096 and one more copy. A salt would have been a secret to keep, back up and lose, and CRC32C is linear.
 - **A repeated key** gets its receipt from memory.
