@@ -338,7 +338,7 @@ class SenderHistoriesTest {
     queue = new RowQueue(site.store(), new SourceStatus("netflow"));
     NetflowCollector netflow = new NetflowCollector(disk, "templates");
     netflow.configure(
-        new InetSocketAddress(SENDER, 2055),
+        queue,
         new SenderSettings(LateLines.STORED, null, Map.of(SENDER.getHostAddress(), settings)));
     collector = netflow.handlerFor(queue);
   }

@@ -1972,6 +1972,72 @@ class RecoveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart(boolean hasRestarted) {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(20_000);
+    Backup image = site.backUp();
+    if (hasRestarted) {
+      site.restart();
+    } else {
+      site.witnesses().forEach(Site::ingest);
+      site.copies++;
+      world.runFor(20_000);
+    }
+    world.network().partition(List.of(site.name));
+    site.ingest();
+
+    site.restore(image);
+    world.runFor(60_000);
+    world.network().heal();
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    assertThat(site.unconfirmedReboots()).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceBeforeAnyWitnessRepliesLeavesAGapJustIfTheDiskWentBack(boolean isRestored) {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(20_000);
+    Backup backup = site.backUp();
+    site.ingest();
+    if (isRestored) {
+      site.restoreOnANewMachine(backup);
+    }
+    world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+
+    assertThat(site.accept()).isTrue();
+    site.restart();
+
+    assertThat(site.recovery.lostUntilMillis() > 0).isEqualTo(isRestored);
+  }
+
+  @Test
+  void witnessesWhoseNotebooksHaveRottedVouchForNothing() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(60_000);
+    Backup image = site.backUp();
+    Map<Site, ByteString> older = new LinkedHashMap<>();
+    site.witnesses().forEach(each -> older.put(each, each.notebook()));
+    site.ingest();
+
+    sites.values().forEach(each -> each.host.crash());
+    older.forEach((witness, notebook) -> witness.host.disk().rotBackTo("notebook", notebook));
+    site.restoreCopies(image);
+    sites.values().forEach(Site::boot);
+    world.runFor(20_000);
+
+    assertThat(site.standing()).isNotEqualTo(INTACT);
+    assertThat(older.keySet()).allMatch(witness -> witness.standing() == INTACT);
+  }
+
   @Test
   void aRestartedProcessHasNoGap() {
     Site site = startPact();
@@ -2695,18 +2761,24 @@ class RecoveryTest {
     assertThat(last.standing()).isEqualTo(INTACT);
   }
 
-  /** It may be an image from before batches that only that witness had noted. */
-  @Test
-  void aSiteWhoseOnlyWitnessDepartedInItsAbsenceCannotTell() {
+  /** After a reboot it may be an image from before batches that only that witness had noted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteWhoseOnlyWitnessDepartedInItsAbsenceCannotTell(boolean reboots) {
     SeededPact pact = SeededPact.of(2);
     roster = pact.roster();
     Site last = startPact();
     last.ingest();
-    last.host.crash();
+    if (reboots) {
+      last.host.losePower();
+    } else {
+      last.host.crash();
+    }
     expelOneByOne(last.witnesses());
     roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
     sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
-    assertThat(last.restart()).isEqualTo(RECOVERING);
+    assertThat(last.restart()).isEqualTo(reboots ? RECOVERING : INTACT);
+    assertThat(last.recovery.lostUntilMillis()).isPositive();
   }
 
   @Test
@@ -2981,8 +3053,16 @@ class RecoveryTest {
 
     long lastBatchOnDiskOf(Site site) {
       try {
-        Notebook notebook = Notebook.parseFrom(host.disk().read("notebook").orElseThrow());
+        Notebook notebook = Notebook.parseFrom(notebook());
         return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    ByteString notebook() {
+      try {
+        return host.disk().read("notebook").orElseThrow();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

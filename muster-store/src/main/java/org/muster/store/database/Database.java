@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -50,6 +51,7 @@ public final class Database {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
   private static final long CACHED_BYTES_KEPT = 16 << 20;
+  private static final long BYTES_CHECKED_AT_ONCE = 1 << 20;
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
   private static final Duration CHECK_PAUSE_EVERY = Duration.ofMillis(50);
   private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
@@ -521,6 +523,32 @@ public final class Database {
     }
   }
 
+  /**
+   * Checks about so many bytes of the file, from where the last call has stopped. It keeps commits
+   * waiting for a millisecond at a time. After damage the database has failed, since it may have
+   * those blocks in memory.
+   */
+  public void checkBlocks(long bytes) throws IOException {
+    long left = bytes;
+    for (boolean isFirst = true; left > 0; isFirst = false, left -= BYTES_CHECKED_AT_ONCE) {
+      gate.readLock().lock();
+      try {
+        OpenFiles open = files;
+        if (open == null || !isUsable()) {
+          return;
+        }
+        left = isFirst ? Math.min(left, open.bytesToCheck()) : left;
+        List<Integer> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
+        if (!damaged.isEmpty()) {
+          fail();
+          whenReadingFails.accept(DuckDbErrors.ofDamaged(damaged));
+        }
+      } finally {
+        gate.readLock().unlock();
+      }
+    }
+  }
+
   /** The first value that the query gives; empty if there is none, or it is NULL. */
   public static OptionalLong number(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
@@ -579,11 +607,13 @@ public final class Database {
       }
       Uninterruptibles.sleepUninterruptibly(CANCEL_EVERY);
     }
+    gate.writeLock().lock();
     try (OpenFiles open = files) {
       try {
         if (open != null && !failed) {
           open.checkDatabase();
           execute("CHECKPOINT");
+          open.followLastCheckpoint();
         }
       } finally {
         files = null;
@@ -592,6 +622,8 @@ public final class Database {
       }
     } catch (SQLException | IOException e) {
       LOG.warn("The logs were closed without a checkpoint: {}", DuckDbErrors.reason(e));
+    } finally {
+      gate.writeLock().unlock();
     }
     return true;
   }
