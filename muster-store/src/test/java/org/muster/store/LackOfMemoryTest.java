@@ -129,23 +129,28 @@ class LackOfMemoryTest {
   /** Each failed batch has the database closed and opened. A crash in DuckDB would end this JVM. */
   @Test
   void batchesThatFailAmidACompactionCrashNothingAndLoseNoRow() throws Exception {
-    int hours = 6;
-    int rows = 130_000;
+    Iterable<Row> broken =
+        () -> {
+          throw new IllegalStateException("This batch fails");
+        };
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      BulkBatch failing =
-          new BulkBatch(Table.FLOWS, List.of(), "FROM nowhere", HashCode.fromInt(0), 1);
-      for (int hour = 1; hour <= hours; hour++) {
-        store.append(flows(hour * 3_600_000L, rows));
+      long rows = 0;
+      int cancelled = 0;
+      for (int hour = 1; hour <= 30 && cancelled < 4; hour++) {
+        rows += store.append(flows(hour * 3_600_000L, 60_000)).rows();
         FutureTask<Boolean> compaction = new FutureTask<>(() -> compacts(store));
         Thread.ofPlatform().daemon().start(compaction);
-        Thread.sleep(5L * (hour - 1));
-        assertThatThrownBy(() -> store.appendInBulk(failing)).isInstanceOf(StoreException.class);
-        store.append(flows(0, 1));
-        System.out.println("PROBE " + compaction.get());
+        // Each round strikes at another step of the compaction.
+        Thread.sleep(10L * (hour % 8));
+        assertThatThrownBy(() -> store.append(LogBatch.of(Table.FLOWS, broken)))
+            .hasMessage("This batch fails");
+        rows += store.append(flows(0, 1)).rows();
+        cancelled += compaction.get() ? 0 : 1;
       }
 
+      assertThat(cancelled).isPositive();
       assertThat(compacts(store)).isTrue();
-      assertThat(count(store, Table.FLOWS)).isEqualTo(hours * (rows + 1L));
+      assertThat(count(store, Table.FLOWS)).isEqualTo(rows);
     }
   }
 
