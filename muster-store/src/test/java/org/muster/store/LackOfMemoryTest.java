@@ -126,6 +126,43 @@ class LackOfMemoryTest {
     }
   }
 
+  /** Each failed batch has the database closed and opened. A crash in DuckDB would end this JVM. */
+  @Test
+  void batchesThatFailAmidACompactionCrashNothingAndLoseNoRow() throws Exception {
+    Iterable<Row> broken =
+        () -> {
+          throw new IllegalStateException("This batch fails");
+        };
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      long rows = 0;
+      int cancelled = 0;
+      for (int hour = 1; hour <= 30 && cancelled < 4; hour++) {
+        rows += store.append(flows(hour * 3_600_000L, 60_000)).rows();
+        FutureTask<Boolean> compaction = new FutureTask<>(() -> compacts(store));
+        Thread.ofPlatform().daemon().start(compaction);
+        // Each round strikes at another step of the compaction.
+        Thread.sleep(10L * (hour % 8));
+        assertThatThrownBy(() -> store.append(LogBatch.of(Table.FLOWS, broken)))
+            .hasMessage("This batch fails");
+        rows += store.append(flows(0, 1)).rows();
+        cancelled += compaction.get() ? 0 : 1;
+      }
+
+      assertThat(cancelled).isPositive();
+      assertThat(compacts(store)).isTrue();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(rows);
+    }
+  }
+
+  private static boolean compacts(SiteStore store) {
+    try {
+      SampleRows.compact(store, 1);
+      return true;
+    } catch (StoreException cancelled) {
+      return false;
+    }
+  }
+
   @Test
   void aConnectionThatIsStuckInATransactionIsNotLentAgain() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
