@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessorWaitTest {
   private final Path statistics;
@@ -26,9 +28,10 @@ class ProcessorWaitTest {
     assertThat(millisAfter(20, 100, 0)).isZero();
   }
 
-  @Test
-  void oneLongWaitCountsForLittle() throws IOException {
-    waitedNanos = MILLISECONDS.toNanos(500);
+  @ParameterizedTest
+  @ValueSource(longs = {500, 60_000})
+  void oneLongWaitCountsForLittle(long waitMillis) throws IOException {
+    waitedNanos = MILLISECONDS.toNanos(waitMillis);
 
     assertThat(millisAfter(1, 100, 0)).isLessThan(10);
   }
