@@ -100,8 +100,9 @@ class RestoredWithdrawalsIT {
   }
 
   private static long ingest(PactSite site, String source, long bytes) throws IOException {
+    // Each row has its own port, since one that equals an erased row stays out.
     String csv =
-        "ts,src_ip,dst_ip,proto,packets,bytes\n2027-01-04T13:00:00Z,%s,10.0.0.1,6,1,%d"
+        "ts,src_ip,dst_ip,src_port,proto,packets,bytes\n2027-01-04T13:00:00Z,%s,10.0.0.1,%d,6,1,%<d"
             .formatted(source, bytes);
     return site.client()
         .ingest("flows", BodyPublishers.ofString(csv), UUID.randomUUID().toString())
