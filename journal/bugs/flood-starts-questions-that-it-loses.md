@@ -13,6 +13,8 @@
 **Cause.** Until five questions have been late, all of the first 256 start. After that a question starts if it fits into five sixths of its time, so the queue settles just short of the moment when late sites are left out.
 That 256 may wait is promised. That so many are started is not.
 
-**What was tried.** Nothing yet.
+It can also cost a site. With three sites that serve two questions a second, waits settle at 16.2 to 16.8 s. On one seed of eight, one of those sites was then `late` for 3 of 104 answers. That is the seed of `SlowestSiteTest.aSlowPactSoonGivesItsFullRateWithFullCoverage`.
+
+**What was tried.** Letting one question fewer collect, in the second clause of `Line.fits`, passed that test and `LineTest`, whose expected failures stayed. No other seed or simulation was run with it.
 
 **Test.** `LineTest.aFloodLosesHardlyAnyQuestionThatItHasStarted` and `aFloodIsSoonKeptFarFromItsDeadline` have the window's bounds, and are expected to fail. `aFloodSoonCostsOnlyItsExcessAndThePactStaysBusy` holds the line to today's figures.
