@@ -151,7 +151,8 @@ class StandingQuestionTest {
         lateRecords.clear();
       }
       for (JsonNode site : asOfs.getLast() <= gapsEnd ? covered : List.<JsonNode>of()) {
-        if (gaps.get(site.path("site").asText()) instanceof Long time) {
+        Long time = gaps.get(site.path("site").asText());
+        if (time != null) {
           String at = Timestamps.format(time);
           site.withArrayProperty("gaps")
               .addObject()
@@ -778,7 +779,7 @@ class StandingQuestionTest {
   }
 
   @Test
-  @ExpectedFailure("changes-under-churn-are-hidden")
+  @ExpectedFailure(value = "changes-under-churn-are-hidden", showing = "a report of the fall")
   void aFallIsFoundThoughEveryAnswerLacksAnotherSite() throws Exception {
     pact.whileAsked = () -> pact.missing = new String[] {"site-" + pact.asOfs.size()};
     pact.rows = "['192.0.2.1', 100, 1]";
@@ -787,7 +788,9 @@ class StandingQuestionTest {
     pact.rows = "['192.0.2.1', 10, 1]";
     passAndCatchUp(3);
 
-    assertThat(posted).anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
+    assertThat(posted)
+        .as("a report of the fall")
+        .anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
   }
 
   @Test
@@ -844,7 +847,8 @@ class StandingQuestionTest {
             services.lists(),
             services.permissions())) {
       assertThat(all.troubles()).containsExactly("scans cannot be read");
-      assertThat(all.describe("scans", analysts.get("alice")).path("state").asText())
+      assertThat(
+              all.describe("scans", new Caller("alice", Set.of(Right.ASK))).path("state").asText())
           .isEqualTo("paused");
 
       all.put(question.settings());
