@@ -292,7 +292,7 @@ public record IndicatorFile(
         && (fields.size() > 1
             ? fields.stream().noneMatch(LIKE_A_VALUE.asMatchPredicate())
                 && (fields.stream().noneMatch(field -> field.contains("."))
-                    || namesAddresses && fields.stream().noneMatch(String::isEmpty))
+                    || (namesAddresses && fields.stream().noneMatch(String::isEmpty)))
             : (namesAddresses || NAME.matcher(fields.getFirst()).matches())
                 && NAME.matcher(fields.getFirst().replace('.', '_')).matches()
                 && fields.getFirst().length() < 32);

@@ -37,7 +37,7 @@ final class SettledColumns {
     checkArgument(names.containsAll(known), "it lacks some of the columns %s", known);
     if (goByPlace && known.size() > 1) {
       checkArgument(
-          lastHeading.isEmpty() || heading.size() < lastHeading.size()
+          (lastHeading.isEmpty() || heading.size() < lastHeading.size())
               ? !haveMoved(last, next)
               : heading.subList(0, lastHeading.size()).equals(lastHeading),
           "its columns, which go by their places, have moved");

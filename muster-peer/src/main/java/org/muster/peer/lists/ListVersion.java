@@ -34,7 +34,10 @@ record ListVersion(
     List<String> heading,
     List<String> notes) {
 
-  /** A file of release 0.4.0 has dates in place of a history, and counts in place of a shape. */
+  /**
+   * A file of release 0.4.0 has dates in place of a history, and counts in place of a shape. That
+   * release overlooked a column of labels.
+   */
   @JsonCreator
   static ListVersion read(
       @JsonProperty("source") ListSource source,
@@ -52,7 +55,7 @@ record ListVersion(
     return new ListVersion(
         source,
         fetchedAtMillis,
-        table,
+        shape == null ? table.markedByItsCells() : table,
         known,
         shape == null ? ListShape.ofCounts(table.rows().size(), skipped, endedInNewline) : shape,
         heading == null ? List.of() : heading,

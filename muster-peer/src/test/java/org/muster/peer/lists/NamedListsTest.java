@@ -173,9 +173,8 @@ class NamedListsTest {
     assertThat(rows()).isEqualTo(10);
   }
 
-  @Test
-  void aListThatTheLastReleaseSavedGoesOn() throws Exception {
-    put(lines(9, "%s,scanner"), null);
+  private void restartFromTheLastRelease(String nineRows) throws Exception {
+    put(nineRows, null);
     Path saved = MoreFiles.listFiles(folder.resolve("lists")).getFirst();
     ObjectNode former = (ObjectNode) JsonFiles.JSON.readTree(saved.toFile());
     former.remove(List.of("shape", "heading", "history"));
@@ -183,9 +182,20 @@ class NamedListsTest {
         .put("skipped", 1)
         .put("ended_in_newline", true)
         .putPOJO("added_at_millis", Collections.nCopies(9, now));
+    former.withObjectProperty("table").remove("tlp");
     Files.writeString(saved, former.toString());
     restart();
+  }
 
+  @Test
+  void aColumnOfLabelsThatTheLastReleaseOverlookedCountsAtOnce() throws Exception {
+    restartFromTheLastRelease("ip,tlp\n" + lines(9, "%s,red"));
+    assertThat(mayAsk(ALL)).isFalse();
+  }
+
+  @Test
+  void aListThatTheLastReleaseSavedGoesOn() throws Exception {
+    restartFromTheLastRelease(lines(9, "%s,scanner"));
     assertThatThrownBy(() -> refreshTo("198.51.100.1,scan")).hasMessageContaining("breaks off");
     refreshTo("source.ip,event.kind\n" + lines(10, "%s,scanner"));
     refreshTo("source.ip,event.kind\n" + lines(11, "%s,scanner"));
