@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Question;
 import org.muster.lab.testpact.SiteProcess;
 import org.muster.lab.testpact.SparePorts;
 
@@ -243,6 +245,29 @@ class ReloadIT {
       sent.incrementAndGet();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Test
+  void whatIsSentBetweenAListenersRemovalAndItsReturnLiesInAGap() throws Exception {
+    int port = SparePorts.next();
+    String source = SOURCE.formatted(port) + "default_action = 'drop'\n";
+    try (LoneSite peer = new LoneSite(folder, source);
+        DatagramSocket firewall = new DatagramSocket()) {
+      String listening = Files.readString(LoneSite.configurationOf(peer.site()));
+      AtomicInteger sent = new AtomicInteger();
+      send(firewall, port, sent);
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "1");
+
+      reload(peer, listening.replace(source, ""), RELOADED);
+      Instant lostAt = Instant.ofEpochMilli(System.currentTimeMillis());
+      send(firewall, port, sent);
+      reload(peer, listening, RELOADED);
+      send(firewall, port, sent);
+
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
+      String sql = "SELECT count(*) FROM firewall WHERE ts = '%s'".formatted(lostAt);
+      assertThat(peer.site().client().ask(Question.of(sql)).json()).contains("not_listening");
     }
   }
 
