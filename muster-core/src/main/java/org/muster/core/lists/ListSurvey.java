@@ -50,6 +50,7 @@ public class ListSurvey {
   private long linesOfWords;
   private String title = "";
   private boolean hasColumns;
+  private boolean beginsWithAnEntry;
 
   /** The words before the first address in prose, and how many lines begin so, as rules do. */
   private String lead = "";
@@ -73,6 +74,7 @@ public class ListSurvey {
     }
     lineIsAnEntry = true;
     entries++;
+    beginsWithAnEntry |= otherLines == 0;
     hostsFile.add(line);
     hasColumns = hasColumns || HAS_COLUMNS.matcher(line).lookingAt();
     if (line.indexOf(' ') >= 0) {
@@ -157,7 +159,11 @@ public class ListSurvey {
     } else if (flaw().isPresent()) {
       return flaw();
     }
-    boolean isAsBefore = last != null && ((wasListed && last.has(WORDS)) || hasTitleOf(last));
+    // A first version may well be one address and a name, which no server says.
+    boolean isAsBefore =
+        last == null
+            ? beginsWithAnEntry && amidWords + linesOfWords == 0
+            : (wasListed && last.has(WORDS)) || hasTitleOf(last);
     boolean hasDwindled =
         last != null
             && shape().isUnderHalfOf(last)

@@ -531,7 +531,7 @@ class BlocklistsTest {
   }
 
   private void restoreCopy() throws IOException {
-    MoreFiles.deleteDirectoryContents(feed.copy().getParent());
+    MoreFiles.deleteDirectoryContents(feed.copy().resolveSibling(""));
     Files.writeString(feed.copy(), TWO);
   }
 

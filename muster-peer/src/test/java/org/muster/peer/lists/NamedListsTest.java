@@ -210,6 +210,13 @@ class NamedListsTest {
   }
 
   @Test
+  void oneAddressAndANameAreAList() throws Exception {
+    put("192.0.2.1\nbad.example\n", null);
+    refreshTo("192.0.2.2\nbad.example\n");
+    assertThat(rows()).isOne();
+  }
+
+  @Test
   void aShortListOfRulesIsNoError() throws Exception {
     put(lines(3, "deny from %s"), null);
     refreshTo("deny from 192.0.2.1\n");
