@@ -15,7 +15,6 @@ import org.muster.core.identity.Notary;
  * between that and itself. So it vouches for what no step signs, such as the columns' names.
  */
 public record TextSignature(Claim claim, ByteString publicKey, ByteString signature) {
-  private static final String FIELD = ",\"asker\":{\"key\":\"%s\",\"signature\":\"%s\"}}";
   private static final Pattern AT_THE_END =
       Pattern.compile(",\"asker\":\\{\"key\":\"([^\"]*)\",\"signature\":\"([^\"]*)\"}}\\z");
   private static final int MOST_BYTES = 512;
@@ -27,8 +26,10 @@ public record TextSignature(Claim claim, ByteString publicKey, ByteString signat
     ByteString signature = Claim.ofText(salt, fields).sign(notary);
     return fields.concat(
         ByteString.copyFromUtf8(
-            FIELD.formatted(
-                BASE64.encode(publicKey.toByteArray()), BASE64.encode(signature.toByteArray()))));
+            ",\"asker\":{\"key\":\"%s\",\"signature\":\"%s\"}}"
+                .formatted(
+                    BASE64.encode(publicKey.toByteArray()),
+                    BASE64.encode(signature.toByteArray()))));
   }
 
   /** The signature that a whole text ends with, if any. It has not been checked. */

@@ -39,6 +39,10 @@ class LoggedReadersTest {
   private final SetMultimap<String, String> logged = HashMultimap.create();
   private final Set<Long> callsForRows = new HashSet<>();
   private String asker = "";
+
+  /** It is one of a scope of two, and so checks the other. */
+  private boolean askerChecks;
+
   private int relayedRows;
   private int cases;
 
@@ -74,6 +78,7 @@ class LoggedReadersTest {
         }
         logged.clear();
         asker = site.name();
+        askerChecks = scope.size() == 2 && scope.contains(asker);
         Reply reply =
             pact.world().await(30_000, done -> clients.ask(site, Shape.REGROUPED, terms, done));
         assertThat(reply).as("%s asks %s", site, scope).isInstanceOf(Reply.Answered.class);
@@ -86,7 +91,8 @@ class LoggedReadersTest {
     try {
       if (hasRows(frame.hasToRelay() ? Frame.parseFrom(frame.getToRelay().getFrame()) : frame)) {
         relayedRows += frame.hasToRelay() ? 1 : 0;
-        assertThat(to).as("a reader of %s's rows", from).isIn(logged.get(from)).isNotEqualTo(asker);
+        assertThat(to).as("a reader of %s's rows", from).isIn(logged.get(from));
+        assertThat(!to.equals(asker) || askerChecks).as("the asker reads %s's rows", from).isTrue();
       } else if (frame.hasFromRelay()) {
         read(frame.getFromRelay().getSite(), to, Frame.parseFrom(frame.getFromRelay().getFrame()));
       } else if (frame.hasEncrypted()) {
