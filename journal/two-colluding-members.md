@@ -1,5 +1,7 @@
 # What two colluding members can take
 
+[A later rule](bounding-an-accomplice.md) bounds what they take of all sites together.
+
 **The problem.** An asker alone learns about 1% of what a median site logs. With one accomplice it could take 4 GiB an hour from every site. At 16 bytes a record that is 224 hours of a median site's logs, so more than it keeps.
 
 **The cause** is that a site cannot tell who will see its rows. The asker draws the query's key and appoints the root. The root appoints the aggregators and the reducers. Rank cannot be enforced, since peers disagree about who is alive.

@@ -44,6 +44,8 @@ final class CounterMetrics {
           .put(
               "contributions_as_deltas",
               "Contributions that waited for the link, and left as deltas.")
+          .put(
+              "roles_declined", "Roles given up so that no cell pools too many rows for one asker.")
           .put("contributions", "Contributions that this site computed.")
           .put("failed_callbacks", "Exceptions that escaped a callback on the event loop.")
           .put("frames_dropped", "Frames that could not be sent to other peers.")

@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -34,6 +35,15 @@ public record AuditedPolicy(
   @Override
   public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
     ledger.recordForwarding(query, recipients, done);
+  }
+
+  @Override
+  public long pooledBytes(String asker) {
+    // A site that lowers its own limit must still be able to hold roles.
+    long transit = ledger.policy().allowance(Resource.TRANSIT_BYTES).perHour();
+    long times = Math.max(1, transit / Resource.TRANSIT_BYTES.standard().perHour());
+    return LongMath.saturatedMultiply(
+        LongMath.saturatedMultiply(USUAL_POOLED_BYTES, times), ledger.budgets().grantOf(asker));
   }
 
   /** Sites release their rows on the understanding that the asker gets only the plan's result. */

@@ -154,6 +154,10 @@ final class Budgets {
     granted = grants;
   }
 
+  int grantOf(String asker) {
+    return granted.applyAsInt(asker);
+  }
+
   /** What the asker may know of its budgets, which is no more than a decline would tell it. */
   BudgetReport reportTo(String asker) {
     BudgetReport.Builder report = BudgetReport.newBuilder();

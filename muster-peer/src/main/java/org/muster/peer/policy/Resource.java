@@ -36,7 +36,7 @@ public enum Resource {
 
   /**
    * What leaves for aggregators, as it is encoded. Each copy counts twice, since a checker reads it
-   * too. It alone bounds what an asker and an accomplice can collect: see
+   * too. It bounds what an asker and an accomplice can collect of this site: see
    * journal/two-colluding-members.md.
    */
   TRANSIT_BYTES(Rule.TRANSIT_BYTES, 96L << 20, 1L << 30),

@@ -119,6 +119,18 @@ class AuditedPolicyTest {
     assertThat(isForeseen("SELECT string_agg(rule, ',') FROM firewall")).isTrue();
   }
 
+  @Test
+  void whatRolesMayPassOnRisesWithTheLimitOnTransitButNeverFalls() {
+    ledger.enforce(Policy.STANDARD.with(Resource.TRANSIT_BYTES, new Policy.Allowance(1, 1)));
+    assertThat(site().pooledBytes("isp")).isEqualTo(4L << 30);
+    ledger.enforce(Policy.STANDARD.with(Resource.TRANSIT_BYTES, new Policy.Allowance(1, 3L << 30)));
+    assertThat(site().pooledBytes("isp")).isEqualTo(12L << 30);
+    ledger.budgets().raiseBy(asker -> asker.equals("isp") ? 10 : 1);
+    assertThat(site().pooledBytes("isp")).isEqualTo(120L << 30);
+    ledger.enforce(Policy.UNLIMITED);
+    assertThat(site().pooledBytes("isp")).isEqualTo(Long.MAX_VALUE);
+  }
+
   private boolean isForeseen(String sql) {
     Query query = Query.newBuilder().setPlan(SampleQuestions.plan(sql)).build();
     return new DeclineForecast("isp", ledger).of(query).isPresent();

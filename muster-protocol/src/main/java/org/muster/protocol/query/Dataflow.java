@@ -36,6 +36,7 @@ import org.muster.protocol.query.role.Counters;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.HeldQueries;
 import org.muster.protocol.query.role.HeldRoles;
+import org.muster.protocol.query.role.Outflows;
 import org.muster.protocol.query.root.Roots;
 import org.muster.protocol.query.trust.Appointments;
 import org.muster.protocol.query.trust.Attestations;
@@ -99,6 +100,7 @@ public final class Dataflow {
             dht,
             watched,
             policy,
+            new Outflows(overlay, policy),
             new Transfers(overlay.self(), overlay.loop(), dht, parts.codec(), limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), watched.planVersion()),

@@ -126,6 +126,9 @@ final class RoleMessages {
   }
 
   private static String report(ReduceReport report) {
+    if (report.hasEnding()) {
+      return "gives up its role";
+    }
     if (report.getAwaitedCount() > 0) {
       return "round %d awaits %s"
           .formatted(report.getRound(), String.join(", ", report.getAwaitedList()));

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +54,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Session;
 import org.muster.protocol.overlay.SharedRoster;
@@ -60,12 +64,14 @@ import org.muster.protocol.query.contributor.Witnesses;
 import org.muster.protocol.query.engine.AnswerCheck;
 import org.muster.protocol.query.engine.Archive;
 import org.muster.protocol.query.engine.OpenPolicy;
+import org.muster.protocol.query.engine.SitePolicy;
 import org.muster.protocol.query.exchange.Limits;
 import org.muster.protocol.query.trust.Appointments;
 import org.muster.protocol.query.trust.Disputes;
 import org.muster.protocol.query.trust.QuerySignatures;
 import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.Assignment;
+import org.muster.protocol.query.wire.Chunk;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.Procedures;
 import org.muster.protocol.query.wire.RunRequest;
@@ -125,6 +131,8 @@ class RoleScriptsTest {
   private boolean lostBlocksLeave;
   private final Set<List<String>> routesThatDelayExhibits = new HashSet<>();
   private final List<Manifest> manifests = new ArrayList<>();
+  private long pooledBytes = SitePolicy.USUAL_POOLED_BYTES;
+  private Cancellable lastQuery = Cancellable.NOTHING;
   private Audience audience = Audience.ALL;
   private final List<Dispute> disputes = new ArrayList<>();
   private boolean isShown = true;
@@ -349,6 +357,49 @@ class RoleScriptsTest {
     }
   }
 
+  /**
+   * The asker c has its accomplice h lead the same plan under many keys. With few rows, h is the
+   * only reducer. In the scopes, rows also cross between cells on their way to checkers.
+   */
+  @ParameterizedTest
+  @CsvSource({"abcdefgh, 1", "abcdefgh, 10000", "dch, 1", "adch, 10000"})
+  void noPeerSendsAnotherCellMoreThanItsAccountHolds(String scope, int rowsOfASite) {
+    int account = 100;
+    pooledBytes = (long) account * SITES.length();
+    audience = Audience.of(Splitter.fixedLength(1).splitToList(scope), List.of(), List.of());
+    peers.values().forEach(peer -> peer.engine().claimRows(rowsOfASite));
+    Multiset<String> sent = HashMultiset.create();
+    world
+        .network()
+        .observe(
+            (from, to, frame) ->
+                sent.add(from, Cells.areMates(from, to, 1) ? 0 : bytesOfRows(frame)));
+
+    for (long key = 0; key < 100; key++) {
+      ask(key * 0x9E3779B97F4A7C15L, "c", "h", 0.1);
+      world.runFor(500);
+      lastQuery.cancel();
+    }
+
+    // In those 50 s, a 72nd of an account comes back.
+    assertThat(sent.entrySet()).allMatch(each -> each.getCount() <= account + account / 72);
+    assertThat(sent.size()).isGreaterThan(account / 2);
+    assertThat(total("roles_declined")).isPositive();
+  }
+
+  private static int bytesOfRows(Frame frame) {
+    ByteString body = frame.getRequest().getBody();
+    try {
+      return switch (frame.getRequest().getProcedure()) {
+        case "chunk" -> Chunk.parseFrom(body).getRows().getSerializedSize();
+        case "exhibit" -> Exhibit.parseFrom(body).getEnclosed().getRows().getSerializedSize();
+        default -> 0;
+      };
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
   private List<String> answers() {
     return transcript.stream()
         .map(String::strip)
@@ -555,7 +606,7 @@ class RoleScriptsTest {
             .setChecker(ROOTS_CHECKER)
             .setAppointment(new Appointments(overlay).ofRoot(signed, root))
             .build();
-    var _ = overlay.calls().open(root, Procedures.RUN, request, 0, new Asker());
+    lastQuery = overlay.calls().open(root, Procedures.RUN, request, 0, new Asker());
   }
 
   private static final class Undoubted implements Witnesses {
@@ -588,7 +639,7 @@ class RoleScriptsTest {
         new Dataflow(
             overlay,
             EngineParts.of(engine),
-            new OpenPolicy((_, done) -> engine.log(done)),
+            limited(new OpenPolicy((_, done) -> engine.log(done))),
             new Undoubted(),
             LIMITS,
             new PlainArchive(),
@@ -599,6 +650,13 @@ class RoleScriptsTest {
     dataflow.keepReceiptsWith((_, _, done) -> engine.log(done));
     dataflow.keepDisputesWith(disputes::add);
     return new Peer(host, overlay, engine, dataflow);
+  }
+
+  private SitePolicy limited(SitePolicy open) {
+    return Reflection.newProxy(
+        SitePolicy.class,
+        (_, method, arguments) ->
+            method.getName().equals("pooledBytes") ? pooledBytes : method.invoke(open, arguments));
   }
 
   private Transport transportOf(Host host) {

@@ -15,6 +15,16 @@ import org.muster.core.runtime.Cancellable;
  * A site's say over what leaves it, and its record of what did. All of it is called on the loop.
  */
 public interface SitePolicy {
+  long USUAL_POOLED_BYTES = 4L << 30;
+
+  /**
+   * The most that peers with this policy may together send to one cell from outside it, in an hour
+   * and for that asking site. It bounds what the asker's accomplice can collect.
+   */
+  default long pooledBytes(String asker) {
+    return USUAL_POOLED_BYTES;
+  }
+
   /**
    * Prepares to check one query.
    *

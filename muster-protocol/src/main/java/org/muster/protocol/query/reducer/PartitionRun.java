@@ -240,6 +240,9 @@ final class PartitionRun implements Cancellable {
                       .map(input -> new BlockStore.Name(input.sender(), input.name()))
                       .toList(),
                   result == null ? made : List.of(StepWork.blockOf(result)));
+          if (result != null && !job.payToSend(root, result.size())) {
+            return;
+          }
           rows = result;
           outputs.add(output);
           output.pushTo(round.getReducersList());

@@ -114,7 +114,9 @@ final class CheckerFeed implements Cancellable {
       Chunk parcel = parcelOf(unsent);
       if (parcel.getRows().getSerializedSize() <= MOST_ENCLOSED_BYTES
           && job.context().transfers().fitsInAMessage(parcel.getRows())) {
-        exhibit.setEnclosed(parcel);
+        if (payFor(parcel)) {
+          exhibit.setEnclosed(parcel);
+        }
       } else {
         scope.add(push(parcel, 1));
       }
@@ -154,7 +156,14 @@ final class CheckerFeed implements Cancellable {
     return parts;
   }
 
+  private boolean payFor(Chunk parcel) {
+    return job.payToSend(checker.getSite(), parcel.getRows().getSerializedSize());
+  }
+
   private Cancellable push(Chunk parcel, int fellows) {
+    if (!payFor(parcel)) {
+      return Cancellable.NOTHING;
+    }
     return job.context()
         .transfers()
         .push(

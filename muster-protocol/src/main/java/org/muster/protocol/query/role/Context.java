@@ -27,6 +27,7 @@ public record Context(
     Dht dht,
     Engine engine,
     SitePolicy policy,
+    Outflows outflows,
     Transfers transfers,
     ListStore lists,
     QuerySignatures signatures,

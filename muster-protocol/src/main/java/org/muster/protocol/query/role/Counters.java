@@ -35,6 +35,8 @@ public final class Counters {
     CONTRIBUTION_BYTES,
     /** Contributions that waited for the link, and left behind another as deltas. */
     CONTRIBUTIONS_AS_DELTAS,
+    /** Roles that this peer gave up, to keep one cell from pooling too many rows. */
+    ROLES_DECLINED,
     CELLS_COLLECTED,
     SEALS,
     GROUPS_SPLIT,

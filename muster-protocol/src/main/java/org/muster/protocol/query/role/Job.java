@@ -43,6 +43,7 @@ public final class Job implements Cancellable {
   private final Trace trace;
   private final Scope scope = new Scope();
   private boolean reviewIsDue;
+  private boolean isSpent;
   private Cancellable alarm = Cancellable.NOTHING;
   private long alarmAt = Long.MAX_VALUE;
 
@@ -143,6 +144,21 @@ public final class Job implements Cancellable {
    */
   boolean mayShowRowsTo(List<String> sites) {
     return recipients.admit(sites);
+  }
+
+  /** Charges for rows that are about to go to that site. If they may not, the role soon ends. */
+  public boolean payToSend(String site, long bytes) {
+    if (!isSpent && !context.outflows().tryCharge(query, site, bytes)) {
+      isSpent = true;
+      context.counters().add(Counter.ROLES_DECLINED, 1);
+      Ending spent =
+          Ending.newBuilder()
+              .setResigned("It has sent that cell all that it may for this asking site.")
+              .setSpent(true)
+              .build();
+      context.loop().execute(() -> fail(spent));
+    }
+    return !isSpent;
   }
 
   /** Has the engine do some work, gives {@code done} the result, and then reviews the role. */

@@ -45,7 +45,8 @@ public final class Output {
     }
     for (int partition = 0; partition < blocks.size(); partition++) {
       Destination reducer = reducers.get(partition);
-      if (pushed.add(reducer)) {
+      if (pushed.add(reducer)
+          && job.payToSend(reducer.getSite(), blocks.get(partition).getSerializedSize())) {
         // The root replaces a reducer that it cannot reach, so it can relay to any that it keeps.
         job.context().health().suggestRelay(reducer.getSite(), root);
         Runnable done =

@@ -42,6 +42,9 @@ import org.muster.protocol.query.wire.Seal;
  * aggregator's role put at a live member, checks each report, and says whose seals to use.
  */
 final class GroupTracker implements Role, Put.Listener<AggregateRequest, AggregateReport> {
+  /** After so many aggregators, the rows are probably too many for any account. */
+  private static final int MOST_SPENT = 4;
+
   private final RootContext rootContext;
   private final Job job;
   private final Group group;
@@ -53,6 +56,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
   private final Set<String> outdated = new HashSet<>();
+
+  /** The aggregators that may send no more rows for this asking site. */
+  private final Set<String> spent = new HashSet<>();
 
   /** The members that resigned the role because they had not caught up. */
   private final Set<String> starting = new HashSet<>();
@@ -294,6 +300,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     }
     boolean isHeld =
         put.holders().stream().anyMatch(one -> one.isLive() && !starting.contains(one.site()));
+    if (!isHeld && !spent.isEmpty()) {
+      return Reason.DECLINED;
+    }
     return isHeld && (isAwaited() || hasStarvedTooLong()) ? Reason.LATE : Reason.UNREACHABLE;
   }
 
@@ -434,6 +443,11 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       starting.add(holder.site());
     }
     rootContext.ended(put, holder, reply.getEnding());
+    if (reply.getEnding().getSpent() && spent.add(holder.site()) && spent.size() >= MOST_SPENT) {
+      // Every site would otherwise send its rows to each of its mates in turn.
+      Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()))
+          .forEach(put::exclude);
+    }
   }
 
   @Override

@@ -197,7 +197,7 @@ final class RootContext {
 
   /**
    * Handles a holder that has given up its role. It may be asked again if it only resigned, but not
-   * if it reported a failure, is outdated or has too little memory.
+   * if it reported a failure, is outdated, has too little memory, or may send no more rows.
    */
   void ended(Put<?, ?> put, Holder holder, Ending ending) {
     if (ending.hasFailure()) {
@@ -209,7 +209,10 @@ final class RootContext {
     if (ending.getLacksMemory()) {
       holdersLackingMemory.add(holder.site());
     }
-    if (ending.hasFailure() || ending.hasOutdated() || ending.getLacksMemory()) {
+    if (ending.hasFailure()
+        || ending.hasOutdated()
+        || ending.getLacksMemory()
+        || ending.getSpent()) {
       put.dismiss(holder);
     }
   }
