@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Question;
 import org.muster.lab.testpact.SiteProcess;
 import org.muster.lab.testpact.SparePorts;
 
@@ -76,6 +78,55 @@ class ReloadIT {
           RELOADED);
       assertThatThrownBy(() -> peer.ask("SELECT DISTINCT action FROM firewall"))
           .hasMessageContaining("0 of 1");
+    }
+  }
+
+  @Test
+  void aSenderThatIsNoLongerTrustedEndsAtItsNextMessage() throws Exception {
+    for (String name : List.of("kept", "stolen")) {
+      String make =
+          "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -out %1$s.pem -keyout %1$s.key"
+              + " && cat %1$s.pem >> senders.pem";
+      assertThat(launch(make.formatted(name)).waitFor()).isZero();
+    }
+    int port = SparePorts.next();
+    String source =
+        SOURCE.formatted(port)
+            + "default_action = 'drop'\ntls_certificate = '%1$s/kept.pem'\n".formatted(folder)
+            + "tls_key = '%1$s/kept.key'\ntls_client_ca = '%1$s/senders.pem'\n".formatted(folder);
+    String connect = "exec openssl s_client -cert %1$s.pem -key %1$s.key -connect 127.0.0.1:%2$d";
+    try (LoneSite peer = new LoneSite(folder, source)) {
+      List<Process> senders =
+          List.of(
+              launch(connect.formatted("kept", port)), launch(connect.formatted("stolen", port)));
+      try {
+        writeALineTo(senders);
+        awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
+
+        Files.writeString(
+            folder.resolve("senders.pem"), Files.readString(folder.resolve("kept.pem")));
+        reload(peer, Files.readString(LoneSite.configurationOf(peer.site())), RELOADED);
+        writeALineTo(senders);
+
+        assertThat(senders.getLast().waitFor(30, TimeUnit.SECONDS)).as("hung up on").isTrue();
+        awaitAnswer(peer, "SELECT count(*) FROM firewall", "3");
+      } finally {
+        senders.forEach(Process::destroyForcibly);
+      }
+    }
+  }
+
+  private Process launch(String script) throws IOException {
+    return new ProcessBuilder("sh", "-c", script)
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
+  private static void writeALineTo(List<Process> senders) throws IOException {
+    for (Process sender : senders) {
+      sender.outputWriter().append("<4>" + PACKET + "\n").flush();
     }
   }
 
@@ -194,6 +245,29 @@ class ReloadIT {
       sent.incrementAndGet();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Test
+  void whatIsSentBetweenAListenersRemovalAndItsReturnLiesInAGap() throws Exception {
+    int port = SparePorts.next();
+    String source = SOURCE.formatted(port) + "default_action = 'drop'\n";
+    try (LoneSite peer = new LoneSite(folder, source);
+        DatagramSocket firewall = new DatagramSocket()) {
+      String listening = Files.readString(LoneSite.configurationOf(peer.site()));
+      AtomicInteger sent = new AtomicInteger();
+      send(firewall, port, sent);
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "1");
+
+      reload(peer, listening.replace(source, ""), RELOADED);
+      Instant lostAt = Instant.ofEpochMilli(System.currentTimeMillis());
+      send(firewall, port, sent);
+      reload(peer, listening, RELOADED);
+      send(firewall, port, sent);
+
+      awaitAnswer(peer, "SELECT count(*) FROM firewall", "2");
+      String sql = "SELECT count(*) FROM firewall WHERE ts = '%s'".formatted(lostAt);
+      assertThat(peer.site().client().ask(Question.of(sql)).json()).contains("not_listening");
     }
   }
 

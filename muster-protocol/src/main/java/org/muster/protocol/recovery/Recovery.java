@@ -157,7 +157,7 @@ public final class Recovery {
     if (lostUntilMillis > 0) {
       incarnation.update(next -> next.setLastBatchBeforeLoss(lastBatchBeforeLoss));
     }
-    reboots.start(hasRunBefore, lastWriteMillis, history.sequenceAtOpening());
+    reboots.start(run, hasRunBefore, lastWriteMillis, history.sequenceAtOpening());
     if (witness.beganWithoutNotebook()) {
       incarnation.update(next -> next.setUnfilled(true));
     }
@@ -466,6 +466,11 @@ public final class Recovery {
     } else if (standing != Standing.INTACT && !incarnation.get().hasWithdrawalsOwedFrom()) {
       incarnation.update(next -> next.setWithdrawalsOwedFrom(numberAtStart));
     }
+    if (hasUnsettledLoss()) {
+      incarnation.dateLoss(history.sequenceAtOpening());
+      showLoss();
+      incarnation.save(_ -> {});
+    }
     reboots.confirmByOperator();
     if (standing == Standing.INTACT) {
       accepted = true;
@@ -491,6 +496,19 @@ public final class Recovery {
           endCheck();
           whenNoted(() -> done.accept(Acceptance.ACCEPTED));
         });
+  }
+
+  /**
+   * Whether the disk is empty or older, and no witness has said what that cost. None may ever do
+   * so, so an acceptance must leave the gap.
+   */
+  private boolean hasUnsettledLoss() {
+    return switch (standing()) {
+      case CHECKING ->
+          incarnation.get().getRefilling() || (witness.beganWithoutNotebook() && heard.isEmpty());
+      case INTACT -> wentBack && reboots.hasUnconfirmed() && lostUntilMillis < reboots.lastMillis();
+      case RECOVERING -> false;
+    };
   }
 
   /**
@@ -522,7 +540,13 @@ public final class Recovery {
       witness.ownDiskWasCompared();
     }
     if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone()) {
-      if (mayHaveLostEveryTrace()) {
+      if (mayHaveLostEveryTrace() && seemsIntact()) {
+        LOG.warn(
+            "No member remembers how far the logs of {} had got. It is counted, with a gap.",
+            overlay.self());
+        incarnation.dateLoss(history.sequenceAtOpening());
+        incarnation.save(_ -> {});
+      } else if (mayHaveLostEveryTrace()) {
         LOG.warn(
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
@@ -535,6 +559,15 @@ public final class Recovery {
       noteProvisionally();
       loop.schedule(CHECK_EVERY_MILLIS, this::check);
     }
+  }
+
+  /** Without a reboot the disk is no image, so its operator has no newer one to put back. */
+  private boolean seemsIntact() {
+    Incarnation own = incarnation.get();
+    return own.getWitnessed()
+        && !own.getRefilling()
+        && !own.getRecovering()
+        && !reboots.hasUnconfirmed();
   }
 
   /** Whether the marks are known to have been lost or put back since the last check. */
@@ -606,8 +639,11 @@ public final class Recovery {
     incarnation.update(Incarnation.Builder::clearRosterPredatesReboot);
   }
 
+  /**
+   * A disk that is known to be an image may have lost a batch that nobody had noted, of any age.
+   */
   private void confirmReboots() {
-    if (announcer != null && beingLookedUp.isEmpty()) {
+    if (announcer != null && !wentBack && beingLookedUp.isEmpty()) {
       reboots.confirmByWitnesses();
     }
   }

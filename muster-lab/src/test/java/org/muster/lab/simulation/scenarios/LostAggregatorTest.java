@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
@@ -103,18 +104,36 @@ class LostAggregatorTest {
   @ParameterizedTest
   @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
   void aCellThatIsLostBeforeItsCheckCostsJustItsOwnSites(Shape shape) {
-    // Otherwise a small seal's verdict may be on its way by then, and that rightly counts.
+    slowTheCheckers();
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
+    assertThat(lost).isNotEmpty();
+    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
+  @ExpectedFailure(value = "lost-cell-takes-its-checker", showing = "covered sites")
+  void aCellThatIsLostOnceItsRowsAreOutCostsNothing(Shape shape) {
+    slowTheCheckers();
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
+
+    int covered = covered(trial.ask(asker, shape));
+
+    assertThat(lost).isNotEmpty();
+    assertThat(covered).as("covered sites").isEqualTo(SITES);
+    assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
+  }
+
+  /** Otherwise a seal's verdict is mostly on its way before its rows are out. */
+  private void slowTheCheckers() {
     watch(
         (_, to, purpose, _) -> {
           if (purpose.equals("exhibit")) {
             trial.pact.site(to).model().delayEachJob(300);
           }
         });
-    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
-
-    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
-    assertThat(lost).isNotEmpty();
-    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2);
   }
 
   /** These questions have a reducer in every cell, and only that peer of the cell survives. */
