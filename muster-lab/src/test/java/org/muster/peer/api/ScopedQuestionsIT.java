@@ -225,22 +225,21 @@ class ScopedQuestionsIT {
   }
 
   @Test
-  void anAskerThatAddressesItselfAndOneOtherIsSentNoRows() throws IOException {
+  void anAskerThatAddressesItselfAndOneOtherOnlyChecksAndIsLogged() throws IOException {
     for (PactSite other : pact.sites().subList(1, 6)) {
       Answer answer =
           client.ask(
               Question.of(WHO)
                   .addressedTo(Addressees.Sites.named(List.of("site-0000", other.site()))));
       assertThat(answer.rows()).hasSize(2);
-      assertThat(
-              new ObjectMapper()
-                  .readTree(answer.json())
-                  .at("/manifest/steps")
-                  .findValuesAsText("site"))
-          .containsOnly(other.site());
+      JsonNode steps = new ObjectMapper().readTree(answer.json()).at("/manifest/steps");
+      assertThat(steps).isNotEmpty();
+      for (JsonNode step : steps) {
+        assertThat(step.path("site").asText()).isEqualTo(other.site());
+        assertThat(step.path("checks").findValuesAsText("site")).containsExactly("site-0000");
+      }
       assertThat(other.client().get("/v1/audit").findValues("recipients").toString())
-          .contains(other.site())
-          .doesNotContain("site-0000");
+          .contains(other.site(), "site-0000");
     }
   }
 
