@@ -65,5 +65,7 @@ So totals and logarithms of doubles over older logs take about twice as long. Th
 
 - I expected the ties to cost most. They cost nothing that shows.
 - The first test of windows failed in one row of 6,000. The sum was right, and the reference was not: DuckDB rounds twice when it casts a negative `HUGEINT` to a double.
+- A sum's state first took 48 bytes, where DuckDB's own takes 16. A peer of 700m then failed 200 sums over 2,000 groups, which 0.4.0 answers, and `CrowdedPeerIT` failed at 150. It now takes 32.
+- I took the sign of a zero to be invisible, but [a cast to text showed it](bugs/sign-of-zero-is-not-checked.md).
 - The first form refused a NaN in `ln`, which `PlanMeaningsTest` caught.
 - Another change made runs shorter on a full heap. That moved the cuts of a disordered exchange, which was sorted run by run. It is now sorted into one batch.

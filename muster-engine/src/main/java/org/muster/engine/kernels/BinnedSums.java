@@ -16,8 +16,14 @@ public final class BinnedSums {
 
   private static final int BINS = 4;
 
-  /** A group's state is its highest bin, and then its sums. */
-  public static final int STATE_WORDS = 1 + BINS;
+  /**
+   * A group's state is its sums. The highest bin takes at most 20 bits of each value, so its word
+   * has room for that bin's number in the lowest byte, and for {@link #SPARE_BIT}.
+   */
+  public static final int STATE_WORDS = BINS;
+
+  /** A bit of a state's first word that its owner may use. */
+  public static final long SPARE_BIT = 0x80;
 
   private static final int BIN_BITS = 32;
   private static final long BIN_MASK = (1L << BIN_BITS) - 1;
@@ -108,20 +114,20 @@ public final class BinnedSums {
 
   /** Adds the state that begins at this place, as if its values had been added. */
   public void addState(int group, long[] state, int at) {
-    int bin = (int) state[at];
+    int bin = (int) (state[at] & (SPARE_BIT - 1));
     if (bin > highestBins[group]) {
       raise(group, bin);
     }
     int below = highestBins[group] - bin;
     for (int place = below; place < BINS; place++) {
-      sums[BINS * group + place] += state[at + 1 + place - below];
+      sums[BINS * group + place] += state[at + place - below] >> (place == below ? Byte.SIZE : 0);
     }
   }
 
   /** Writes the group's state from this place on, and empties the group. */
   public void takeState(int group, long[] state, int at) {
-    state[at] = highestBins[group];
-    System.arraycopy(sums, BINS * group, state, at + 1, BINS);
+    System.arraycopy(sums, BINS * group, state, at, BINS);
+    state[at] = state[at] << Byte.SIZE | highestBins[group];
     clear(group);
   }
 

@@ -80,6 +80,15 @@ class TotalFunctionTest {
   }
 
   @Test
+  void noTextOfACheckedStepHasTheSignOfAZero() {
+    assertThat(
+            run(
+                "SELECT DISTINCT z::text, concat(z) FROM (SELECT min(-x * 0) AS z FROM %s WHERE x > 0 GROUP BY part) t"
+                    .formatted(ROWS)))
+        .isEqualTo("[[\"0\",\"0\"]]");
+  }
+
+  @Test
   void anOverflowIsTheQuestionsFault() {
     assertThatThrownBy(() -> run("SELECT sum(n * 1e304::float8) FROM " + ROWS))
         .isInstanceOf(QueryException.class)

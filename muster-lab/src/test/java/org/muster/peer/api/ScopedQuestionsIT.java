@@ -143,8 +143,9 @@ class ScopedQuestionsIT {
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       connection.rollback();
       assertThatThrownBy(() -> statement.executeQuery("SELECT * FROM sites"))
-          .hasMessageContaining("muster.kinds, muster.regions");
-      statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
+          .hasMessageContaining("muster.kinds, muster.regions, muster.sites");
+      statement.execute(
+          "RESET muster.sites; SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       ResultSet rows =
           statement.executeQuery("SELECT string_agg(site, ',' ORDER BY site) FROM sites");
       assertThat(rows.next()).isTrue();

@@ -324,7 +324,8 @@ class SavedWorkIT {
             .out()
             .strip();
     for (String each : List.of(token, pact.site(0).token())) {
-      browser.run("sessionStorage.setItem('token', arguments[0])", each);
+      browser.run(
+          "for (const key of ['token', 'owner']) sessionStorage.setItem(key, arguments[0])", each);
       Browser.eventually(
           () -> browser.run("await (await import('/console/api.js')).get('/v1/status')"));
       browser.click("#watch");

@@ -91,8 +91,8 @@ async def use_asyncpg() -> None:
             assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]
 
 
-async def lose_no_scope():
-    async def narrow(connection):
+async def lose_no_scope() -> None:
+    async def narrow(connection: asyncpg.Connection) -> None:
         await connection.execute("SET muster.sites = 'site-0001'")
 
     async with asyncpg.create_pool(URL, min_size=1, max_size=1, init=narrow) as pool:

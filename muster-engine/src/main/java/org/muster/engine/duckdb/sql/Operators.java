@@ -108,7 +108,7 @@ final class Operators {
       case IN -> in();
       case CASE -> eachPart(this::caseOf);
       case COALESCE -> eachPart(part -> "coalesce(" + joinedParts(part) + ")");
-      case CAST -> Casts.cast(argument(0), type);
+      case CAST -> Casts.cast(leaves.isAtSite() ? argument(0) : unsignedIfZero(argument(0)), type);
       case ADD -> ArithmeticSql.add(argument(0), "+", argument(1), type);
       case SUBTRACT -> ArithmeticSql.add(argument(0), "-", argument(1), type);
       case MULTIPLY -> ArithmeticSql.multiply(argument(0), argument(1), type);
@@ -284,5 +284,12 @@ final class Operators {
       parts.add(sql.apply(part));
     }
     return new Value(type, parts);
+  }
+
+  /** Checks take 0 and -0 for one value, so no text of a checked step may tell them apart. */
+  private static Value unsignedIfZero(Value value) {
+    return value.kind() == Type.Kind.DOUBLE
+        ? new Value(value.type(), "(" + value.sql() + " + 0::DOUBLE)")
+        : value;
   }
 }

@@ -40,20 +40,21 @@ final class DoubleSum implements Accumulator, RepeatableTotal {
 
   @Override
   public int stateWords() {
-    return 1 + BinnedSums.STATE_WORDS;
+    return BinnedSums.STATE_WORDS;
   }
 
   @Override
   public void addState(int group, long[] state) {
-    counts[group] += state[0];
-    sums.addState(group, state, 1);
+    // All that matters of a count is whether it is zero.
+    counts[group] += state[0] & BinnedSums.SPARE_BIT;
+    sums.addState(group, state, 0);
   }
 
   @Override
   public void takeState(int group, long[] state) {
-    state[0] = counts[group];
+    sums.takeState(group, state, 0);
+    state[0] |= counts[group] > 0 ? BinnedSums.SPARE_BIT : 0;
     counts[group] = 0;
-    sums.takeState(group, state, 1);
   }
 
   @Override

@@ -230,10 +230,11 @@ final class Line {
       // another in the time that is left, and keeps its place.
       int end = Precedence.isHurried(seat.allowedMillis) ? index : queue.size();
       int running = countAhead(seat, end, Seat::isRunning);
+      // So many ends of collections have one interval fewer between them.
+      long collectable = collections.countInLast(millis, now) - 1;
       return running < Math.max(FEW, ends.countInLast(millis, now))
           || (running < PRESUMED_RATE * millis
-              && countAhead(seat, end, Seat::isCollecting)
-                  < Math.max(FEW, collections.countInLast(millis, now)));
+              && countAhead(seat, end, Seat::isCollecting) < Math.max(FEW, collectable));
     }
 
     private int countAhead(Seat seat, int end, Predicate<Seat> isOfInterest) {
