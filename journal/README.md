@@ -38,6 +38,9 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [where-the-time-goes.md](where-the-time-goes.md): each step of a question at 3,000 sites, and what the machines do meanwhile
 
 **The protocol**
+- [checking-every-step.md](checking-every-step.md): why sampling and gateways went, and what that cost
+- [signing-the-whole-answer.md](signing-the-whole-answer.md): the asker writes and signs an answer's text
+- [bounding-an-accomplice.md](bounding-an-accomplice.md): how many rows two colluding members can collect
 - [pushed-dataflow.md](pushed-dataflow.md): the present dataflow, what it gained over the first, and what was lost
 - [sealed-cells.md](sealed-cells.md): exact answers while sites fail
 - [tracks.md](tracks.md): making every hop direct
@@ -121,6 +124,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [optimising-everything.md](optimising-everything.md): the optimising compiler for all the code
 
 **SQL and rows**
+- [same-rows-with-any-memory.md](same-rows-with-any-memory.md): slices, ties and sums of doubles that every peer computes alike
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [zones-addresses-and-arrays.md](zones-addresses-and-arrays.md): adding the SQL that analysts missed, without new kinds of value
 - [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and a rule that stopped paying
@@ -160,6 +164,9 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [store-packages.md](store-packages.md): the store is split into layers
 
 **A real site**
+- [a-watchs-account.md](a-watchs-account.md): one account of what a standing question has read
+- [senders-records.md](senders-records.md): one record for each sender, from which its gaps follow
+- [judging-a-feed.md](judging-a-feed.md): one judge for blocklists and named lists
 - [real-logs.md](real-logs.md): formats, following and collecting
 - [more-formats.md](more-formats.md): sFlow, nfdump, four firewalls and a mapping of columns, with each byte counted once
 - [two-way-logs.md](two-way-logs.md): bytes counted twice, guessed verdicts, and a cookbook that blamed victims
@@ -218,6 +225,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [unseen-writers.md](unseen-writers.md): files that are deleted unseen, and writers that die
 
 **Testing, and what it found**
+- [restored-tests.md](restored-tests.md): tests that had been eased, and what they demand now
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
 - [hunt.md](hunt.md): a load of everyday questions, a check of rows on many machines, and what the first dataflow made of it
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)

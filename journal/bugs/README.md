@@ -164,6 +164,12 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A feed's new column silenced a watch](new-column-silenced-a-watch.md)
+- [Named lists misread feeds that blocklists read](named-list-misread-common-feeds.md)
+- [A list of names replaced the blocklist](list-of-names-replaced-the-blocklist.md)
+- [A feed's first page passed for the whole list](first-page-passed-for-the-list.md)
+- [A server's error replaced a named list](error-replaced-a-named-list.md)
+- [A cut feed listed a quarter of the Internet](cut-feed-listed-a-quarter-of-the-internet.md)
 - [A zeroed page of the database gave wrong rows](zeroed-page-gave-wrong-rows.md)
 - [A window on a flow's end blinded the sweep](window-on-a-flows-end-blinded-the-sweep.md)
 - [`verify --config` accused an honest aggregator](verify-accused-an-honest-aggregator.md)
@@ -549,6 +555,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Any token could read a saved question's red list](saved-red-list-was-shown-to-any-token.md)
 - [The packaged service could not name its machine beside the key](service-could-not-name-its-machine.md)
 - [A revoked analyst's tab worked as the next analyst](revoked-tab-came-back-to-life.md)
 - [A reload left a distrusted syslog sender connected](reload-left-a-distrusted-sender-connected.md)
@@ -616,6 +623,16 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
+- [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
+- [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
+- [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)
+- [One odd value changed the type of a list's column](odd-value-changed-a-lists-type.md)
+- [A lost cell takes its checker with it, so rows that had left it do not count](lost-cell-takes-its-checker.md)
+- [In a slow pact, the line let waits settle at the sites' ceiling](line-settled-at-the-sites-ceiling.md)
+- [A flood has questions started that are then lost, and keeps the others near their deadline](flood-starts-questions-that-it-loses.md)
+- [A clock that is a day behind for hours repeats a watch's alarms](clock-behind-repeats-alarms.md)
+- [An absent witness costs 27 notes for each site that it witnessed](absent-witness-costs-many-notes.md)
 - [An asking peer rejected an honest root's answer](root-sent-too-few-confirmations.md)
 - [Mattermost refused every event](mattermost-refused-every-event.md)
 - [An import could not read another user's pipe](import-could-not-read-anothers-pipe.md)
