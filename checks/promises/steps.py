@@ -1,5 +1,7 @@
 """The judge's part for the steps that other members do again, by docs/security.md."""
 
+from scopes import warnings
+
 
 class Steps:
     def checked(self, query):
@@ -15,9 +17,9 @@ class Steps:
         )
         self.expect(
             "all checked",
-            confirmed == len(steps),
+            confirmed == len(steps) and not warnings(answer, "sampled") + warnings(answer, "unchecked"),
             query,
-            f"only {confirmed} of {len(steps)} steps were checked, and it covers {sorted(covered)}",
+            f"{confirmed} of {len(steps)} steps were checked, over {sorted(covered)}, with {answer.get('warnings')}",
         )
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(
