@@ -61,7 +61,8 @@ public final class RowDigests {
   private long hashOf(Rows page, int row) {
     Hasher hasher = hash.newHasher();
     for (Vector vector : page.vectors()) {
-      hasher.putBoolean(vector.isNull(row));
+      // Later steps read the carries even of NULLs and texts, which only a liar would give any.
+      hasher.putBoolean(vector.isNull(row)).putLong(vector.carry(row));
       if (vector.isNull(row)) {
         continue;
       }
@@ -71,7 +72,7 @@ public final class RowDigests {
         // Adding 0 makes 0 of -0. They are equal, and either may stand for both.
         hasher.putDouble(Double.longBitsToDouble(vector.value(row)) + 0.0);
       } else {
-        hasher.putLong(vector.value(row)).putLong(vector.carry(row));
+        hasher.putLong(vector.value(row));
       }
     }
     return hasher.hash().asLong();

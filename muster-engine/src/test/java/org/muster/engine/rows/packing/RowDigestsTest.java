@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,8 +14,10 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 
 class RowDigestsTest {
   private static final List<Type> TYPES =
@@ -47,6 +50,51 @@ class RowDigestsTest {
             RowDigests.areEqual(
                 PLAN, List.of(block("1a"), block("2b")), List.of(block("2b"), block("1a"))))
         .isFalse();
+  }
+
+  /** Later steps sort, group and add by carries, also where no honest peer writes one. */
+  @ParameterizedTest
+  @CsvSource({"TEXT, false", "DOUBLE, false", "BIGINT, false", "HUGEINT, false", "HUGEINT, true"})
+  void aCarryIsADifferenceWhereverItStands(Type.Kind kind, boolean isNull) {
+    assertThat(
+            goesUnnoticed(
+                kind,
+                vector -> {
+                  if (isNull) {
+                    vector.setNull(0);
+                  } else if (kind == Type.Kind.TEXT) {
+                    vector.values()[0] = vector.intern("a");
+                  }
+                },
+                vector -> vector.setCarry(0, 1)))
+        .isFalse();
+  }
+
+  /** A later step's cast to text shows it. */
+  @Test
+  @ExpectedFailure(value = "sign-of-zero-is-not-checked", showing = "0 passes for -0")
+  void theSignOfAZeroIsADifference() {
+    assertThat(
+            goesUnnoticed(
+                Type.Kind.DOUBLE,
+                vector -> vector.values()[0] = Double.doubleToRawLongBits(-0.0),
+                vector -> vector.values()[0] = 0))
+        .as("0 passes for -0")
+        .isFalse();
+  }
+
+  /** Whether a block of one value still equals itself after the change. */
+  private static boolean goesUnnoticed(
+      Type.Kind kind, Consumer<Vector> filling, Consumer<Vector> change) {
+    Type type = Type.newBuilder().setKind(kind).setNullable(true).build();
+    Plan plan = Plan.newBuilder().addExchanges(Exchange.newBuilder().addTypes(type)).build();
+    Rows rows = Rows.empty(Field.of(type));
+    var _ = rows.vector(0).grow(1);
+    filling.accept(rows.vector(0));
+    Bundle honest = Batches.bundle(List.of(BatchWriter.pack(rows)));
+    change.accept(rows.vector(0));
+    Bundle forged = Batches.bundle(List.of(BatchWriter.pack(rows)));
+    return RowDigests.areEqual(plan, List.of(honest), List.of(forged));
   }
 
   private static Bundle block(String batches) {

@@ -42,13 +42,18 @@ final class AnswerRows {
     if (own.equals(other)) {
       return true;
     }
-    return !isSorted(plan.getResult()) && own.size() == other.size() && isPermutation(own, other);
+    return !isSorted(plan, plan.getResult())
+        && own.size() == other.size()
+        && isPermutation(own, other);
   }
 
-  private static boolean isSorted(Relation relation) {
+  private static boolean isSorted(Plan plan, Relation relation) {
+    if (relation.hasShared()) {
+      return isSorted(plan, plan.getStagesList().getLast().getShared(relation.getShared()));
+    }
     return relation.getSort().getKeysCount() > 0
         || ((relation.hasProject() || relation.hasFilter() || relation.hasSort())
-            && isSorted(RelationTrees.inputs(relation).getFirst()));
+            && isSorted(plan, RelationTrees.inputs(relation).getFirst()));
   }
 
   private static boolean isPermutation(ByteString own, ByteString other) {
