@@ -11,3 +11,5 @@
 **Test.** `SignedAnswersIT.verifyRejectsAChangedTextUnderItsNewHash`, `AnswerInspectorTest.theRootHasNoSayInTheWarningsOrInAnyOtherWords` and `itRejectsAnAnswerFromWhichTheRootHasDroppedAField`. `EarlierAnswerTest` verifies a real answer of each release. The tester's script passes.
 
 **Cost.** The answer's format and the query protocol changed. Earlier answers stay as they are, and `verify` says what of them is unsigned.
+
+**Attempt to break it.** A model tester had a patched root write its own warnings, which changed none, and change the rows, sites' lines and checks, which the asker rejected. In a pact with two peers of 0.4.0 and two of this release, 15 answers of both verified, and were fetched unchanged with only either pair running. Questions of each release could build on the other's answers. Edited files were not tried again.

@@ -8,6 +8,6 @@
 
 **Fix.** The digest has the carry of every value, and so all that `BatchReader` gives a later step, except [the sign of a zero](sign-of-zero-is-not-checked.md).
 
-**Test.** `RowDigestsTest.aCarryIsADifferenceWhereverItStands`. With the same liar, real peers now give only right answers, and name it.
+**Test.** `RowDigestsTest.aCarryIsADifferenceWhereverItStands`. With the same liar, real peers now give no wrong answer, and name it. It can still make a sum overflow before its step is checked, and so fail the question.
 
 **Cost.** Eight more bytes are hashed for a NULL, a text or a double, and only when the bytes differ.
