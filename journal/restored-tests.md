@@ -48,11 +48,64 @@ Each now has a form in the suite, and no bug showed. The new ones were not run o
 | `Share` waits for an earlier one | `ShareIT.anEarlierShareHasEndedWhenItsFolderIsClaimed` | The earlier one is alive |
 | A backup reads the batch log backwards | `RecordFileTest` | Five of six pauses leave a hole |
 
-## A second reading of the promises' judge
+## A second reading
 
-897bdb3aa was read, and not run. It takes back the seven leniencies that it claims. It also adds these, which its message does not name and which are still there:
+A model reader, who wrote none of these changes, compared each with 620402e02, or with the commit that first had the test.
 
-- A site with a thin uplink may be `late` or `overloaded` on idle cores. If it asks, or is one of those that a refusal names, the whole refusal is excused, also for the sound sites in it. Both are counted as "on busy cores".
-- Any probe may get a 429, also one without a token or a right.
+### The rows above
+
+| test | verdict |
+| --- | --- |
+| `@ExpectedFailure` | Stricter |
+| `BreakingLinksTest`, `LostAggregatorTest`, `FrameBudgetsTest`, and an absence in `RecoveryTest` | The old demands stand, and fail as open bugs. So CI demands less than at 620402e02, and no promise explains that. Each guard is at least as tight as at 4152a8b68 |
+| `LineTest` | The same for slow pacts. **One case was still weaker, and is restored.** At 100 answers a second, a flood used to lose nothing, and to wait under 12 s from its start. The guard allowed 32 losses after 45 s, and any wait before that. `onAFastPactItLosesNoneAndIsKeptSoFromItsStart` has the old demands, and passes |
+| Answers just in time, and a burst whose last questions miss | As strict. `awaitSitesToTheLast` is the model of a question that requires every site, so the old rates are no longer demanded of an ordinary one |
+| The three cases that are not restored, `overload`, `OverloadDrill`, `SlowestSiteTest`, `ExcessiveBurstTest` | Weaker on how soon a 429 comes, as the changed promise orders. Each demands what is now promised, and two demand 90% of the rate for 80% |
+| `HuntTest` | As strict. It has the old factor, and three seeds for one |
+| `ProcessorWaitTest`, `TrainsTest`, `mixed` | As strict |
+| `RecoveryTest`, a slow witness; `AuditedPolicyTest` | As exact. The numbers follow the fix of a loss, and the checkers' charge |
+| `GreedyAskerIT` | Weaker: in the end others may decline too, and the flooder may be refused. The checkers' entries explain that, and what is promised is still demanded. It now also demands that the victim's first decline is by `audit_bytes` |
+| The old scripts, and the fixes that had no test | They only add tests. Each was read, and none was run without its fix |
+
+### Changes since 4152a8b68
+
+| test | verdict |
+| --- | --- |
+| `RunningTotalsTest` | As exact. It expects 3,000 for 4,000, since withdrawn bytes must now stay out |
+| `RetentionTest.itNeedsNoClock…` | As strict. The bound is on the test's own estimate, which is 19,395 by the blocks of the newest rows, and would be 24,400 by the table's mean. Both bounds leave 4,400 of slack. What is left must still be within 1,000 of the estimate. That estimate uses the store's own weights, as it did |
+| `RecoveryTest.aSiteWhoseOnlyWitnessDeparted…` | Ordered: a site that has not rebooted gets a gap, and does not wait. The test demands that gap, and the old wait after a reboot |
+| `RestoredWithdrawalsIT` | Ordered: its later row had the erased one's addresses, ports and time. It now also posts the erased row again, which must stay out |
+| `LargeQuestionsCheckedTest` | Stricter: 200 exact answers, each shown to the promises |
+| `LargeQuestionsCheckedIT` | Ordered. It had lost its demand for no warning over HTTP and on the command line, which is back |
+| `ThinLinksTest`, for `GatewayTest` | As strict as the one case without gateways. The others went with their code, as did `DrawsTest` |
+| `LoggedReadersTest`, `ScopedQuestionsIT` | Ordered: the asker checks in a scope of two, and only there. It must be in the other's log. After a failed `SET` the second is stricter |
+| `MixedVersionsTest` | **Weaker.** A case that passed is expected to fail. Forbidding unchecked steps caused that, but did not order a refusal, so it is [an open bug](bugs/two-sites-of-a-version-get-no-answer.md) |
+| `AnswerInspectorTest` | Stricter: an unchecked step is rejected. `EarlierAnswerTest` has the case of a dropped warning. The site that is now missing checks in no case |
+| `DeliberateBugs` | As strict. The rule that it turns off has moved, and the root now shares it. The bugs and what must catch them are the same |
+| `SavedWorkIT` | As strict. Only the way of changing the tab's token differs |
+| The judge's `all checked` and `who checks` | Stricter, but for the scope of two. The first now also forbids the warnings `sampled` and `unchecked` |
+| The judge's owed answers | Weaker by that same open bug: no answer is owed if only the asker and one other site of a wider scope are sound. The manual states that limit |
+
+## The promises' judge
+
+897bdb3aa took back seven leniencies, and added four that its message does not name. Two of those are taken back:
+
+| before | now |
+| --- | --- |
+| A refusal was excused if a site with a thin uplink asked, or was among those that it named | Only if the terms cannot be met without the thin sites that it calls slow. On idle cores those may be missing from a tenth of the answers, which is the known issue's figure |
+| Any probe could get a 429 | Only a question with the right to be asked, at a peer that is not ready or on busy cores |
+
+Two remain:
+
 - `lost_logs` may stand for `not_listening`, and after a lost disk more counts of rows pass for a follower that spared its erased lines. Each mends a false breach.
 - The two seconds of a site that is cut off are excused if the machine's load was not sampled just then.
+
+The judge also follows the promises that 0.5.0 changed. Each has a demand beside what it now accepts:
+
+| change | accepted | demanded |
+| --- | --- | --- |
+| A blocklist's gap | | It is there after a loss or a reboot, and gone once a list is sent |
+| `not_noted` | For records from over an hour ago, after ten seconds, and amid a fault that hides witnesses | They are stored, and no shipper gets a 200 for old records without a note |
+| Erased rows that are posted again | Fewer `rows` | Operators now post them, and just those must stay out |
+| `disk_stalled` | A 429 for a local question, and a 507 for a large batch after 5 s | The problem is reported, and `/healthz` gives 503 |
+| `max_lag_ms` | | It goes by `newest_timely_record` |

@@ -161,6 +161,7 @@ class GreedyAskerIT {
       firstMissing = firstMissing.isEmpty() ? missing : firstMissing;
     }
     assertThat(firstMissing).extracting(Answer.Missing::site).containsExactly(victim.site());
+    assertThat(firstMissing).extracting(Answer.Missing::rule).containsExactly("audit_bytes");
     // The flood takes about as much as the default budget, so the others may run out in the end.
     assertThat(missing).extracting(Answer.Missing::site).contains(victim.site());
     assertThat(missing).extracting(Answer.Missing::rule).containsOnly("audit_bytes");

@@ -62,6 +62,7 @@ class LargeQuestionsCheckedIT {
   }
 
   private static void assertCheckedWhole(String answer) throws Exception {
+    assertThat(answer).doesNotContain("\"sampled\"", "\"unchecked\"");
     CheckedSteps checked =
         SignedAnswer.parse(ByteString.copyFromUtf8(answer)).checked().orElseThrow();
     assertThat(checked.steps()).isEqualTo(checked.of()).isGreaterThan(3);

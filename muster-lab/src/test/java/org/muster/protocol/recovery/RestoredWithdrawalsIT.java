@@ -42,6 +42,7 @@ class RestoredWithdrawalsIT {
     succeed(site, "site", "accept-loss");
     assertThat(bytes(site)).isEqualTo(1);
 
+    ingest(site, "192.0.2.3", 100);
     ingest(site, "192.0.2.3", 1_000);
     restart(site);
     assertThat(bytes(site)).isEqualTo(1_001);

@@ -162,6 +162,18 @@ class LineTest {
     assertThat(pact.takeWaits().getMax()).as("the longest wait").isLessThan(longestMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onAFastPactItLosesNoneAndIsKeptSoFromItsStart(boolean followsHeavyUse) {
+    beginFlood(100, 50, followsHeavyUse);
+    pact.runFor(60_000);
+
+    var waits = pact.takeWaits();
+    assertThat(pact.lostLate()).isZero();
+    assertThat(waits.getCount()).isGreaterThan(58L * 100);
+    assertThat(waits.getMax()).isLessThan(12_000);
+  }
+
   private void beginFlood(int perSecond, int atATime, boolean followsHeavyUse) {
     pact.serve(perSecond, atATime);
     if (followsHeavyUse) {
