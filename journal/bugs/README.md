@@ -164,6 +164,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [A lying root reversed a ranking of two passes](root-reordered-a-ranking.md)
+- [One liar changed an answer through carries that its checker did not compare](liar-hid-changes-in-carries.md)
 - [A feed's new column silenced a watch](new-column-silenced-a-watch.md)
 - [Named lists misread feeds that blocklists read](named-list-misread-common-feeds.md)
 - [A list of names replaced the blocklist](list-of-names-replaced-the-blocklist.md)
@@ -555,6 +557,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Peers differ on the sign of a zero, and a liar can change it](sign-of-zero-is-not-checked.md)
 - [Any token could read a saved question's red list](saved-red-list-was-shown-to-any-token.md)
 - [The packaged service could not name its machine beside the key](service-could-not-name-its-machine.md)
 - [A revoked analyst's tab worked as the next analyst](revoked-tab-came-back-to-life.md)
