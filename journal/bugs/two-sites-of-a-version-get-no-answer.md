@@ -10,4 +10,4 @@
 
 **What would fix it.** The asking peer could ask again in that scope, if the manifest could still name the whole audience. Or a holder could tell whose rows a step has, and charge for showing its own.
 
-**Test.** `MixedVersionsTest.evenIfOnlyOneOtherSiteHasTheAskersVersion` is expected to fail.
+**Test.** `MixedVersionsTest.evenIfOnlyOneOtherSiteHasTheAskersVersion` is expected to fail. Two tests on real processes met it too, and must be put back with the fix: `UpgradeIT` names the two sites at that step, and `ChaosIT` has three older sites of ten, where it had two. `muster chaos` stops at it in a pact with just two older sites.

@@ -89,6 +89,12 @@ class TotalFunctionTest {
   }
 
   @Test
+  void unlessTheCastItselfComputesThatZero() {
+    assertThat(run("SELECT round(-0.2::float8 * min(n * 0 + 1))::text FROM " + ROWS))
+        .isEqualTo("[[\"-0\"]]");
+  }
+
+  @Test
   void anOverflowIsTheQuestionsFault() {
     assertThatThrownBy(() -> run("SELECT sum(n * 1e304::float8) FROM " + ROWS))
         .isInstanceOf(QueryException.class)

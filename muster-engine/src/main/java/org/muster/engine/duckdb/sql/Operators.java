@@ -42,7 +42,11 @@ final class Operators {
       case LITERAL -> Literals.render(expression.getLiteral(), expression.getType());
       case CALL -> {
         Call call = expression.getCall();
-        List<Value> arguments = render(call.getArgumentsList(), columns, leaves);
+        List<Value> read =
+            showsTheSignOfAZero(expression) && !leaves.isAtSite()
+                ? columns.stream().map(Operators::unsignedIfZero).toList()
+                : columns;
+        List<Value> arguments = render(call.getArgumentsList(), read, leaves);
         Value result =
             new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
         leaves.names().size().addCall(call, arguments, result);
@@ -108,7 +112,7 @@ final class Operators {
       case IN -> in();
       case CASE -> eachPart(this::caseOf);
       case COALESCE -> eachPart(part -> "coalesce(" + joinedParts(part) + ")");
-      case CAST -> Casts.cast(leaves.isAtSite() ? argument(0) : unsignedIfZero(argument(0)), type);
+      case CAST -> Casts.cast(argument(0), type);
       case ADD -> ArithmeticSql.add(argument(0), "+", argument(1), type);
       case SUBTRACT -> ArithmeticSql.add(argument(0), "-", argument(1), type);
       case MULTIPLY -> ArithmeticSql.multiply(argument(0), argument(1), type);
@@ -286,7 +290,17 @@ final class Operators {
     return new Value(type, parts);
   }
 
-  /** Checks take 0 and -0 for one value, so no text of a checked step may tell them apart. */
+  private static boolean showsTheSignOfAZero(Expression cast) {
+    return cast.getCall().getOperator() == Call.Operator.CAST
+        && cast.getType().getKind() == Type.Kind.TEXT
+        && cast.getCall().getArgumentsList().stream()
+            .anyMatch(operand -> operand.getType().getKind() == Type.Kind.DOUBLE);
+  }
+
+  /**
+   * Engines and checks take 0 and -0 in a column for one value, so no text of a checked step may
+   * tell them apart. A zero that is computed within the cast has the same sign at every peer.
+   */
   private static Value unsignedIfZero(Value value) {
     return value.kind() == Type.Kind.DOUBLE
         ? new Value(value.type(), "(" + value.sql() + " + 0::DOUBLE)")
