@@ -109,3 +109,9 @@ The judge also follows the promises that 0.5.0 changed. Each has a demand beside
 | Erased rows that are posted again | Fewer `rows` | Operators now post them, and just those must stay out |
 | `disk_stalled` | A 429 for a local question, and a 507 for a large batch after 5 s | The problem is reported, and `/healthz` gives 503 |
 | `max_lag_ms` | | It goes by `newest_timely_record` |
+
+One short run tried that judge: seed 2, with 45 s of stalled disks, churn and corrections, on four saturated cores where it asks for eight.
+All 49 compared answers were exact, and all 112 forgeries were caught. The demands on blocklists, notes, erased rows and stalled disks were tried, and held.
+**One refusal of 231 replies came 1.83 s after its deadline,** from an unharmed peer, while no core was idle. That breaks promises 22, 28, 158 and 208, which share the check.
+It fits the stated limit for a peer that is starved of CPU, but was not traced.
+The run lost no disk and met no `not_noted`, and its cores were too busy to try the rule on thin links.
