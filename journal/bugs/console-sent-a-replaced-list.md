@@ -11,3 +11,5 @@
 **Test.** `FollowUpsIT.aListThatWasReplacedIsNotSentWhenTheTimeChanges`, in Chromium.
 
 **Cost.** An answer's list that is attached under another name must be attached again under its own.
+
+**Attempt to break it.** A model tester only read the change, and saw no other way for a replaced list to be sent.

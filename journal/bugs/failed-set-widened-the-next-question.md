@@ -18,3 +18,5 @@ asyncpg's pool sends `RESET ALL` after each use, so a `SET` in its `init` held f
 **Test.** `PostgresServerTest.aTermThatCouldNotBeSetMustBeGivenAgain` and `noRollbackLowersTheCoverage`, and `lose_no_scope` in drivers.py, with the real asyncpg and pandas. Two older cases had asked after a failed `SET`. One now demands `MU004`, and the other sets the term again.
 
 **Cost.** A program that ends a `SET LOCAL` with a rollback, as SQLAlchemy's `connect()` does, and then asks without one, gets an error. It must commit. So does the next user of a pooled connection on which a term was set.
+
+**Attempt to break it.** A model tester sent 43 sequences of statements to a real pact, and found [further forms, and needless refusals](failed-set-was-overlooked.md).

@@ -44,3 +44,5 @@ From the store, a count takes about a second, and a grouping by source 9 to 30 s
 
 **A wrong guess.** The first fix only reserved. The table's runs with IPv4 at 700m and 1365m are of that build. A load that the heap refused midway was then repeated by every scan, and at 1g with IPv6 the victim was late for rankings even in an idle pact.
 `RefusedLoad` now waits twenty times as long as the attempt took, unless the heap has a quarter more room. A fixed pause would have kept a large site on its store after a moment's shortage.
+
+**Attempt to break it.** A model tester sent six million IPv4 and IPv6 sources to a peer of 700m, under ten analysts with joins, while a blocklist of 300,000 networks was replaced four times. No peer ended, no batch was refused, and the counts against the blocklist were right. The victim was `late` in 25 of 88 answers, and `failed` in 4: its database ran out of memory and was opened anew, which also ends the other questions' reads. Afterwards it was in all seven answers.

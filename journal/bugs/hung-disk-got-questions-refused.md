@@ -19,3 +19,5 @@ So the request is put off, and the root still counts on the site if the terms ne
 
 **Cost.** One sync in five seconds for each process and disk. A sync that takes over 3 s can leave its site out of answers whose terms are met without it, as a pause of its process does.
 Only writes are probed, so a disk that hangs on reads alone is not found.
+
+**Attempt to break it.** A model tester stalled one disk of four for 3 to 11 s at a time, and then a disk that all four shared for 3 to 7 s, with short breaks between. All 463 questions were answered, with the right rows.

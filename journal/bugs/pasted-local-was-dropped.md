@@ -11,3 +11,5 @@
 **Test.** `TypedStatementsTest.aPastedBlockHasItsCommands`, and `ShellIT.nothingIsAskedAfterAScopeThatFailed`.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester piped 16 forms of a scope into the shell. [Two kinds](failed-set-was-overlooked.md) that a user of psql would type let the next question go to every site. No terminal was used.

@@ -11,3 +11,5 @@
 **Test.** `MishapsIT.aRevokedTokensTabIsEmptiedWhenAnotherSignsIn`, in Chromium, for an open tab and for one that was at another page.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester found in Chromium that [a link with an expired token erased every tab](old-link-erased-every-tab.md).

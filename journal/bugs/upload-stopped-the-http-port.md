@@ -16,3 +16,5 @@
 **Test.** `EventLoopsIT.noLoopTouchesAFile` follows a real peer with strace. A loop may touch only `/proc`, `/sys`, `/dev` and the program's own files. It found the last line above by itself.
 
 **Cost.** A request with any token but the operator's changes threads twice more. A loop still reads a class from the program's jars at its first use.
+
+**Attempt to break it.** A model tester sent about 470 uploads while the disk kept freezing or hanging: whole, chunked, cut off, abandoned and pipelined. Each acknowledged batch was there once, none that was cut off or got a 507 was stored, and no file stayed open. Under a flood, all 835 requests that followed a token's revocation got a 401.

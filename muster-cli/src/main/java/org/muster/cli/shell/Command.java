@@ -1,6 +1,7 @@
 package org.muster.cli.shell;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -55,10 +56,13 @@ enum Command {
     };
   }
 
-  /** Whether the line begins with this command, or with a misspelling of it. */
-  boolean resembles(String line) {
-    String word = Ascii.toLowerCase(line.split("[\\s;]", 2)[0]);
-    return word.startsWith("\\") && new LevenshteinDistance(2).apply(word, spelling) >= 0;
+  /** Whether a line of commands has this one, or a misspelling of it. psql takes several a line. */
+  boolean isMeantIn(String line) {
+    return isOne(line)
+        && Splitter.onPattern("[\\s;]|(?=\\\\)")
+            .splitToStream(Ascii.toLowerCase(line))
+            .filter(word -> word.startsWith("\\"))
+            .anyMatch(word -> new LevenshteinDistance(2).apply(word, spelling) >= 0);
   }
 
   /** A switch that ignored its "on" could turn off. */

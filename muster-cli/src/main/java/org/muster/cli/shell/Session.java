@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
 import org.muster.client.Addressees;
@@ -35,6 +36,10 @@ import org.muster.core.files.DurableFiles;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
+  /** How the PostgreSQL port is given a scope. Here that fails. */
+  private static final Pattern SETS_SCOPE =
+      Pattern.compile("(?im)^\\s*set\\s.*\\bmuster\\.(local|site|kind|region)");
+
   private final MusterClient client;
   private final KnownTables catalogue;
   private final Pager pager;
@@ -59,7 +64,7 @@ final class Session {
   void ask(String sql) throws IOException {
     if (isScopeInDoubt) {
       throw new IllegalArgumentException(
-          "Nothing was asked, since the last \\local or \\only failed. Give one again.");
+          "Nothing was asked, since a change of scope has failed. Give \\local or \\only again.");
     }
     long start = System.nanoTime();
     // After a failure, \manifest must not show an earlier question's sites as if they were its own.
@@ -74,6 +79,7 @@ final class Session {
             answer.totalRows());
       }
     } catch (PeerException error) {
+      isScopeInDoubt = SETS_SCOPE.matcher(sql).find();
       out.print(Errors.explain(error, sql));
       error
           .refusal()
@@ -89,7 +95,7 @@ final class Session {
 
   /** Notes a statement or a command that has failed, or was dropped after one that did. */
   void noteNotDone(String typed) {
-    isScopeInDoubt |= Command.LOCAL.resembles(typed) || Command.ONLY.resembles(typed);
+    isScopeInDoubt |= Command.LOCAL.isMeantIn(typed) || Command.ONLY.isMeantIn(typed);
   }
 
   void obey(Command command, String argument) throws IOException {

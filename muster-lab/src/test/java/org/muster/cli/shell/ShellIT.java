@@ -127,6 +127,15 @@ class ShellIT {
   }
 
   @Test
+  void nothingIsAskedAfterAScopeThatWasGivenAsInPsql() throws Exception {
+    for (String scope : List.of("\\\\x \\\\local", "SET muster.local = on;")) {
+      assertThat(piped(scope + "\\nSELECT concat(6 * 7, $$ found$$);", "").out())
+          .contains("Nothing was asked")
+          .doesNotContain("42 found");
+    }
+  }
+
+  @Test
   void everyPageOfALocalAnswerIsSaved() throws Exception {
     Path file = home.resolve("pages.json");
     String sql = "SELECT n FROM generate_series(1, 500) a (n), generate_series(1, 300) b (m);";

@@ -182,9 +182,11 @@ final class Browser implements AutoCloseable {
     driver.navigate().refresh();
   }
 
-  /** Attaches the text as the list "indicators", which searches for it. */
+  /** Attaches the text as the list "indicators", which searches for it unless it is told not to. */
   void attach(String text) {
-    attach(text, true);
+    click("#attach");
+    set("#list-text", text);
+    click("#confirm");
   }
 
   void attach(String text, boolean searches) {

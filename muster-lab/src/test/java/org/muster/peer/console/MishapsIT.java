@@ -321,6 +321,29 @@ class MishapsIT {
     }
   }
 
+  @Test
+  void aLinkWithAnOldTokenLeavesTheOtherTabsAlone() {
+    browser.click("#sign-out");
+    signInToBeRemembered(pact.site(0).token());
+    try {
+      browser.ask(NUMBERS);
+      browser.see("#verdict", "30 rows");
+
+      browser.inAnotherTab(
+          () -> {
+            browser.open(pact.site(0).url() + "/#token=expired");
+            browser.see("#sign-in-error", "not one of this site's tokens");
+          });
+
+      assertThat(browser.run("return localStorage.getItem('token')"))
+          .as("the remembered token")
+          .isEqualTo(pact.site(0).token());
+      browser.see("#verdict", "30 rows");
+    } finally {
+      var _ = browser.run("localStorage.removeItem('token')");
+    }
+  }
+
   private void signInToBeRemembered(String token) {
     browser.see("#sign-in", "Use a token");
     browser.click("#remember");

@@ -193,7 +193,7 @@ class WholeQuestionsIT {
     browser.see("#view thead", "first_seen");
     browser.see("#verdict", "Our own logs");
 
-    browser.attach(CALLED);
+    browser.attach(CALLED, true);
     browser.see("#verdict", "Covers 6 of 6");
     browser.back();
     browser.back();

@@ -86,7 +86,7 @@ final class QueryProtocol {
   private void obey(Incoming message) throws IOException {
     char type = message.type();
     if (type == 'Q' || type == 'P') {
-      interpreter.noteSent(message.asLatin1());
+      interpreter.noteSent(message.asLooseText());
     } else if (type == 'B' && skipping) {
       var _ = message.text();
       statements.find(message.text()).map(Prepared::sql).ifPresent(interpreter::noteSent);

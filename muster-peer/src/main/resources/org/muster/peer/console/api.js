@@ -43,6 +43,11 @@ export const token = {
     sessionStorage.removeItem("token");
     (remember ? localStorage : sessionStorage).setItem("token", value);
   },
+  /** The peer has refused this tab's token. A remembered one that differs may be at work in other tabs. */
+  discard() {
+    if (localStorage.getItem("token") === token.get()) localStorage.removeItem("token");
+    forgetAll();
+  },
   forget() {
     localStorage.removeItem("token");
     forgetAll();

@@ -35,7 +35,7 @@ async function enter() {
   } catch (error) {
     byId("sign-in-error").textContent = token.get() ? whyNotSignedIn(error) : "";
     byId("other-site").hidden = !fragment().has("answer");
-    if (error.details?.code === "unauthorized") token.forget();
+    if (error.details?.code === "unauthorized") token.discard();
     byId("sign-in").hidden = false;
     byId("token").focus();
     return;

@@ -265,6 +265,7 @@ class PostgresServerTest {
         "SET % = 1|BEGIN|SET LOCAL % = 0.5|SHOW nothing|ROLLBACK # 1 # MU004",
         "SET % = 1|BEGIN|SET LOCAL % = 0.5|SHOW nothing|COMMIT # 1 # MU004",
         "BEGIN|SET LOCAL % = 1|ROLLBACK|BEGIN # 0.9 # MU004",
+        "BEGIN|SAVEPOINT s|SET LOCAL % = 1|ROLLBACK TO s|ROLLBACK # 0.9 # MU004",
         "BEGIN|SET LOCAL % = 1|ROLLBACK|BEGIN|SET LOCAL % = 1 # 1 # asked",
         "SET % = 1|SET LOCAL % = 0.5 # 1 # MU004",
         "SET % = 1|CLOSE ALL; UNLISTEN *; RESET ALL|CLOSE ALL; UNLISTEN *; RESET ALL # 0.9 # MU004",
@@ -335,6 +336,13 @@ class PostgresServerTest {
         "SET muster.kinds = ','",
         "SET muster.kinds = 'hospital' 'isp'",
         "SELECT set_config('muster.kinds', 'hospital')",
+        "RESET muster.kinds; SET muster.kinds = 'hospital' 'isp'",
+        "SET -- ours\n muster.kinds 'hospital'",
+        "SET\u00a0muster.kinds 'hospital'",
+        "SET kind = hospital",
+        "SET GLOBAL `muster.kinds` = hospital",
+        "SELECT set_config($$muster.kinds$$, 'hospital')",
+        "SHOW 'it's'; SET muster.kinds = 'hospital'",
         "SHOW nothing; SET muster.kinds = hospital"
       })
   void aTermThatCouldNotBeSetMustBeGivenAgain(String attempt) throws IOException {
@@ -353,6 +361,18 @@ class PostgresServerTest {
                     ask))
         .containsSubsequence("MU004", "MU004", "(3 rows)");
     assertThat(pact.asked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SHOW /* SET muster.local = on; */ nothing",
+        "SHOW -- set coverage later\n nothing",
+        "SHOW 'reset sites', $$set local$$"
+      })
+  void aCommentOrAStringInAFailedRequestLeavesNoDoubt(String failing) throws IOException {
+    assertThat(psql("").run(failing, "SELECT * FROM flows"))
+        .containsSubsequence("ERROR", "(3 rows)");
   }
 
   @Test

@@ -176,6 +176,8 @@ public final class Settings {
   /** Notes that the client may not know that what SET LOCAL has changed is about to end. */
   void doubtLocalTerms() {
     lostLocally.addAll(changedTerms(session, inForce));
+    // A rollback to a savepoint may have ended it already.
+    lostLocally.addAll(Sets.difference(doubtfulInForce, doubtfulInSession));
   }
 
   void endTransaction() {
@@ -234,7 +236,9 @@ public final class Settings {
    */
   static Optional<String> termMeantBy(String name) {
     String whole = isTerm(name) ? name : "muster." + name;
-    return DEFAULTS.containsKey(whole) || SettingNames.resemblesATerm(name)
+    return DEFAULTS.containsKey(whole)
+            || OF_AUDIENCE.contains(whole + "s")
+            || SettingNames.resemblesATerm(name)
         ? DEFAULTS.keySet().stream()
             .filter(Settings::isTerm)
             .min(comparing(term -> LevenshteinDistance.getDefaultInstance().apply(term, whole)))

@@ -1,6 +1,5 @@
 package org.muster.peer.postgres.wire;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -93,9 +92,9 @@ public final class Incoming {
     return ClientText.decode(untilZero());
   }
 
-  /** The whole body, a character for each byte. It stays to be read. */
-  public String asLatin1() {
-    return new String(body.array(), ISO_8859_1);
+  /** The whole body, even if it is not UTF-8. It stays to be read. */
+  public String asLooseText() {
+    return new String(body.array(), UTF_8);
   }
 
   private byte[] untilZero() throws ProtocolException {
