@@ -59,7 +59,7 @@ final class FileRecords {
   private final List<String> notes = new ArrayList<>();
   private final List<Line> comments = new ArrayList<>();
   private int doubts;
-  private List<String> commentedHeader = List.of();
+  private List<List<String>> commentedRows = List.of();
 
   /** Throws {@link IllegalArgumentException} if the file is CSV, and malformed. */
   FileRecords(String file) {
@@ -100,9 +100,9 @@ final class FileRecords {
     return records;
   }
 
-  /** The last comment before the records that has as many fields as they have, or nothing. */
-  List<String> commentedHeader() {
-    return commentedHeader;
+  /** The comments before the records that have as many fields as those, from last to first. */
+  List<List<String>> commentedRows() {
+    return commentedRows;
   }
 
   /** Each has one field. */
@@ -197,7 +197,7 @@ final class FileRecords {
         comment(number, "#" + record.getField(0));
       } else if (!fields.stream().allMatch(String::isEmpty)) {
         if (records.isEmpty()) {
-          commentedHeader = headerAmongComments(fields.size(), separator);
+          commentedRows = rowsAmongComments(fields.size(), separator);
         }
         records.add(new Line(number, fields));
         // Two stray quotes make one field of all the lines between them.
@@ -208,18 +208,12 @@ final class FileRecords {
     }
   }
 
-  private List<String> headerAmongComments(int width, char separator) {
+  private List<List<String>> rowsAmongComments(int width, char separator) {
     Splitter names = Splitter.on(separator).trimResults(CharMatcher.anyOf("#\" "));
     return comments.reversed().stream()
         .map(comment -> names.splitToList(comment.field(0)))
-        .filter(header -> header.size() == width && header.stream().allMatch(FileRecords::isName))
-        .findFirst()
-        .orElse(List.of());
-  }
-
-  /** A date or a count in a comment changes with each version, and names no column. */
-  private static boolean isName(String field) {
-    return CharMatcher.inRange('0', '9').countIn(field) < 4 && !field.contains(":");
+        .filter(row -> row.size() == width)
+        .toList();
   }
 
   private void comment(long number, String text) {

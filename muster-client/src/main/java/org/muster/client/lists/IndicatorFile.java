@@ -53,6 +53,11 @@ public record IndicatorFile(
       Pattern.compile(
           "(?i)[^.]++|[\\w.@ ]*(?:ip|ipv[46]|addr|address|cidr|value|indicator)|ip\\.(?:src|dst)");
 
+  /** A comment is a header only with such a name above the addresses. Others are remarks. */
+  private static final Pattern COMMENTED_NAME =
+      Pattern.compile(
+          "(?i)[\\w.@ -]*(?:ip|ipv[46]|addr|address|cidr|net|network|prefix|host|url|ioc|value|indicator)");
+
   public static IndicatorFile read(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       return parse(TextInput.reader(in).readAllAsString());
@@ -148,8 +153,13 @@ public record IndicatorFile(
     for (int column = 0; column < width; column++) {
       noteOnType(kept, column, columns.get(column)).ifPresent(notes::add);
     }
-    List<String> heading = hasHeader ? all.getFirst().fields() : file.commentedHeader();
-    Tlp marking = Markings.strictestIn(text, heading, records).orElse(null);
+    List<String> heading = hasHeader ? all.getFirst().fields() : commentedHeader(file, key);
+    // A title above the header passes for it, so any line above the first row may name the labels.
+    List<List<String>> headings = new ArrayList<>(file.commentedRows());
+    all.stream()
+        .takeWhile(line -> kept.isEmpty() || !line.equals(kept.getFirst()))
+        .forEach(line -> headings.add(line.fields()));
+    Tlp marking = Markings.strictestIn(text, heading, headings, records).orElse(null);
     return new IndicatorFile(
         new ListTable(columns, List.copyOf(rows)).marked(marking),
         skipped,
@@ -157,6 +167,13 @@ public record IndicatorFile(
         marking,
         heading,
         survey(text, all, kept, hasHeader, key));
+  }
+
+  private static List<String> commentedHeader(FileRecords file, int key) {
+    return file.commentedRows().stream()
+        .filter(row -> COMMENTED_NAME.matcher(row.get(key)).matches())
+        .findFirst()
+        .orElse(List.of());
   }
 
   private static ListSurvey survey(

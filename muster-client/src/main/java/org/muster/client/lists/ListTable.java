@@ -29,7 +29,7 @@ public record ListTable(
   public ListTable markedByItsCells() {
     List<Line> lines =
         Lists.transform(rows, row -> new Line(0, Lists.transform(row, Strings::nullToEmpty)));
-    return Markings.strictestIn("", Lists.transform(columns, Column::name), lines)
+    return Markings.strictestIn("", Lists.transform(columns, Column::name), List.of(), lines)
         .filter(label -> tlp == null || label.compareTo(tlp) > 0)
         .map(this::marked)
         .orElse(this);

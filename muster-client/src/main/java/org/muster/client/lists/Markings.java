@@ -14,15 +14,21 @@ import org.muster.client.lists.FileRecords.Line;
 
 /** Finds the strictest label of the Traffic Light Protocol that a file is marked with. */
 final class Markings {
-  private static final String PROTOCOL = "(?:tlp|traffic[\\W_]?light[\\W_]?protocol)";
+  private static final String PROTOCOL =
+      "(?:tlp(?:v\\d|level|label|marking)?|traffic[\\W_]?light[\\W_]?protocol)";
 
   /** AMBER+STRICT means one organisation alone, as RED does here. */
   private static final String COLOUR =
       "(clear|white|green|amber(?:[\\W_]{0,3}strict)?|yellow|red)(?![a-z])";
 
-  /** The first colour that follows the protocol's name, be it after signs or after a few words. */
+  /**
+   * The first colour that follows the protocol's name, be it after signs or after a few words, and
+   * those that slashes join to it.
+   */
   private static final Pattern MARKING =
-      Pattern.compile(PROTOCOL + "(?:[\\W_]{0,80}+|(?![a-z]).{1,40}?(?<![a-z]))" + COLOUR);
+      Pattern.compile(
+          "%s(?:[\\W_]{0,80}+|(?![a-z]).{1,40}?(?<![a-z]))(?<colours>%s(?: ?/ ?%s){0,5})"
+              .formatted(PROTOCOL, COLOUR, COLOUR));
 
   private static final Pattern IN_A_CELL = Pattern.compile("(?<![a-z])" + COLOUR);
   private static final Pattern COLUMN_OF_LABELS =
@@ -45,29 +51,45 @@ final class Markings {
 
   /**
    * @param heading the names of the records' fields, or nothing if the file gives none
+   * @param above the fields of each line that stands above the rows, even as a comment
    */
-  static Optional<Tlp> strictestIn(String file, List<String> heading, List<Line> records) {
+  static Optional<Tlp> strictestIn(
+      String file, List<String> heading, List<List<String>> above, List<Line> records) {
     String text = plain(file);
     Stream<String> cells =
-        heading.size() > 1 ? cellsOfLabels(heading, records) : linesUnderAHeading(text);
-    return Stream.of(
-            MARKING.matcher(text).results().map(Markings::labelOf),
+        Stream.of(
+                MARKING.matcher(text).results().map(marking -> marking.group("colours")),
+                cellsOfLabels(heading, above, records),
+                heading.size() > 1 ? Stream.<String>empty() : linesUnderAHeading(text))
+            .flatMap(each -> each);
+    return Stream.concat(
             cells.flatMap(cell -> IN_A_CELL.matcher(cell).results()).map(Markings::labelOf),
             IDS.keySet().stream().filter(text::contains).map(IDS::get))
-        .<Tlp>flatMap(labels -> labels)
         .max(Comparator.naturalOrder());
   }
 
-  private static Stream<String> cellsOfLabels(List<String> heading, List<Line> records) {
-    return IntStream.range(0, heading.size())
-        .filter(column -> COLUMN_OF_LABELS.matcher(plain(heading.get(column))).find())
-        .boxed()
+  private static Stream<String> cellsOfLabels(
+      List<String> heading, List<List<String>> above, List<Line> records) {
+    // A title that says TLP:GREEN names no column.
+    return Stream.concat(
+            Stream.of(heading),
+            above.stream().filter(line -> !MARKING.matcher(plain(String.join("\n", line))).find()))
+        .filter(names -> names.size() > 1)
+        .flatMap(
+            names ->
+                IntStream.range(0, names.size())
+                    .filter(column -> COLUMN_OF_LABELS.matcher(plain(names.get(column))).find())
+                    .boxed())
+        .distinct()
         .flatMap(column -> records.stream().map(line -> plain(line.field(column))));
   }
 
-  /** Where the columns cannot be told apart, any colour under the protocol's name counts. */
+  /**
+   * Where the columns cannot be told apart, any colour under the protocol's name counts, unless
+   * that is in a link.
+   */
   private static Stream<String> linesUnderAHeading(String text) {
-    Pattern name = Pattern.compile("(?<![a-z])" + PROTOCOL + "(?![a-z])");
+    Pattern name = Pattern.compile("(?<![a-z]|\\.org/)" + PROTOCOL + "(?!\\.?[a-z])");
     return text.stripLeading().startsWith("{")
         ? Stream.empty()
         : text.lines()

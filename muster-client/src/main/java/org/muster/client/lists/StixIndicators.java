@@ -89,7 +89,7 @@ final class StixIndicators {
               + narrowed
               + ".");
     }
-    Tlp marking = Markings.strictestIn(text, List.of(), List.of()).orElse(null);
+    Tlp marking = Markings.strictestIn(text, List.of(), List.of(), List.of()).orElse(null);
     return new IndicatorFile(
         plain.table().marked(marking),
         skipped,

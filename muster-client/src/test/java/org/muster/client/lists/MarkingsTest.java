@@ -26,6 +26,15 @@ class MarkingsTest {
       ~# Traffic Light Protocol (v2.0): Amber~192.0.2.1 => AMBER
       ~# export_tlp_red_2027~192.0.2.1 => RED
       {"objects": [{"type": "ipv4-addr", "value": "192.0.2.1", "x": {"tlp_2_0": "amber"}}]} => AMBER
+      Indicators,,~ip,tlp,kind~192.0.2.1,red,c2 => RED
+      Heron;;~;;~IP;TLP;Kind~192.0.2.1;Amber;c2 => AMBER
+      ~# ip,tlp~# Copyright Example, Inc~192.0.2.1,red => RED
+      ~# TLPv2: AMBER~192.0.2.1 => AMBER
+      ~# TLP:GREEN/AMBER~192.0.2.1 => AMBER
+      {"objects": [{"type": "ipv4-addr", "value": "192.0.2.1", "tlpLevel": "red"}]} => RED
+      ~# See https://www.first.org/tlp/~192.0.2.1 # poses as Red Hat => null
+      ~# Heron, TLP:GREEN~192.0.2.1,red team => null
+      tlp.example~192.0.2.1~red.example => null
       ip,tlp,severity~192.0.2.1,green,red => null
       ip,family~192.0.2.1,Amber~192.0.2.2,red => null
       ~# TLP:GREEN, from the red team~192.0.2.1 red => null

@@ -31,7 +31,11 @@ public class ListSurvey {
               + "[^\\s#;,|]*?(?:\\d\\.\\d++\\.\\d++\\.\\d|::|(?:\\p{XDigit}++:){4})");
 
   private static final Pattern HAS_COLUMNS = Pattern.compile("\\s*+[^#;,\t]*+[,\t]");
-  private static final Pattern RUNNING_WORDS = Pattern.compile("\\p{L} +\\w");
+  private static final Pattern RUNNING_WORDS = Pattern.compile("\\p{L}:? +\\w");
+
+  /** A comment, markup or words. A row without an address, or an empty one, is last by chance. */
+  private static final Pattern CLOSING_LINE =
+      Pattern.compile("(?:[#<{]|//|;\\s*+[^;]).*|[^.,;\"\t]++\\.*");
 
   /** An error may name its client, its server, and proxies between them. */
   private static final int MOST_ADDRESSES_OF_AN_ERROR = 4;
@@ -121,7 +125,9 @@ public class ListSurvey {
             + (hasColumns ? COLUMNS : 0)
             + (isMarkup ? MARKUP : 0)
             + (endsInNewline ? LAST_NEWLINE : 0)
-            + (entries > 0 && !lineIsAnEntry && !line.isBlank() ? FOOTER : 0)
+            + (entries > 0 && !lineIsAnEntry && CLOSING_LINE.matcher(line.strip()).matches()
+                ? FOOTER
+                : 0)
             + (entries == 0 || (isShort && amidWords + otherLines > 0) ? INFORMAL : 0));
   }
 

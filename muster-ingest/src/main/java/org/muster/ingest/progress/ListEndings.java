@@ -91,14 +91,16 @@ public final class ListEndings {
   /** Release 0.4.0 marked only whether a file was beyond doubt (+), and informal (~). */
   public Optional<ListShape> lastShapeOf(Path file) {
     String name = markOf(file);
-    if (lastMarks.contains("+" + name) && !lastMarks.contains("~" + name)) {
+    Optional<ListShape> known =
+        lastMarks.stream()
+            .filter(mark -> mark.startsWith(name + "="))
+            .findFirst()
+            .map(mark -> ListShape.decode(mark.substring(name.length() + 1)));
+    if (known.isEmpty() && lastMarks.contains("+" + name) && !lastMarks.contains("~" + name)) {
       boolean hadOtherLines = lastMarks.contains(Bookmark.INCOMPLETE_LIST.strip());
       return Optional.of(hadOtherLines ? ListShape.ofCounts(1, Integer.MAX_VALUE, false) : PLAIN);
     }
-    return lastMarks.stream()
-        .filter(mark -> mark.startsWith(name + "="))
-        .findFirst()
-        .map(mark -> ListShape.decode(mark.substring(name.length() + 1)));
+    return known;
   }
 
   public void noteLostEntries() {

@@ -149,11 +149,26 @@ final class BlocklistLoader {
     }
     if (version.equals(loaded)) {
       catchUpWith(ofStep);
+      learnShapes(ofStep, version);
       if (!ofStep.isEmpty() && !isKeptOut() && isOwnListInForce()) {
         store.losses().listMatchesItsSources(knownList, currentUntilMillis);
       }
     }
     return false;
+  }
+
+  /** Release 0.4.0 stored none, but its files tell them for as long as they are unchanged. */
+  private void learnShapes(List<Path> ofStep, String version) throws IOException {
+    if (ofStep.isEmpty() || marks.contains("=")) {
+      return;
+    }
+    ListEndings endings = new ListEndings(marks);
+    for (Path file : ofStep) {
+      endings.note(file, BlocklistFile.survey(file, file.toString(), _ -> {}).wording());
+    }
+    if (version.equals(versions.of(ofStep))) {
+      marks = endings.marks() + " " + marks;
+    }
   }
 
   /** The bookmark has a line for each file's version, and then the marks of their endings. */

@@ -44,6 +44,7 @@ import org.muster.runtime.files.FileDisk;
 import org.muster.store.Losses;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.batches.Bookmark;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 import org.muster.store.batches.LogBatch;
@@ -341,6 +342,20 @@ class BlocklistsTest {
     }
     fetch(OK + "\r\n::1\n");
     assertThat(feed.copy()).hasContent("::1\n");
+  }
+
+  @Test
+  void aFileThatTheLastReleaseLoadedIsJudgedByItsSize() throws Exception {
+    save(TWO.repeat(10), new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+    String former = store.position("blocklists").orElseThrow().replaceAll("(\\w+)=\\S+", "+$1");
+    store.append(LogBatch.withoutRows().withBookmark(new Bookmark("blocklists", former)));
+    BlocklistLoader upgraded = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    upgraded.step();
+
+    assertThatThrownBy(() -> save("198.51.100.8,rate limit exceeded\n", upgraded))
+        .hasMessageContaining("stays in force");
+    save("::1\n", upgraded);
+    assertThat(entries()).isOne();
   }
 
   @Test

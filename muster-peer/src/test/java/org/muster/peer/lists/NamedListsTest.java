@@ -124,6 +124,11 @@ class NamedListsTest {
             lines(50, "%s scans"), "Error 429: slow down\n203.0.113.5\n203.0.113.6\n", "error"),
         Arguments.of(table, lines(50, "%s,443,heron,online"), "moved"),
         Arguments.of(
+            "# Example, Inc, 1 Main St\n" + lines(9, "%s,online,heron"),
+            "# Example, Inc, 1 Main St\n" + lines(9, "%s,heron,online"),
+            "moved"),
+        Arguments.of(plain, "error: forbidden\nallowed:\n" + lines(8, "- %s"), "error"),
+        Arguments.of(
             "# ip,a,b\n" + lines(9, "%s,0,0"), "# ip,c,a,b\n" + lines(9, "%s,0,0,0"), "moved"),
         Arguments.of("ip,n\n" + lines(9, "%s,1"), "ip,n\n" + lines(9, "%s,high"), "type bigint"),
         Arguments.of(
@@ -158,6 +163,22 @@ class NamedListsTest {
     refreshTo(lines(1, form));
     refreshTo(lines(1, form));
     assertThat(rows()).isOne();
+  }
+
+  @Test
+  void aRemarkWithACommaIsNoHeader() throws Exception {
+    put("# 9 entries, 3 new\n" + lines(9, "%s,c2"), null);
+    refreshTo("# 10 entries, 1 new\n" + lines(10, "%s,c2"));
+    assertThat(rows()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",\n,\n", "bad.example,c2\n", "::1,\"two\nlines\"\n"})
+  void aRowThatIsLastByChanceIsNoClosingLine(String end) throws Exception {
+    put("ip,kind\n" + lines(20, "%s,c2") + end, null);
+    refreshTo("ip,kind\n" + lines(8, "%s,c2"));
+    refreshTo("ip,kind\n" + lines(8, "%s,c2"));
+    assertThat(rows()).isEqualTo(8);
   }
 
   @Test
