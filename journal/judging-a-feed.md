@@ -14,14 +14,14 @@ So an error's text, a cut file and a list of names each replaced a good list on 
 Both readers show their lines to a `ListSurvey`. Its `ListShape`, five numbers, is stored with a named list, or in the blocklist's bookmark. The rule is that a list may shrink to any size, but not change its form as it does. [The manual](../docs/lists.md#when-a-version-is-refused) has the cases.
 `FeedJudge` adds the second look. It reports nothing meanwhile, since the list is not yet overdue. `SettledColumns` holds a named list to its columns.
 
-**Lists of 0.4.0** have no shape. A named list gets one from its counts. A blocklist's file is known only to have been sound, so its first change is judged by its share of entries, and not by its size.
+**Lists of 0.4.0** have no shape. A named list gets one from its counts. A blocklist's file is read for its shape at each start. If it has changed by then, it is judged by its share of entries, and not by its size.
 A peer of 0.4.0 saved eight named lists of different forms, over HTTPS, and a blocklist. After the upgrade all eight grew from 30 to 40 entries, all nine stayed through an error, and all nine shrank to 3.
 
 **Wrong guesses.**
 - That counting words would do. `Sorry, 203.0.113.5, you are blocked` is a sound row of CSV, with a column `ip`. Gaining columns now counts as a change of form.
 - That a few addresses after words are always an error. Three lines of `deny from` are a list, and are known by their common beginning.
 
-**What it cannot know.** A file that stays cut at the end of a line, and never had a closing line, looks like a shorter list. So does a reply that is nothing but an address, and a long error whose every line has the form of the list's.
+**What it cannot know.** A file that stays cut at the end of a line, and never had a closing line, looks like a shorter list. So does a reply that is nothing but an address, and a long error whose every line has the form of the list's, or is an address with a reason.
 
 **What it cost.** `POST /v1/lists` at a real peer, five times each on a shared machine, with 0.4.0 first. These are medians, and include the search for markings.
 

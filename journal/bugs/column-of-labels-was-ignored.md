@@ -12,3 +12,5 @@ Taking any colour in any column was rejected: feeds rate severity as red or ambe
 **Test.** `MarkingsTest`, which has those near misses too.
 
 **Cost.** A sentence such as "TLP does not apply to red teams" restricts a list. `--tlp` overrides that.
+
+**Attempt to break it.** A model tester tried titles, remarks, links and other spellings, and [broke it](title-hid-a-column-of-labels.md). After that fix, a CSV kept its label in some 60 forms in which people and spreadsheets save one. A column named `file_sharing_site` with `red-files.example` still makes a list red.

@@ -11,3 +11,5 @@
 **Test.** `NamedListsTest.aBadDownloadKeepsTheLastGoodListAndSaysSo`, `aFeedThatHasShrunkComesIntoForceOnceItHasStoppedGrowing` and `IndicatorFileTest.noAddressIsLostWithoutANote`.
 
 **Cost.** A feed that truly halves comes into force one try later.
+
+**Attempt to break it.** A model tester shrank good lists as Notepad and spreadsheets save them, and found [a needless refusal](last-row-passed-for-a-closing-line.md). A hand-edited file that loses an entry and its last newline is refused, with that cause.

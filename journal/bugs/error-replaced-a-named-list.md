@@ -11,3 +11,5 @@
 **Test.** `NamedListsTest.aBadDownloadKeepsTheLastGoodListAndSaysSo`, `versionsUnlikeTheLast` and `anErrorIsNoFirstVersion`.
 
 **Cost.** A first version of a few sentences is refused.
+
+**Attempt to break it.** A model tester served long errors as HTML, JSON, YAML, a trace and a log. The YAML replaced the list, since `error: forbidden` did not count as words. Now it does (`NamedListsTest.versionsUnlikeTheLast`). Thirty lines of an address and `connection refused` still replace 50 addresses, as a list that gains reasons would. Five lines of an address and `scanner`, replaced by two others, are refused with the advice to use `#`.

@@ -12,3 +12,5 @@ Replacing the key in such texts was rejected. The peer does not know which part 
 **Test.** `NamedListsTest.aFeedsKeyIsNeverShown`.
 
 **Cost.** To see a line that was left out, fetch the feed yourself.
+
+**Attempt to break it.** A model tester put the key in redirects, a status line, broken CSV, broken archives and malformed lines of a named list's feed, and it was not shown. As a STIX object's `modified` it was, in the list's problem and the log. That message now quotes nothing (`StixIndicatorsTest.aMalformedTimeIsNotQuoted`).

@@ -12,3 +12,5 @@ Naming the columns after the comment was rejected, since saved questions say `co
 **Test.** `NamedListsTest.versionsUnlikeTheLast`, and `columnsKeepTheirTypesAndMayGainOthers` for the other side.
 
 **Cost.** Such a list is stale until it is added again. Without any header, two columns with the same values can swap unseen.
+
+**Attempt to break it.** A model tester swapped texts and numbers without a header, which was seen, and [broke it with remarks](remark-passed-for-a-header.md). A feed without a header, all of whose rows go from the dates 8th and 9th to 9th and 10th, looks moved and is refused.

@@ -168,7 +168,12 @@ final class StixIndicators {
     }
 
     long modifiedAt() {
-      return modified.isEmpty() || id.isEmpty() ? 0 : Timestamps.parse(modified);
+      try {
+        return modified.isEmpty() || id.isEmpty() ? 0 : Timestamps.parse(modified);
+      } catch (IllegalArgumentException quotesTheText) {
+        throw new IllegalArgumentException(
+            "The file is not a STIX bundle: an object's 'modified' is no ISO 8601 time.");
+      }
     }
 
     Stream<String> values() {

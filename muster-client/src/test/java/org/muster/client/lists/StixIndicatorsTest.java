@@ -57,6 +57,15 @@ class StixIndicatorsTest {
   }
 
   @Test
+  void aMalformedTimeIsNotQuoted() {
+    String object = "{\"id\": \"a\", \"modified\": \"s3cret\"}";
+    assertThatThrownBy(
+            () -> IndicatorFile.parse("{\"objects\": [%s, %s]}".formatted(object, object)))
+        .hasMessageContaining("ISO 8601")
+        .hasMessageNotContaining("s3cret");
+  }
+
+  @Test
   void aCutBundleIsRefused() {
     assertThatThrownBy(() -> IndicatorFile.parse("{\"objects\": [{\"value\": \"192.0.2.1\""))
         .hasMessageContaining("not a STIX bundle");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.muster.store.SampleRows.count;
 
 import com.google.common.io.MoreFiles;
@@ -35,6 +36,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
@@ -344,14 +346,31 @@ class BlocklistsTest {
     assertThat(feed.copy()).hasContent("::1\n");
   }
 
-  @Test
-  void aFileThatTheLastReleaseLoadedIsJudgedByItsSize() throws Exception {
+  private BlocklistLoader upgradeFromTheLastRelease() throws Exception {
     save(TWO.repeat(10), new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
     String former = store.position("blocklists").orElseThrow().replaceAll("(\\w+)=\\S+", "+$1");
     store.append(LogBatch.withoutRows().withBookmark(new Bookmark("blocklists", former)));
     BlocklistLoader upgraded = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
     upgraded.step();
+    return upgraded;
+  }
 
+  @Test
+  @ExpectedFailure(value = "restart-forgets-an-upgraded-blocklists-shape", showing = "entries")
+  void aFileThatWasRefusedAfterAnUpgradeStaysOutAfterARestart() throws Exception {
+    BlocklistLoader upgraded = upgradeFromTheLastRelease();
+    String error = "198.51.100.8,rate limit exceeded\n";
+    assertThatThrownBy(() -> save(error, upgraded)).hasMessageContaining("stays in force");
+
+    BlocklistLoader restarted = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    restarted.step();
+    var _ = catchThrowable(restarted::step);
+    assertThat(entries()).as("entries").isGreaterThan(1);
+  }
+
+  @Test
+  void aFileThatTheLastReleaseLoadedIsJudgedByItsSize() throws Exception {
+    BlocklistLoader upgraded = upgradeFromTheLastRelease();
     assertThatThrownBy(() -> save("198.51.100.8,rate limit exceeded\n", upgraded))
         .hasMessageContaining("stays in force");
     save("::1\n", upgraded);
