@@ -1,6 +1,7 @@
 package org.muster.peer.standing;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.muster.sql.rewrite.Window;
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Account {
+  private static final long LONGEST_KEPT_MILLIS = Duration.ofDays(7).toMillis();
+
   /** What one site is owed for: it was missing from a tick, or has stored records since. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class Site {
@@ -68,6 +71,10 @@ final class Account {
       return new Version(lineage, nextHeld);
     }
 
+    Mark holding(long now, long next) {
+      return new Mark(lineage, swept, now, next, triedAt, failures, latest);
+    }
+
     Swept shown() {
       return latest == null ? new Swept(null, 0, 0, List.of(), null) : latest;
     }
@@ -93,6 +100,17 @@ final class Account {
 
   /** Unless 0, the clock was set back to this time, and the keys still have their later dates. */
   long setBackAt;
+
+  /** How far it was last set back. */
+  long setBackBy;
+
+  /**
+   * What each list's {@link Mark#held} was when the clock was set back. The entries that have left
+   * since are kept until {@link #keptUntil}, in case the clock leaps forward again.
+   */
+  Map<String, Long> kept = new TreeMap<>();
+
+  long keptUntil;
 
   /** Unless 0, the next tick is no later than this. */
   long wantedAt;
@@ -146,8 +164,16 @@ final class Account {
     if (asOf < through) {
       // The clock has been set back. The times after it will come again.
       forget(asOf + 1, Spans.DUSK);
-      heldAt = 0;
       setBackAt = asOf;
+      setBackBy = through - asOf;
+      lists.forEach((name, mark) -> kept.putIfAbsent(name, mark.held));
+      keptUntil = Math.min(Math.max(keptUntil, through), asOf + LONGEST_KEPT_MILLIS);
+      holdAnew(lists);
+    } else if (isLeap(asOf) && !kept.isEmpty()) {
+      holdAnew(marksAt(asOf));
+    }
+    if (asOf > keptUntil) {
+      kept.clear();
     }
     start = start == 0 ? asOf : Math.min(start, asOf);
     if (isDated) {
@@ -158,6 +184,36 @@ final class Account {
     isAnswered = false;
     isTurnOfThePast = true;
     comparisons.clear();
+  }
+
+  /** Whether a tick at this time may mean that a clock which was set back has been put right. */
+  private boolean isLeap(long asOf) {
+    return asOf - toldAt > ReportedRows.HOLD_MILLIS;
+  }
+
+  /** A shorter leap is more likely a pause, in which a key may truly have come again. */
+  boolean undoesSetBack(long asOf) {
+    return isLeap(asOf) && asOf - toldAt >= setBackBy;
+  }
+
+  /** The marks by which to read the lists as of this time. */
+  Map<String, Mark> marksAt(long asOf) {
+    Map<String, Mark> marks = new TreeMap<>(lists);
+    if (isLeap(asOf)) {
+      marks.replaceAll((name, mark) -> mark.holding(oldestNeeded(name, mark), mark.nextHeld));
+    }
+    return marks;
+  }
+
+  long oldestNeeded(String list, Mark mark) {
+    return Math.min(mark.held, kept.getOrDefault(list, mark.held));
+  }
+
+  /** {@link #heldAt} is by another clock, so no entry may be let go on its account. */
+  private void holdAnew(Map<String, Mark> marks) {
+    lists.putAll(marks);
+    lists.replaceAll((_, mark) -> mark.holding(mark.held, mark.held));
+    heldAt = 0;
   }
 
   /**
@@ -221,17 +277,7 @@ final class Account {
   }
 
   private void hold(String list, long number) {
-    lists.computeIfPresent(
-        list,
-        (_, mark) ->
-            new Mark(
-                mark.lineage,
-                mark.swept,
-                mark.nextHeld,
-                number,
-                mark.triedAt,
-                mark.failures,
-                mark.latest));
+    lists.computeIfPresent(list, (_, mark) -> mark.holding(mark.nextHeld, number));
   }
 
   /** The tick since which sites that have come back must tell what they have stored, or 0. */

@@ -71,10 +71,10 @@ final class Reading {
     Account account = state.account;
     boolean isSetBack = account.toldAt > work.asOf() && work.kind() == Kind.NEXT_TICK;
     reported =
-        work.kind() == Kind.NEXT_TICK && account.hasSettled(work.asOf())
-            ? state.reported.setBackTo(work.asOf())
+        work.kind() == Kind.NEXT_TICK
+            ? redated(state.reported, account, work.asOf())
             : state.reported;
-    marks = Map.copyOf(account.lists);
+    marks = account.marksAt(work.asOf());
     long earlier =
         switch (work.kind()) {
           // A site that does not remember the earlier tick goes by its age, so that must be past.
@@ -92,6 +92,11 @@ final class Reading {
             account.batch == null ? OptionalLong.empty() : OptionalLong.of(account.batch),
             !work.isSweep(),
             work.isSweep() ? OptionalLong.of(from) : OptionalLong.empty());
+  }
+
+  private static ReportedRows redated(ReportedRows rows, Account account, long asOf) {
+    ReportedRows reached = rows.reaching(asOf, account.undoesSetBack(asOf));
+    return account.hasSettled(asOf) ? reached.setBackTo(asOf) : reached;
   }
 
   /** A question that does not depend on the time finds all at each tick, so it needs no bound. */

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ import org.muster.peer.standing.Findings.Group;
  *     or keys
  * @param absences the sites that answers lacked, by {@link Sighting#sites}
  * @param forgottenUntil ticks up to this time may have had keys for which there was no more room
+ * @param former the dates that keys had before the clock was set back
  */
 record ReportedRows(
     String sql,
@@ -45,11 +47,16 @@ record ReportedRows(
     List<String> keyColumns,
     Map<Long, Known> keys,
     Map<Long, Set<String>> absences,
-    long forgottenUntil) {
+    long forgottenUntil,
+    Map<Long, Known> former) {
   static final ReportedRows NONE =
-      new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0);
+      new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0, Map.of());
   static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
   private static final double CLEAR_GROWTH = 0.25;
+
+  ReportedRows {
+    former = Objects.requireNonNullElse(former, Map.of());
+  }
 
   /**
    * @param seenAt the latest tick that had the key
@@ -154,13 +161,32 @@ record ReportedRows(
   /** Otherwise what was seen under a clock that was far ahead would be no news until that time. */
   ReportedRows setBackTo(long now) {
     Map<Long, Known> redated = new HashMap<>(keys);
-    redated.replaceAll(
-        (_, known) ->
-            Math.max(known.seenAt, known.goneAt) <= now
-                ? known
-                : new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values));
+    Map<Long, Known> dates = new HashMap<>(former);
+    keys.forEach(
+        (key, known) -> {
+          if (Math.max(known.seenAt, known.goneAt) > now) {
+            redated.put(key, new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values));
+            dates.put(key, new Known(known.seenAt, known.goneAt, List.of(), null));
+          }
+        });
     return new ReportedRows(
-        sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil));
+        sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil), dates);
+  }
+
+  /** If the clock leaps over a key's former date, that was right, and its records are read again. */
+  ReportedRows reaching(long now, boolean isLeap) {
+    Map<Long, Known> redated = new HashMap<>(keys);
+    Map<Long, Known> ahead = new HashMap<>();
+    former.forEach(
+        (key, dates) -> {
+          Known known = keys.get(key);
+          if (known != null && dates.seenAt > now) {
+            ahead.put(key, dates);
+          } else if (known != null && isLeap && known.seenAt <= dates.seenAt) {
+            redated.put(key, new Known(dates.seenAt, dates.goneAt, known.peaks, known.values));
+          }
+        });
+    return new ReportedRows(sql, columns, keyColumns, redated, absences, forgottenUntil, ahead);
   }
 
   private static boolean exceeds(List<Double> totals, List<Double> earlier, double share) {
@@ -303,7 +329,7 @@ record ReportedRows(
           changed,
           unlikeTick,
           new ReportedRows(
-              answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
+              answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten, isContinued ? former : Map.of()));
     }
   }
 }

@@ -36,6 +36,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
 import org.muster.ingest.sources.Polling;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.runtime.files.FileDisk;
@@ -274,6 +275,16 @@ class NamedListsTest {
     refreshTo("ip,score\n192.0.2.2,1\n192.0.2.1,7\n");
     assertThat(addedAfter(swept).list().reference().getRows()).isOne();
     assertThat(addedAfter(number()).list().reference().getRows()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "further-port-is-never-swept", showing = "new entries")
+  void aFurtherPortOfAListedAddressIsNew() throws Exception {
+    put("ip,port\n192.0.2.1,443\n", null);
+    long swept = number();
+    refreshTo("ip,port\n192.0.2.1,443\n192.0.2.1,8080\n");
+
+    assertThat(addedAfter(swept).list().reference().getRows()).as("new entries").isOne();
   }
 
   @Test

@@ -66,6 +66,7 @@ class AlarmsTest {
   private boolean isLocal;
   private boolean hasToken = true;
   private boolean hasFaults;
+  private boolean areFaultsBrief;
   private boolean isLive = true;
   private int targets = 1;
   private List<String> sites;
@@ -74,7 +75,7 @@ class AlarmsTest {
   private StandingQuestion question;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("alarms.seeds", 16));
+    return IntStream.range(Integer.getInteger("alarms.first", 0), Integer.getInteger("alarms.seeds", 16));
   }
 
   @ParameterizedTest
@@ -95,19 +96,84 @@ class AlarmsTest {
     run(seed);
   }
 
+  /** Sites come and go, ticks stall or are refused, and the peer restarts within ten seconds. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underBriefFaultsNothingIsSkipped(int seed) throws Exception {
+    areFaultsBrief = true;
+    underFaultsEachMatchIsReportedOnceOrSkipped(seed);
+
+    assertThat(events.values()).noneMatch(event -> event.path("code").asText().equals("skipped"));
+  }
+
   /**
    * In these, an entry leaves its list while a record of it is dated ahead, or the clock is behind.
    */
   @ParameterizedTest
-  @ValueSource(ints = {42, 48})
+  @ValueSource(ints = {16, 42, 48})
   void anEntryThatLeavesIsStillHeldAgainstUnreadRecords(int seed) throws Exception {
     underFaultsEachMatchIsReportedOnceOrSkipped(seed);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatIsADayBehindForHoursRepeatsAndLosesNoAlarm(boolean leaves) throws Exception {
+    startLocally();
+    feeds.put("one", target(1));
+    refresh("one");
+    if (!leaves) {
+      store("a", now + SECOND, target(1));
+    }
+    passMinutes(10);
+    clockError = -DAY;
+    passMinutes(10);
+    if (leaves) {
+      store("a", now, target(1));
+      feeds.remove("one", target(1));
+      refresh("one");
+    }
+    passMinutes(240);
+    refresh("one");
+    settle(90 * SECOND);
+
+    assertThat(events.values()).allMatch(event -> event.path("type").asText().equals("rows"));
+  }
+
   @Test
-  @ExpectedFailure(value = "clock-behind-repeats-alarms", showing = "reports of Flow")
-  void aClockThatIsADayBehindForHoursRepeatsNoAlarm() throws Exception {
+  @ExpectedFailure(value = "clock-wrong-both-ways-repeats-alarms", showing = "reports of Flow")
+  void aClockThatIsFarAheadAndThenFarBehindRepeatsNoAlarm() throws Exception {
     underFaultsEachMatchIsReportedOnceOrSkipped(30);
+  }
+
+  @Test
+  @ExpectedFailure(value = "forgotten-keys-are-swept-again", showing = "reports of Flow")
+  void aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten() throws Exception {
+    startLocally();
+    long first = now + SECOND;
+    for (int burst = 0; burst < 3; burst++) {
+      for (int key = 0; key < 4_000; key++) {
+        logs.flows.add(new Flow("a", "10.%d.%d.%d".formatted(burst + 1, key / 256, key % 256), target(0), now + SECOND, now));
+      }
+      passMinutes(6);
+    }
+    store("a", first, target(0));
+    settle(90 * SECOND);
+  }
+
+  /** This seed draws a local watch without a threshold. */
+  private void startLocally() throws Exception {
+    random.setSeed(new Random(30).nextLong());
+    var _ = random.nextInt(5);
+    isLive = false;
+    start(90 * SECOND);
+    assertThat(isLocal).isTrue();
+  }
+
+  private void passMinutes(int minutes) throws InterruptedException {
+    for (int minute = 0; minute < minutes; minute++) {
+      pass(60 * SECOND);
+      work();
+    }
   }
 
   private void run(int seed) throws Exception {
@@ -116,11 +182,15 @@ class AlarmsTest {
     start(every);
     for (int step = 0; step < 150; step++) {
       pass(random.nextLong(3 * SECOND));
-      if (hasFaults) {
+      if (hasFaults && (!areFaultsBrief || step % 3 == 0)) {
         strike(Math.min(every, window));
       }
       work();
     }
+    settle(every);
+  }
+
+  private void settle(long every) throws Exception {
     isLive = false;
     hasToken = true;
     clockError = 0;
@@ -239,9 +309,10 @@ class AlarmsTest {
 
   private void strike(long step) throws IOException {
     String site = sites.get(random.nextInt(sites.size()));
-    switch (random.nextInt(60)) {
+    switch (random.nextInt(areFaultsBrief ? 9 : 60)) {
       case 0, 1, 2 -> {
-        pass(random.nextLong(random.nextInt(8) == 0 ? 500 * step : 60 * SECOND));
+        long longest = random.nextInt(8) == 0 ? 500 * step : 60 * SECOND;
+        pass(random.nextLong(areFaultsBrief ? 10 * SECOND : longest));
         restart();
       }
       case 3, 4, 5, 6, 7, 8 -> {
@@ -308,12 +379,17 @@ class AlarmsTest {
   }
 
   private void store(long millis) {
+    String site = sites.get(random.nextInt(sites.size()));
+    store(site, millis, target(logs.flows.isEmpty() ? 0 : random.nextInt(targets + 3)));
+  }
+
+  private void store(String site, long millis, String target) {
     int number = logs.flows.size();
     logs.flows.add(
         new Flow(
-            sites.get(random.nextInt(sites.size())),
+            site,
             "10.0.%d.%d".formatted(number / 256, number % 256),
-            target(number == 0 ? 0 : random.nextInt(targets + 3)),
+            target,
             millis,
             isLocal ? clock() : now));
     noteMatches();

@@ -3,6 +3,7 @@ package org.muster.peer.standing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.api.Caller;
+import org.muster.peer.conversion.FormerWatch;
 import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
 import org.muster.peer.saved.JsonFiles;
@@ -62,6 +64,22 @@ class FormerWatchTest {
 
     assertThat(alarmsAfter(40))
         .containsExactlyInAnyOrder("10.0.0.3", "10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.7");
+  }
+
+  @Test
+  void ticksThatAnEarlierReleaseWasUnsureOfAreOwed() throws Exception {
+    long unsure = STOPPED - 10_000;
+    ObjectNode file = new JsonFiles<>(copyOf("standing-questions"), ObjectNode.class).read("own");
+    ObjectNode doubting = file.deepCopy();
+    doubting.withObject("/state/past").putArray("unsure").add(unsure);
+
+    assertThat(dueOf(file).within(unsure, unsure)).isEmpty();
+    assertThat(dueOf(doubting).within(unsure, unsure)).isNotEmpty();
+  }
+
+  private static Spans dueOf(ObjectNode file) throws IOException {
+    FormerWatch.convert(file, JsonFiles.JSON.missingNode());
+    return JsonFiles.JSON.treeToValue(file, StandingQuestion.Stored.class).state().account.due();
   }
 
   private void resume(String name, List<String> sites) throws Exception {

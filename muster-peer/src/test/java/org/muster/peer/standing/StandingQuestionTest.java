@@ -648,7 +648,7 @@ class StandingQuestionTest {
     assertThat(posted.stream().limit(1))
         .allMatch(event -> event.path("from").asText().equals(Timestamps.format(first + 1)))
         .allMatch(
-            event -> Timestamps.parse(event.path("until").asText()) >= first + skipped * MINUTE);
+            event -> Timestamps.parse(event.path("until").asText()) == first + (skipped + 1) * MINUTE - 1);
   }
 
   @ParameterizedTest
@@ -830,6 +830,23 @@ class StandingQuestionTest {
     pass(62);
     pact.rows = SCAN;
     pass(1);
+
+    assertThat(values("type")).containsExactly("rows", "rows");
+  }
+
+  @Test
+  void andSoItIsInAPauseThatEndsAfterItsWrongDate() throws Exception {
+    question.renew(lasting(), false);
+    now += 300 * MINUTE;
+    long wrongDate = now + MINUTE;
+    pact.rowsAsOf.put(wrongDate, SCAN);
+    pass(1);
+    pact.rowsAsOf.clear();
+    now -= 300 * MINUTE;
+    pass(220);
+    pact.rowsAsOf.put(wrongDate - 30 * MINUTE, SCAN);
+    now += 90 * MINUTE;
+    passAndCatchUp(40);
 
     assertThat(values("type")).containsExactly("rows", "rows");
   }
@@ -1040,7 +1057,7 @@ class StandingQuestionTest {
       passAndCatchUp(1);
     }
 
-    assertThat(values("code")).filteredOn("skipped"::equals).hasSizeBetween(2, 6);
+    assertThat(values("code")).filteredOn("skipped"::equals).hasSize(5);
     assertThat(values("from")).startsWith(Timestamps.format(start + MINUTE));
   }
 

@@ -131,6 +131,9 @@ final class SweepProof {
             isThreshold(filter.condition())
                 && filter.input() instanceof Node.Aggregate groups
                 && matchesWholeGroups(groups.input(), Set.copyOf(groups.keys().values()));
+        if (filter.input() instanceof Node.Aggregate groups) {
+          noteCountedLists(groups);
+        }
       }
       default -> {}
     }
@@ -193,6 +196,18 @@ final class SweepProof {
       }
     }
     return node.inputs().stream().allMatch(input -> matchesWholeGroups(input, keys));
+  }
+
+  /** A threshold that counts entries, or their values, may need old and new ones together. */
+  private void noteCountedLists(Node.Aggregate groups) {
+    if (logsNeeded(groups) == 0
+        || groups.measures().values().stream()
+            .filter(Aggregation::distinct)
+            .flatMap(measure -> Terms.variables(measure.arguments()).stream())
+            .anyMatch(column -> !isStored(column))) {
+      readOtherwise.addAll(
+          Sets.filter(sought, list -> entriesNeeded(groups, list, new HashMap<>()) > 0));
+    }
   }
 
   /** How many of a list's entries one row may need. */

@@ -52,7 +52,8 @@ class SweepTest {
             "SELECT src_ip FROM (SELECT ts, src_ip, dst_ip, dst_port FROM flows UNION ALL"
                 + " SELECT ts, src_ip, dst_ip, dst_port FROM firewall) f, intel WHERE dst_ip <<= ip AND %s")) {
       assertThat(sweep(question.formatted(window + " AND " + rest) + " LIMIT 50"))
-          .isEqualTo(sweep(question.formatted(rest)));
+          .isEqualTo(sweep(question.formatted(rest)))
+          .isEqualTo(plan(question.formatted("ts <= now() AND " + rest), OptionalLong.empty()));
       assertThat(swept(question.formatted(window))).containsExactly("intel");
     }
   }
@@ -93,6 +94,8 @@ class SweepTest {
           WHERE ($ AND dst_port = 1) OR ($ AND dst_port = 2) GROUP BY 1, 2 | true
           WHERE $ GROUP BY 1, 2 HAVING count(*) > 3 AND sum(bytes) >= 100 | true
           WHERE $ GROUP BY 1, 2 ORDER BY count(*) DESC LIMIT 5 | true
+          WHERE $ GROUP BY 1, 2 HAVING count(DISTINCT dst_port) > 3 | true
+          WHERE $ GROUP BY 1, 2 HAVING count(DISTINCT ip) > 1 | false
           WHERE $ GROUP BY 1, 2 HAVING count(*) < 3 | false
           WHERE $ GROUP BY 1, 2 HAVING avg(bytes) > 3 | false
           WHERE $ GROUP BY 1, 2 HAVING sum(bytes - 500) > 3 | false
@@ -117,7 +120,9 @@ class SweepTest {
   @ValueSource(
       strings = {
         "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip WHERE $ GROUP BY 1 HAVING count(*) > 3",
+        "SELECT src_ip FROM flows WHERE $ AND dst_ip IN (SELECT ip FROM intel GROUP BY 1 HAVING count(*) > 1)",
         "SELECT * FROM (SELECT dst_ip FROM flows WHERE $ ORDER BY bytes LIMIT 9) f JOIN intel ON dst_ip <<= ip",
+        "SELECT src_ip FROM flows JOIN intel ON dst_ip <<= ip GROUP BY 1 HAVING min(ts) > now()",
         "SELECT dst_ip FROM flows WHERE $ EXCEPT SELECT ip FROM intel",
         "SELECT dst_ip FROM flows WHERE $ EXCEPT ALL SELECT ip FROM intel"
       })
@@ -195,8 +200,11 @@ class SweepTest {
   }
 
   private static Plan sweep(String sql) {
-    Attachments attachments =
-        new Attachments(LISTS, NetworkDirectory.NONE, false, OptionalLong.of(Long.MIN_VALUE));
+    return plan(sql, OptionalLong.of(Long.MIN_VALUE));
+  }
+
+  private static Plan plan(String sql, OptionalLong sweptFrom) {
+    Attachments attachments = new Attachments(LISTS, NetworkDirectory.NONE, false, sweptFrom);
     return new Planner().planLocally(sql, attachments, NOW, CostEstimator.TYPICAL, _ -> {});
   }
 }
