@@ -13,3 +13,5 @@
 **Test.** `StandingQuestionTest.aChangeIsFoundThoughASiteWithoutSuchRowsLeftAtTheSameTime`, and `StandingQuestionsIT.aCountLeavesOutARecordDatedAheadInPresentAndPastTicksAlike`. The finder's script still demands 15 at once. A tick that ends at its own time rightly has 10 until the other five records' time has come, so the second test replaces that half.
 
 **Cost.** Two more questions after such a tick, when nothing else is owed.
+
+**Attempt to break it.** A model tester who had not written the change judged the finder's script, and agrees that its second half is wrong. It demands that a tick count records dated after its own time. The new test is as strict about invented changes: it fixes every event, while past ticks are asked again. It does not wait for the record's time to come, which only `AlarmsTest` does. So the script was run on real peers with that wait, and with exactly 10 and then 15 demanded. It passed, and so did its unchanged first half.

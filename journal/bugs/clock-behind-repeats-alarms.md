@@ -1,13 +1,21 @@
-# A clock that is a day behind for hours repeats a watch's alarms
+# A clock that was a day behind lost and repeated a watch's alarms
 
-**Open.** A repeated alarm, and a missed one.
+**Fixed.** A missed alarm, and a repeated one. [A limit stays](clock-wrong-both-ways-repeats-alarms.md).
 
-**Found by** `AlarmsTest`, in 2 of 80 seeds. It has not been shown on real processes.
+**Found by** `AlarmsTest`, in 2 of 80 seeds. A model tester then showed the repeat on real processes, with libfaketime. The loss showed only against modelled logs.
 
-**How it showed.** A local watch's clock was set back by a day, and put right hours later. An alarm came twice. With seed 16, a late record was neither reported nor skipped. That was not traced: probably its entry left the list meanwhile, and was let go.
+**How it showed.** A local watch's clock was set back by a day, and later put right. An alarm came twice. With seed 16, a late record was neither reported nor skipped.
 
-**Cause.** After an hour the watch believes a clock that was set back, and redates its keys. Otherwise a key that was seen under a clock far ahead would be no news until that time. When the clock then jumps forward, the day between is read as new.
+**Cause.** There were three.
 
-**Tried.** Redating at once repeated alarms after brief errors too. Keeping both dates of each key, and the entries that have left, is still to be tried.
+- In seed 16 the record's time was still owed when the clock went back, and its entry had left the list. Setting the clock back cleared the time until which entries are held. The leap forward, half an hour later, passed for an hour of the new clock, so the entry was let go before the time was read.
+- A clock that stays behind for an hour is believed. Entries were then let go, though records stored meanwhile were a day from being read.
+- Keys are then redated too. After the leap the day between was read again, and its keys were new.
 
-**Test.** `AlarmsTest.aClockThatIsADayBehindForHoursRepeatsNoAlarm`, which is expected to fail. `-Dalarms.seeds=17` shows the missed one.
+**Fix.** Setting the clock back lets no entry go. Those that leave afterwards are kept, until the clock has passed its old time or a week has gone by. They are sought again only after a leap of over an hour. Keys keep their former dates beside the new ones, and get them back if the clock leaps over them by as much as it went back.
+
+**Tried.** Redating at once repeated alarms after brief errors too. Giving the dates back after any leap would take a two hours' pause for a correction, and so hide a key that had truly come again.
+
+**Test.** `AlarmsTest.aClockThatIsADayBehindForHoursRepeatsAndLosesNoAlarm`, and its seed 16. `StandingQuestionTest.andSoItIsInAPauseThatEndsAfterItsWrongDate` guards the other side.
+
+**Cost.** Suppose that a clock was truly ahead, and has been corrected. Until its old time, a pause of over an hour can bring an alarm for an entry that has left since. A pause as long as the whole error can hide the return of a key that was reported under the wrong clock.

@@ -11,3 +11,5 @@
 **Fix.** A list's versions are numbered, and marks are numbers. A list that is removed and added again has another lineage.
 
 **Test.** `NamedListsTest.anIndicatorIsNewOnceWhateverItsScoreAndTheClock`, and `AlarmsTest`.
+
+**Attempt to break it.** A model tester ran 90 further seeds of `AlarmsTest`, and set a real peer's clock back by a day and then right. New entries were still swept. An alarm was [repeated, and in one seed lost](clock-behind-repeats-alarms.md).

@@ -13,3 +13,5 @@
 **Test.** `NamedListsTest.anEntryThatHasLeftIsKeptUntilEveryWatchHasReadIt`, and `AlarmsTest`.
 
 **Cost.** An entry that has just left can still raise an alarm, usually for two intervals, and for up to two hours while the site has records that are dated ahead. Letting it go at the next tick lost a match in 5 of 160 runs of the oracle.
+
+**Attempt to break it.** A model tester traced a seed in which an entry was [let go too soon](clock-behind-repeats-alarms.md), under a clock that had been set back. No other of 90 further seeds lost an alarm.

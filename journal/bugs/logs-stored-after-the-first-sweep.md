@@ -13,3 +13,5 @@
 **Test.** `AlarmsTest`, whose records are up to a day late.
 
 **Cost.** While long connections keep ending, each interval has one more question.
+
+**Attempt to break it.** A model tester imported 200,000 old flows under a watch with `HAVING`, on a real peer. Its three matches came once each, and nothing was skipped. A watch with 12,000 keys [repeated alarms](forgotten-keys-are-swept-again.md).

@@ -13,3 +13,5 @@
 **Test.** `AlarmsTest`, and `StandingQuestionTest.ticksLieOnAGridAndEachEndsAtItsOwnTime`.
 
 **Cost.** A record that is dated ahead is reported only when its time comes.
+
+**Attempt to break it.** A model tester killed all three real peers of a pact in turn, twice. One stored late records and was restarted again while it was still missing. A plain watch and one with `HAVING` each reported all 16 beacons once, and skipped nothing.

@@ -13,3 +13,5 @@
 **Test.** `SweepTest.aShapeIsSweptOnlyIfThatFindsAllAndOtherwiseSaysSo`.
 
 **Cost.** Some questions that were swept, such as a count for each host over all entries, now say that they are not.
+
+**Attempt to break it.** A model tester read the proof, and tried three shapes on real peers. Two were [wrongly accepted](threshold-over-entries-was-called-swept.md), and the third [missed a further port](further-port-is-never-swept.md).

@@ -173,7 +173,9 @@ record ReportedRows(
         sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil), dates);
   }
 
-  /** If the clock leaps over a key's former date, that was right, and its records are read again. */
+  /**
+   * If the clock leaps over a key's former date, that was right, and its records are read again.
+   */
   ReportedRows reaching(long now, boolean isLeap) {
     Map<Long, Known> redated = new HashMap<>(keys);
     Map<Long, Known> ahead = new HashMap<>();
@@ -329,7 +331,13 @@ record ReportedRows(
           changed,
           unlikeTick,
           new ReportedRows(
-              answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten, isContinued ? former : Map.of()));
+              answer.sql(),
+              answer.columns(),
+              settings.keyColumns(),
+              next,
+              lacked,
+              forgotten,
+              isContinued ? former : Map.of()));
     }
   }
 }

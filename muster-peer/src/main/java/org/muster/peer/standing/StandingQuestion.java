@@ -222,7 +222,9 @@ final class StandingQuestion {
     Mark mark = state.account.lists.get(list);
     return mark == null || state.hasExpired
         ? Long.MAX_VALUE
-        : Math.min(state.account.oldestNeeded(list, mark), mark.swept() == 0 ? Long.MAX_VALUE : mark.swept());
+        : Math.min(
+            state.account.oldestNeeded(list, mark),
+            mark.swept() == 0 ? Long.MAX_VALUE : mark.swept());
   }
 
   synchronized long askedAtMillis() {

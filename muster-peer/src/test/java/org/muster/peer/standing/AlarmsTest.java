@@ -75,7 +75,8 @@ class AlarmsTest {
   private StandingQuestion question;
 
   static IntStream seeds() {
-    return IntStream.range(Integer.getInteger("alarms.first", 0), Integer.getInteger("alarms.seeds", 16));
+    return IntStream.range(
+        Integer.getInteger("alarms.first", 0), Integer.getInteger("alarms.seeds", 16));
   }
 
   @ParameterizedTest
@@ -152,7 +153,13 @@ class AlarmsTest {
     long first = now + SECOND;
     for (int burst = 0; burst < 3; burst++) {
       for (int key = 0; key < 4_000; key++) {
-        logs.flows.add(new Flow("a", "10.%d.%d.%d".formatted(burst + 1, key / 256, key % 256), target(0), now + SECOND, now));
+        logs.flows.add(
+            new Flow(
+                "a",
+                "10.%d.%d.%d".formatted(burst + 1, key / 256, key % 256),
+                target(0),
+                now + SECOND,
+                now));
       }
       passMinutes(6);
     }

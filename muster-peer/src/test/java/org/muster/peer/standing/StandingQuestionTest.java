@@ -648,7 +648,9 @@ class StandingQuestionTest {
     assertThat(posted.stream().limit(1))
         .allMatch(event -> event.path("from").asText().equals(Timestamps.format(first + 1)))
         .allMatch(
-            event -> Timestamps.parse(event.path("until").asText()) == first + (skipped + 1) * MINUTE - 1);
+            event ->
+                Timestamps.parse(event.path("until").asText())
+                    == first + (skipped + 1) * MINUTE - 1);
   }
 
   @ParameterizedTest
