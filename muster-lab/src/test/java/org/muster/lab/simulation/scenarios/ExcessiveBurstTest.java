@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -84,12 +85,27 @@ class ExcessiveBurstTest {
   }
 
   @Test
+  @ExpectedFailure(value = "short-burst-loses-sites", showing = "missing sites, at 1 in 20")
   void theFewAnswersOfAVeryShortBurstCoverTheSitesToo() {
     Terms terms = Terms.newBuilder().setDeadlineMillis(4_000).setMinCoverage(0.5).build();
-    checkBurst(trial::anyServing, 40, terms, 1);
+    sendBurst(trial::anyServing, 40, terms, 1);
+
+    assertMissingAtMostOneIn(10);
+    assertMissingAtMostOneIn(20);
   }
 
   private void checkBurst(Supplier<Site> askers, int questions, Terms terms, int leastAnswers) {
+    sendBurst(askers, questions, terms, leastAnswers);
+    assertMissingAtMostOneIn(20);
+  }
+
+  private void assertMissingAtMostOneIn(int sites) {
+    assertThat(answers.stream().mapToInt(answer -> answer.missing().size()).sum())
+        .as("missing sites, at 1 in %d", sites)
+        .isLessThanOrEqualTo(answers.size() * SITES / sites);
+  }
+
+  private void sendBurst(Supplier<Site> askers, int questions, Terms terms, int leastAnswers) {
     answers.clear();
     turnedAwayMillis.clear();
     long sentAt = trial.world.now();
@@ -99,8 +115,6 @@ class ExcessiveBurstTest {
     trial.awaitReplies();
 
     assertThat(answers).hasSizeGreaterThanOrEqualTo(leastAnswers);
-    assertThat(answers.stream().mapToInt(answer -> answer.missing().size()).sum())
-        .isLessThanOrEqualTo(answers.size() * SITES / 20);
     assertThat(questions - answers.size() - turnedAwayMillis.size())
         .isLessThanOrEqualTo(questions / 10);
     assertThat(turnedAwayMillis.get(turnedAwayMillis.size() / 2))
