@@ -10,4 +10,6 @@
 
 **Test.** `RelayHistoriesTest`.
 
-**Cost.** A renamed host is silent for a week. A host that seldom logs has needless gaps until its longest pauses have come twice. Programs that post to `/v1/tables` are still not watched.
+**Cost.** A renamed host is silent for a week. A host that seldom logs [is not watched](scanned-server-was-silent-for-a-week.md). Programs that post to `/v1/tables` are still not watched.
+
+**Attempt to break it.** A model tester relayed a quiet server through rsyslog, and found [a needless gap](scanned-server-was-silent-for-a-week.md). A renamed host was not run.

@@ -11,3 +11,5 @@
 **Test.** `ShipmentTest.aFloodIsStoredInPartsThatAreNoRepeatsOfEachOtherAndOnceThoughItIsRetried`.
 
 **Cost.** A question may see a large batch's first parts without its last. A body over 16 MB is still refused, and leaves no gap if its shipper drops it.
+
+**Attempt to break it.** A model tester killed the peer between the parts of 900,000 rows. The same batch again gave each row once. A longer one had its 999 stored lines held, and the rest stored.

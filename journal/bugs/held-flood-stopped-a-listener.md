@@ -11,3 +11,5 @@
 **Test.** `SenderHistoriesTest.aHeldFloodIsCommittedInPartsAndReadAgainInParts`.
 
 **Cost.** After a reload, held lines are read again at about 10,000 a second, where it was 20,000.
+
+**Attempt to break it.** A model tester sent 15,000 lines of 300 refusals to a peer with 1 GB, and then reloaded it with their zone. All 4.5 million rows and ten later lines were stored once. The 4,620 lines for which there had been no room to hold kept their doubt.

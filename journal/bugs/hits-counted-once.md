@@ -11,3 +11,5 @@
 **Test.** `LineParsersTest.anAccessListsHitsAreEachARow`.
 
 **Cost.** Counts from such lines rise. Importing such a file again needs `--replace`.
+
+**Attempt to break it.** A model tester imitated an ordinary stream of first hits and intervals, and found that [each first hit counts twice](first-hit-counts-twice.md).

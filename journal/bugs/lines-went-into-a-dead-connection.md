@@ -11,3 +11,5 @@
 **Test.** `UnstoredRecordsTest.aStopsGapLastsUntilAConnectedSenderIsHeardAgain`, and `RelayHistoriesTest`.
 
 **Cost.** After a restart, a quiet TCP sender has the gap until its next line, though it may have noticed the stop. The site cannot tell.
+
+**Attempt to break it.** A model tester ended TLS connections of rsyslog, syslog-ng and Python in good order, and killed an idle rsyslog. None left a gap. A reset left one, rightly, since it discards what was not sent.

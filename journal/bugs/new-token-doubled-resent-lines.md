@@ -11,3 +11,5 @@
 **Test.** `ShipmentTest.aRepeatIsHeldUnderAnotherToken` and `aRepeatIsKnownByItsMembersInAnyOrder`.
 
 **Cost.** Eight more bytes for each JSON record, and a second look-up for each batch. What was shipped before the upgrade is known only by its text and its token.
+
+**Attempt to break it.** A model tester shipped plain, wrapped and JSON lines to the real 0.4.0, and sent them again after the upgrade, whole and in part. None was doubled.

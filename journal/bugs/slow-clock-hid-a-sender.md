@@ -11,3 +11,5 @@
 **Test.** `RelayHistoriesTest`, whose backlogs must have no gap.
 
 **Cost.** A sender whose records always take over ten minutes on their way has the doubt too, and so have all senders of a peer whose own clock is wrong.
+
+**Attempt to break it.** A model tester slowed rsyslog's queue, and found [a needless doubt](slow-backlog-passed-for-a-wrong-clock.md).

@@ -11,3 +11,5 @@
 **Test.** `ExporterOptionsTest.exportersAtOneAddressKeepTheirOwnTemplates`, which had demanded the loan, and `aPortBorrowsATemplateIfItsNumbersOrASettingShowOneDevice`.
 
 **Cost.** An exporter that gets a new port and loses a datagram waits for its next template. One that numbers its templates' port apart needs `one_device`. A second device that happens on the very next number still borrows.
+
+**Attempt to break it.** A model tester ran two pmacctd with different aggregations at one address. With IPFIX and a restart of one, all 900 flows were stored once, with no gap. A peer that started after them stored all that came from then on, in versions 9 and 10. A template that the real 0.4.0 had saved still served.

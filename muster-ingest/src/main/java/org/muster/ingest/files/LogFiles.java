@@ -182,7 +182,7 @@ public final class LogFiles {
     if (format == LogFormat.SFLOW) {
       // The rows' time may be the file's, so they cannot stand for the datagrams.
       sink.begin(() -> SflowDecoder.textOf(datagrams));
-      sflow.decode(sender, place, datagrams, arrivalMillis);
+      sflow.decode(sender, port, place, datagrams, arrivalMillis);
     } else {
       netflow.decode(sender, port, place, datagrams, filesRead);
     }

@@ -146,9 +146,8 @@ public final class AsaParser extends LineParser {
             event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
         parsed.row(event);
         Matcher interval = HITS.matcher(text);
-        if (interval.find() && Integer.parseInt(interval.group(1)) > 1) {
-          // A flow's first interval counts the first hit again, and the line does not say which it
-          // is.
+        if (interval.find() && Integer.parseInt(interval.group(1)) > 0) {
+          // A flow's first interval counts the first hit again, and no line says which it is.
           long second = event.timeMillis();
           parsed.assume(
               new Gap(Table.FIREWALL, second, second, GapCause.POSSIBLY_REPEATED, null), null);

@@ -84,6 +84,11 @@ public final class SequenceGaps {
     return last.count() >= 0 && message.first() == last.first() + last.count();
   }
 
+  /** Returns whether the message was passed over, and is still awaited. */
+  public boolean awaits(Message message) {
+    return holes.get(lastFirst + (message.first() - last.first())) != null;
+  }
+
   /** Returns whether the sender has begun to count anew, so that this is no message to add. */
   public boolean isRestart(Message message) {
     int step = message.first() - last.first();

@@ -23,6 +23,7 @@ import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
 import org.muster.ingest.packets.RecentMessages;
 import org.muster.ingest.packets.SequenceGaps;
+import org.muster.ingest.sflow.AgentRuns.Agent;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 
@@ -47,42 +48,30 @@ public final class SflowDecoder {
   private static final int HEADER_IPV4 = 11;
   private static final int HEADER_IPV6 = 12;
 
-  private static final int MOST_AGENTS = 10_000;
-
   /** A datagram's agent, number and uptime lie within so many bytes. */
   private static final int NUMBERED_BYTES = 36;
 
   /** Hashes of so many of a datagram's bytes are stored, so this must never change. */
   private static final int TEXT_BYTES = 64;
 
-  /**
-   * @param id the agent's address and the sub-agent's number
-   */
-  private record Agent(String sender, ByteString id) {}
-
   private final RecentMessages recent = new RecentMessages(NUMBERED_BYTES);
   private final RecordSink sink;
-  private final Consumer<SequenceLoss> gaps;
-  private final Map<Agent, SequenceGaps> agents =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MOST_AGENTS)
-          .<Agent, SequenceGaps>build()
-          .asMap();
+  private final AgentRuns runs;
 
   /** One of an agent's interfaces, or whatever else it samples by itself. */
-  private record DataSource(@Nullable Agent agent, long id) {}
+  private record DataSource(@Nullable SequenceGaps run, long id) {}
 
   private record Drops(long count, long timeMillis) {}
 
   private final Map<DataSource, Drops> drops =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumSize(10L * MOST_AGENTS)
+          .maximumSize(10L * AgentRuns.MOST_AGENTS)
           .<DataSource, Drops>build()
           .asMap();
 
-  private @Nullable Agent present;
+  /** The run of the present datagram. */
+  private @Nullable SequenceGaps present;
 
   /** Whether the present datagram has come before. */
   private boolean isCopy;
@@ -93,7 +82,7 @@ public final class SflowDecoder {
 
   public SflowDecoder(RecordSink sink, Consumer<SequenceLoss> gaps) {
     this.sink = sink;
-    this.gaps = gaps;
+    runs = new AgentRuns(gaps);
   }
 
   /** Returns the text that stands for the buffer's next datagram. */
@@ -105,7 +94,7 @@ public final class SflowDecoder {
 
   /** Reports the datagrams that were missed before this time, and have not come since. */
   public void reportGaps(long beforeMillis) {
-    agents.values().forEach(numbers -> numbers.giveUpBefore(beforeMillis));
+    runs.giveUpBefore(beforeMillis);
   }
 
   /**
@@ -114,19 +103,19 @@ public final class SflowDecoder {
    * @param timeMillis when the datagram arrived. It is the rows' time, because sFlow carries none
    */
   public void decode(String place, ByteBuffer datagrams, long timeMillis) {
-    decode(place, place, datagrams, timeMillis);
+    decode(place, 0, place, datagrams, timeMillis);
   }
 
-  /** Likewise, where the place of a problem is not simply the sender. */
-  public void decode(String sender, String place, ByteBuffer datagrams, long timeMillis) {
+  /** Likewise, where the place of a problem is not simply the sender. A port of 0 is unknown. */
+  public void decode(String sender, int port, String place, ByteBuffer datagrams, long timeMillis) {
     try {
       while (!CheckedReads.onlyZerosRemain(datagrams)) {
         ByteBuffer copy = recent.takeCopy(sender, datagrams, timeMillis);
         isCopy = copy != null;
         if (copy != null) {
-          samples(place, header(sender, copy, timeMillis), copy, timeMillis);
+          samples(place, header(sender, port, copy, timeMillis), copy, timeMillis);
         } else {
-          datagram(sender, place, datagrams, timeMillis);
+          datagram(sender, port, place, datagrams, timeMillis);
         }
       }
     } catch (MalformedException e) {
@@ -134,10 +123,10 @@ public final class SflowDecoder {
     }
   }
 
-  private void datagram(String sender, String place, ByteBuffer bytes, long timeMillis) {
+  private void datagram(String sender, int port, String place, ByteBuffer bytes, long timeMillis) {
     int start = bytes.position();
     sink.datagram(() -> textOf(bytes));
-    long samples = header(sender, bytes, timeMillis);
+    long samples = header(sender, port, bytes, timeMillis);
     try {
       samples(place, samples, bytes, timeMillis);
     } finally {
@@ -153,7 +142,7 @@ public final class SflowDecoder {
   }
 
   /** Reads a datagram's header, and returns its number of samples. */
-  private long header(String sender, ByteBuffer datagram, long timeMillis) {
+  private long header(String sender, int port, ByteBuffer datagram, long timeMillis) {
     int version = word(datagram);
     if (version != VERSION) {
       throw new MalformedException(DropReason.UNKNOWN_VERSION, "not sFlow version 5");
@@ -167,15 +156,15 @@ public final class SflowDecoder {
         };
     Agent agent =
         new Agent(sender, ByteString.copyFrom(CheckedReads.take(datagram, agentBytes + 4)));
-    present = agent;
     number(
         agent,
+        port,
         new SequenceGaps.Message(
             word(datagram), 1, CheckedReads.unsigned(datagram, 4), timeMillis));
     return CheckedReads.unsigned(datagram, 4);
   }
 
-  private void number(Agent agent, SequenceGaps.Message datagram) {
+  private void number(Agent agent, int port, SequenceGaps.Message datagram) {
     if (isCopy) {
       return;
     }
@@ -184,14 +173,7 @@ public final class SflowDecoder {
             .hashBytes(agent.id().concat(ByteString.copyFromUtf8(agent.sender())).toByteArray())
             .asLong();
     sink.numbered(name, datagram.first(), 1, datagram.timeMillis());
-    SequenceGaps numbers = agents.get(agent);
-    if (numbers == null) {
-      agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
-    } else if (numbers.isRestart(datagram)) {
-      agents.put(agent, numbers.restartAt(datagram, datagram.timeMillis()));
-    } else {
-      numbers.add(datagram, datagram.timeMillis());
-    }
+    present = runs.add(agent, port, datagram);
   }
 
   /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */

@@ -16,6 +16,9 @@ final class SenderClock {
   /** A backlog gains on the present within this time. */
   private static final long SHORTEST_PROOF_MILLIS = 5_000;
 
+  /** One that has gained may falter, so the proof then takes as long as that gain, up to this. */
+  private static final long LONGEST_PROOF_MILLIS = Duration.ofMinutes(5).toMillis();
+
   /** Times may be in whole seconds. */
   private static final long JITTER_MILLIS = 1_500;
 
@@ -37,6 +40,7 @@ final class SenderClock {
   private long steadyFromMillis;
 
   private int steadySeconds;
+  private long gainedMillis;
   private boolean isWrong;
 
   void note(Delivery.Part part, long arrivalMillis) {
@@ -54,6 +58,7 @@ final class SenderClock {
       isWrong = false;
       fromMillis = isPrompt ? 0 : arrivalMillis;
       toMillis = fromMillis;
+      gainedMillis = 0;
       steadyFrom(ahead, arrivalMillis);
     }
   }
@@ -62,9 +67,11 @@ final class SenderClock {
     long elapsed = arrivalMillis - steadyFromMillis;
     long tolerance = JITTER_MILLIS + elapsed / 10;
     if (!isWrong && ahead - aheadMillis > tolerance) {
+      gainedMillis += ahead - aheadMillis;
       steadyFrom(ahead, arrivalMillis);
     } else if (aheadMillis - ahead <= tolerance && arrivalMillis / 1_000 != toMillis / 1_000) {
-      isWrong |= ++steadySeconds >= secondsForProof && elapsed >= SHORTEST_PROOF_MILLIS;
+      long proof = Math.clamp(gainedMillis, SHORTEST_PROOF_MILLIS, LONGEST_PROOF_MILLIS);
+      isWrong |= ++steadySeconds >= secondsForProof && elapsed >= proof;
     }
     toMillis = Math.max(toMillis, arrivalMillis);
   }

@@ -177,7 +177,8 @@ final class SenderRecord {
     return wasSilent
         || (silence > SHORTEST_SILENCE.toNanos()
             && pauses.areLearned()
-            && silence > PAUSES_TO_SILENCE * usualPause());
+            && silence > PAUSES_TO_SILENCE * usualPause()
+            && (whole == null || pauses.areSteady()));
   }
 
   /** A host pauses whenever its address does, which may have been watched for longer. */
@@ -209,6 +210,9 @@ final class SenderRecord {
     if (by == Way.BACKLOG) {
       lastBurst = now;
     } else if (now - lastBurst >= SECOND || !pauses.haveBegun()) {
+      if (whole != null && !pauses.haveBegun()) {
+        pauses.beginAfter(whole.pauses);
+      }
       heardMillis = wall.millis();
       pauses.noteBurst(now - lastBurst, now, heardMillis);
       lastBurst = now;

@@ -30,7 +30,12 @@ final class SflowCollector implements DatagramReceiver.Handler {
         sender.getAddress(),
         into -> {
           sink = into;
-          decoder.decode(into.address(), datagram, queue.arrivalMillis(clock));
+          decoder.decode(
+              into.address(),
+              sender.getPort(),
+              into.address(),
+              datagram,
+              queue.arrivalMillis(clock));
         });
   }
 

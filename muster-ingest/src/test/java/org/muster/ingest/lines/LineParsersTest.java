@@ -31,6 +31,9 @@ import org.muster.store.batches.HoldCause;
 
 /** Variants and damage that the sample files do not have. */
 class LineParsersTest {
+  private static final String HITS =
+      "%ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt ";
+
   @ParameterizedTest(name = "{1}")
   @CsvFileSource(resources = "lines.txt", delimiter = '|', quoteCharacter = '`')
   void parses(String format, String line, String expected) {
@@ -110,6 +113,23 @@ class LineParsersTest {
         ofAsa(
             "%ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt 500 300-second interval [0x1, 0x0]");
     assertThat(found.rows).hasSize(500);
+  }
+
+  @Test
+  void anIntervalsOnlyHitMayBeTheFirstAgain() {
+    assertThat(ofAsa(HITS + "1 first hit").gaps()).isEmpty();
+    assertThat(ofAsa(HITS + "1 300-second interval").gaps())
+        .containsExactly(GapCause.POSSIBLY_REPEATED);
+  }
+
+  @Test
+  @ExpectedFailure(value = "first-hit-counts-twice", showing = "rows of three hits")
+  void aFirstHitIsNotCountedAgainWithItsInterval() {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.ASA.newParser("", Findings.OPTIONS);
+    parser.accept("Jan  4 11:00:00 fw : " + HITS + "1 first hit", () -> "", found);
+    parser.accept("Jan  4 11:05:00 fw : " + HITS + "3 300-second interval", () -> "", found);
+    assertThat(found.rows).as("rows of three hits").hasSize(3);
   }
 
   @Test

@@ -14,6 +14,7 @@ import static org.muster.ingest.netflow.ExportForms.NOON;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,7 @@ class ExporterOptionsTest {
     }
     assertThat(found.rows).as("the third port's layout is not known").hasSize(2);
     send(3, set(2, words(256 << 16 | 3, 8 << 16 | 4, 1 << 16 | 4, 12 << 16 | 4)));
+    hasBreaks(2);
     assertThat(flows().map(Flow::bytes)).containsExactly(30L, 10L, 20L);
   }
 
@@ -118,6 +120,7 @@ class ExporterOptionsTest {
     for (int bytes = 2; bytes <= 3; bytes++) {
       send(2, Exports.data(256, Exports.flow(Map.of(BYTES, bytes))));
     }
+    hasBreaks(goesOn ? 0 : 1);
     assertThat(flows().map(Flow::bytes)).containsExactly(1L, 2L, 3L);
   }
 
@@ -133,6 +136,7 @@ class ExporterOptionsTest {
     }
     announceBoot(3, -1_800);
     announceRate(3, 30);
+    hasBreaks(2);
     assertThat(starts()).containsExactly(-599L, -1199L, -1799L);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, 20, 30);
   }
@@ -172,6 +176,7 @@ class ExporterOptionsTest {
     flow(1);
     flow(2);
     announceRate(2, rate);
+    hasBreaks(1);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, rate);
   }
 
@@ -182,6 +187,7 @@ class ExporterOptionsTest {
     flow(2);
     exportSeconds += 3_700;
     flow(2);
+    hasBreaks(1);
     hasOnlyDoubts(2, GapCause.ASSUMED_RATE, Setting.SAMPLING);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, null, null);
   }
@@ -295,7 +301,7 @@ class ExporterOptionsTest {
   }
 
   private void hasOnlyDoubts(int count, GapCause cause, Setting lacked) {
-    finish();
+    decoder.finish();
     assertThat(found.gaps()).hasSize(count).containsOnly(cause);
     assertThat(found.lacked).contains(lacked);
     found.remarks.removeIf(Gap.class::isInstance);
@@ -348,17 +354,17 @@ class ExporterOptionsTest {
     return flows().map(flow -> flow.timeMillis() / 1_000 - NOON);
   }
 
-  /** A port that takes over at a high number of its own has passed over the lower ones. */
-  private void finish() {
+  /** So many ports have taken over at a high number of their own, and passed over lower ones. */
+  private void hasBreaks(int count) {
     decoder.finish();
-    if (sequences.size() > 1) {
-      found.remarks.removeIf(
-          each -> each instanceof Gap gap && gap.cause() == GapCause.SEQUENCE_GAP);
-    }
+    Predicate<Object> isBreak =
+        each -> each instanceof Gap gap && gap.cause() == GapCause.SEQUENCE_GAP;
+    assertThat(found.remarks).filteredOn(isBreak).hasSize(count);
+    found.remarks.removeIf(isBreak);
   }
 
   private Stream<Flow> flows() {
-    finish();
+    decoder.finish();
     assertThat(found.problems).isEmpty();
     assertThat(found.remarks).isEmpty();
     return found.rows.stream().map(Flow.class::cast);

@@ -125,7 +125,7 @@ class SequenceNumbersTest {
     SflowDecoder sflow = new SflowDecoder(found, found::lost);
     for (int number : new int[] {7, 8, 11, 12}) {
       byte[] datagram = SflowDatagrams.numbered(number, 1_000 * number);
-      sflow.decode("switch", "packet " + number, ByteBuffer.wrap(datagram), 0);
+      sflow.decode("switch", 0, "packet " + number, ByteBuffer.wrap(datagram), 0);
     }
     sflow.reportGaps(Long.MAX_VALUE);
     assertThat(gaps()).hasSize(1);

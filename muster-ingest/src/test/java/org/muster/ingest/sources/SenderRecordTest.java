@@ -1,0 +1,107 @@
+package org.muster.ingest.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Instant;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
+
+/** Tells a relay's quiet hosts from dead ones, and its slow backlogs from wrong clocks. */
+class SenderRecordTest {
+  private static final long START = 1_799_000_000;
+  private static final int HOUR = 3_600;
+
+  private int second;
+  private Exporters senders = newSenders();
+
+  @ParameterizedTest(name = "scanned every {0} s")
+  @ValueSource(ints = {600, 2 * HOUR, 20 * HOUR})
+  void aServerThatLogsOnlyItsFewScansIsNotSilent(int pause) {
+    relayUntil(pause * 9, each -> each >= pause && each < 5 * pause && each % pause < 9);
+    assertThat(senders.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "added after {0} s")
+  @ValueSource(ints = {0, 600, 30 * HOUR})
+  void aFirewallThatIsAddedToARelayIsMissedOnceItHasSentForAsLongOrForAnHour(int added) {
+    int dies = added + Math.min(added, HOUR) + 200;
+    relayUntil(dies + 200, each -> each >= added && each < dies);
+    assertThat(senders.gaps()).map(Gap::cause).containsExactly(GapCause.SILENT_SENDER);
+  }
+
+  @ParameterizedTest(name = "it had sent for {0} s")
+  @ValueSource(ints = {9, 2 * HOUR})
+  void aRestartKeepsWhetherAHostIsSteady(int span) {
+    relayUntil(HOUR + span, each -> each >= HOUR);
+    SavedExporters saved = senders.save();
+    senders = newSenders();
+    senders.restore(saved);
+    relayUntil(second + 200, _ -> false);
+    assertThat(senders.gaps()).hasSize(span > HOUR ? 1 : 0);
+  }
+
+  @Test
+  void aFirewallIsMissedAgainAfterAnOutageOfADay() {
+    relayUntil(27 * HOUR, each -> each < 2 * HOUR || each >= 26 * HOUR);
+    assertThat(senders.trouble()).isEmpty();
+    relayUntil(27 * HOUR + 200, _ -> false);
+    assertThat(senders.trouble().orElseThrow()).contains("other (by way of relay)");
+  }
+
+  @Test
+  void aBacklogThatFaltersIsNoWrongClock() {
+    for (long written = -HOUR; written < second; second++) {
+      written += second % 100 < 80 ? 2 : 1;
+      receive("fw", written);
+    }
+    assertThat(senders.gaps()).isEmpty();
+  }
+
+  @Test
+  void aWrongClockIsFoundAfterItsBacklog() {
+    for (long written = -3 * HOUR; second < 720 + 400; second++) {
+      written = Math.min(written + 11, second - HOUR);
+      receive("fw", written);
+    }
+    assertThat(senders.trouble().orElseThrow()).contains("60 minutes before");
+  }
+
+  /** A firewall logs all the time, and another host when it is told. */
+  private void relayUntil(int end, IntPredicate otherLogs) {
+    for (; second < end; second++) {
+      if (second % 5 == 0) {
+        receive("fw", second);
+      }
+      if (otherLogs.test(second)) {
+        receive("other", second);
+      }
+    }
+  }
+
+  private void receive(String host, long written) {
+    Delivery delivery = new Delivery("relay", new RowList(null));
+    delivery.writtenBy(host);
+    IpAddress any = IpAddress.parse("::1");
+    delivery.row(
+        new FirewallEvent(1_000 * (START + written), any, any, 1, 2, 6, "drop", null, null));
+    senders.note(delivery, 0);
+  }
+
+  private Exporters newSenders() {
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return second * 1_000_000_000L;
+          }
+        };
+    return new Exporters(ticker, () -> Instant.ofEpochSecond(START + second));
+  }
+}
