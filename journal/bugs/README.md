@@ -161,6 +161,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Compaction and the limit on size took all rows to weigh the same](upkeep-was-sized-by-rows.md)
 - [A rotation left a false gap or a silent one, and a replacement undid an erasure](files-moved-under-the-follower.md)
 - [What a withdrawal left behind could cost other rows](withdrawals-left-traps.md)
+- [A linked log loses a rotation](linked-log-loses-a-rotation.md)
+- [A preallocated log loses lines](preallocated-log-loses-lines.md)
+- [A file that is rotated away under a pattern is lost](file-rotated-away-under-a-pattern.md)
+- [A short-lived file is lost](short-lived-file-leaves-no-gap.md)
 
 ## Wrong answers
 
@@ -468,6 +472,21 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
+- [Another log's archive is stored as a followed log's](unseen-twins-archive-is-stored.md)
+- [Flows that come again in another format count twice](another-format-counts-twice.md)
+- [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
+- [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
+- [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
+- [An empty answer hides its coverage](empty-answer-hides-its-coverage.md)
+- [A question over an earlier answer shows a full coverage](earlier-answer-shows-full-coverage.md)
+- [A stored answer is shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
+- [An earlier answer's intervals compare as text](earlier-intervals-compare-as-text.md)
+- [An attached list is saved in a feed's place](attached-list-is-saved-in-a-feeds-place.md)
+- [A pivot's menu names the wrong sites](pivot-names-the-wrong-sites.md)
+- [Asking the missing sites gives a false all-clear](missing-sites-alone-give-an-all-clear.md)
+- [The status is calm while most members are down](status-is-calm-while-most-are-down.md)
+- [A pivot's chart has one bar](pivot-of-an-open-range-has-one-bar.md)
+- [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
 
 ## Crashes and hangs
 
@@ -620,6 +639,12 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
 - [A wiped site believed expelled members and former stewards](wiped-site-forgot-who-had-lost-power.md)
 - [After a wrong clock, a new key replaced nothing, and its publication said that it had](wrong-clock-voided-a-new-key.md)
+- [A token passes its share by asking other sites](token-passes-its-share-at-other-sites.md)
+- [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
+- [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
+- [A statistic shows single flows](statistic-shows-single-flows.md)
+- [Masking misses some spellings of an own host](masking-misses-free-text.md)
+- [An erased address stays in free text](erasure-misses-free-text.md)
 
 ## Answers that were owed
 
@@ -776,3 +801,6 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A site whose link was full did not call itself a giant](a-paced-giant-went-unnoticed.md)
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
+- [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
+- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A site without limits is declined by the others](generous-site-is-declined.md)

@@ -28,6 +28,7 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.store.batches.LogBatch;
@@ -169,6 +170,26 @@ class MaskedViewTest {
             .isNotEqualTo(hosts.subList(0, 6));
         assertThat(pact.run(firstHalf, 1)).isEqualTo(answer);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "masked-hosts-miss-their-blocklist", showing = "blocked events")
+  void anOwnHostMatchesAPartOfItsNetworkOnTheSitesBlocklist(@TempDir Path own) throws IOException {
+    List<SiteProfile> masking = List.of(new SiteProfile("site-0000", "isp", "eu", MASK));
+    Plan blocked =
+        plan(
+            "SELECT count(*) FROM recent r WHERE EXISTS (SELECT 1 FROM blocklist b"
+                + " WHERE b.site = r.site AND r.src_ip <<= b.network)");
+    BlockedNetwork part = new BlockedNetwork(IpNetwork.parse("10.1.200.0/24"), "guests", null);
+    try (LocalPact masked = new LocalPact(own.resolve("masked"), masking);
+        LocalPact plain = new LocalPact(own.resolve("plain"), 1)) {
+      for (LocalPact pact : List.of(masked, plain)) {
+        pact.store(0).append(events(100, Pseudonyms.NONE));
+        pact.store(0).append(LogBatch.of(Table.BLOCKLIST, List.of(part)));
+      }
+
+      assertThat(masked.run(blocked, 1)).as("blocked events").isEqualTo(plain.run(blocked, 1));
     }
   }
 

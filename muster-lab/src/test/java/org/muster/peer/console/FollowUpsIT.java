@@ -14,6 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.Question;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -159,6 +160,82 @@ class FollowUpsIT {
 
     browser.see("#dialog", "list indicators has been removed or replaced");
     browser.see("#lists", "indicators: 2 rows");
+  }
+
+  @Test
+  @ExpectedFailure(value = "pivot-names-the-wrong-sites", showing = "the menu of a local pivot")
+  void aPivotsMenuSaysWhoWillBeAsked() throws IOException {
+    storeFlow(1, "198.51.100.6", Instant.now());
+    browser.click("#whom option[value=some]");
+    browser.fill("#site-names", "site-0001, site-0003");
+    browser.ask("SELECT dst_ip FROM flows WHERE dst_ip = '198.51.100.6'");
+    browser.see("#verdict", "Covers 2 of 2");
+    browser.click("#whom option[value=local]");
+
+    browser.click("#view tbody", "198.51.100.6");
+    String menu = browser.text("#menu");
+    browser.click("#menu .menu-item");
+
+    browser.see("#verdict", "Our own logs");
+    assertThat(menu).as("the menu of a local pivot").doesNotContain("sites that this answer asked");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "missing-sites-alone-give-an-all-clear",
+      showing = "addresses of two sites")
+  void aQuestionThatCountsSitesIsNotAskedOfTheMissingAlone() throws IOException {
+    storeFlow(1, "198.51.100.7", Instant.now());
+    storeFlow(2, "198.51.100.7", Instant.now());
+    pact.site(2).process().pause();
+    browser.fill("#deadline", "4");
+    browser.fill("#coverage", "50");
+    browser.ask(
+        "SELECT dst_ip FROM flows WHERE dst_ip = '198.51.100.7' GROUP BY 1 HAVING count(DISTINCT site) > 1");
+    browser.see("#verdict", "Covers 5 of 6");
+    resume(2);
+
+    browser.click("#ask-missing");
+
+    Browser.eventually(
+        () -> assertThat(browser.text("#verdict")).containsAnyOf("Covers 1 of 1", "Covers 6 of 6"));
+    assertThat(shown().rows()).as("addresses of two sites").hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "pivot-of-an-open-range-has-one-bar", showing = "minutes in a bucket")
+  void tenMinutesSinceAFixedTimeAreChartedInShortBuckets() {
+    Object minutes =
+        browser.run(
+            """
+            const { rangeToFollow } = await import("/console/answer/pivots.js");
+            const { bucketFor } = await import("/console/question/time-range.js");
+            const as_of = "2027-01-04T13:10:00.000Z";
+            const sql = "SELECT dst_ip FROM flows WHERE ts >= '2027-01-04 13:00:00'";
+            return Math.ceil(bucketFor(rangeToFollow({ sql, as_of }, Date.parse(as_of))) / 60000);
+            """);
+
+    assertThat(minutes).as("minutes in a bucket").isEqualTo(1L);
+  }
+
+  @Test
+  @ExpectedFailure(value = "unfinished-bucket-looks-whole", showing = "the pale buckets")
+  void aBucketThatHasNotEndedIsPaleThoughTheRangeCoversIt() {
+    Object pale =
+        browser.run(
+            """
+            const { timeSeries } = await import("/console/answer/series.js");
+            const answer = {
+              sql: `SELECT time_bucket(INTERVAL '1 minute', ts), count(*) FROM flows
+                    WHERE ts >= '2027-01-04 13:00:00' AND ts < '2027-01-04 13:02:00' GROUP BY 1`,
+              as_of: "2027-01-04T13:01:15.000Z",
+              columns: [{ name: "minute", type: "timestamp" }, { name: "flows", type: "bigint" }],
+              rows: [["2027-01-04T13:00:00.000Z", 60], ["2027-01-04T13:01:00.000Z", 15]],
+            };
+            return timeSeries(answer, { time: 0, labels: [] }, [1]).partial;
+            """);
+
+    assertThat(pale).as("the pale buckets").isEqualTo(List.of(1L));
   }
 
   private void pivot(String address) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
@@ -134,6 +135,32 @@ class SavedWorkIT {
     confirm();
 
     assertThat(call("GET", "saved", "").at("/question/sites")).isEqualTo(before.get("sites"));
+  }
+
+  @Test
+  @ExpectedFailure(value = "attached-list-is-saved-in-a-feeds-place", showing = "its own lists")
+  void aWatchStillReadsItsFeedThoughAListOfThatNameIsAttached(@TempDir Path folder)
+      throws IOException {
+    Path feed = Files.writeString(folder.resolve("feed.txt"), "192.0.2.9\n");
+    String list = "/v1/named-lists/indicators";
+    pact.site(0)
+        .client()
+        .call("PUT", list, BodyPublishers.ofString("{\"file\": \"%s\"}".formatted(feed)));
+    try {
+      call("PUT", "saved", "{'question': {'sql': 'SELECT ip FROM indicators'}}");
+      call("PUT", "standing", "{'every_ms': 120000}");
+      browser.attach("192.0.2.1\n192.0.2.2", false);
+      browser.see("#lists", "indicators: 2 rows");
+      open("FROM indicators");
+      browser.click("#watch");
+      browser.click("#watch-every option[value='300000']");
+      confirm();
+
+      assertThat(call("GET", "saved", "").at("/question/tables")).as("its own lists").isEmpty();
+    } finally {
+      call("DELETE", "standing", "");
+      pact.site(0).client().call("DELETE", list, BodyPublishers.noBody());
+    }
   }
 
   private JsonNode saveWithAList(String addressees) throws IOException {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
@@ -35,6 +36,20 @@ class RebootsIT {
   private static final String OLD = "ts < TIMESTAMP '2027-01-05 00:00:00'";
 
   private static final String ALL = "true";
+
+  @Test
+  @ExpectedFailure(value = "reboot-leaves-a-needless-gap", showing = "rebooted")
+  void aRebootThatLostNothingLeavesNoGapWhileItsWitnessesAreUp(@TempDir Path folder)
+      throws Exception {
+    try (TestPact pact = TestPact.up(folder.resolve("pact"), PactDesign.of(3))) {
+      PactSite site = pact.site(1);
+      ingest(site, 1);
+      reboot(site, "true");
+      pact.start(List.of(site));
+
+      assertThat(gaps(site, ALL)).isEmpty();
+    }
+  }
 
   @Test
   void onlyARebootThatNoWitnessOutlastsPutsOldRecordsInDoubt(@TempDir Path folder)

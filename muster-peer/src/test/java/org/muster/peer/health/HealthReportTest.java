@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.health.HealthReport.Network;
 import org.muster.peer.health.HealthReport.Standing;
 import org.muster.peer.health.HealthReport.Storage;
@@ -211,6 +212,24 @@ class HealthReportTest {
                 .problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.WORK_STUCK);
+  }
+
+  @Test
+  @ExpectedFailure(value = "status-is-calm-while-most-are-down", showing = "its problems")
+  void aReadySiteThatReachesOneOfSevenOthersHasAProblem() {
+    standing =
+        new Standing(
+            Readiness.READY,
+            false,
+            false,
+            false,
+            8,
+            Optional.of("a:1"),
+            Optional.empty(),
+            List.of(),
+            0);
+    network = new Network(List.of(0L), false);
+    assertThat(problems()).as("its problems").isNotEmpty();
   }
 
   private static OptionalLong confirmed(Long... clocksAhead) {

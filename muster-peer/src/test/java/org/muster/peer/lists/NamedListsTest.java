@@ -1,6 +1,7 @@
 package org.muster.peer.lists;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,6 +36,7 @@ import org.muster.core.lists.RefusedListException;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.sources.Polling;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.saved.JsonFiles;
@@ -413,6 +415,18 @@ class NamedListsTest {
       server.stop(0);
     }
     assertThat(shown).containsAnyOf("Line 3 has no address", "malformed").doesNotContain("s3cret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH intel AS (SELECT src_ip FROM flows) SELECT * FROM intel",
+        "SELECT 1, intel FROM (SELECT 2 AS intel) named"
+      })
+  @ExpectedFailure(value = "restricted-list-rejects-its-namesake", showing = "TLP:RED")
+  void aRestrictedListLetsAQuestionBeThatOnlySharesItsName(String sql) throws Exception {
+    put(TWO, Tlp.RED);
+    assertThatCode(() -> lists.attachTo(asking(sql))).doesNotThrowAnyException();
   }
 
   private String label() throws Exception {

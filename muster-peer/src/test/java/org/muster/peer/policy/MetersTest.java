@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Query;
+import org.muster.core.testing.ExpectedFailure;
 
 class MetersTest {
   private static final String CALLERS =
@@ -39,6 +40,15 @@ class MetersTest {
   void aQuestionForOtherSitesCostsItsRows() {
     meters.start(meter);
     assertThat(meters.stop(meter, 1_200)).isEqualTo(0.1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "share-is-void-at-a-generous-site", showing = "the share that it took")
+  void aSiteWithoutLimitsStillMetersWhatTheOthersGave() {
+    Meters generous = new Meters(Policy.UNLIMITED);
+    generous.start(meter);
+    generous.admitted(query(CALLERS));
+    assertThat(generous.stop(meter, 1_000)).as("the share that it took").isGreaterThan(0.01);
   }
 
   /** The share that was taken, as that share of the budget for rows. */
