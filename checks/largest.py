@@ -127,6 +127,7 @@ REQUESTS = {
     "POST /v1/imports/progress": Request(lambda size: filled(size, '{"logs": [', '"{:016x}"'.format, "]}", ","), MB),
     "POST /v1/imports/records": Request(records, 16 * MB),
     "POST /v1/imports/replacements": Request(replacement, 256 * MB, 409),
+    "POST /v1/imports/end": Request(),
     "DELETE /v1/imports/{id}": Request(status=404),
     "DELETE /v1/batches/{sequence}": Request(when_repeated=404),
     "POST /v1/logs/{format}": Request(SHIPPED, 16 * MB),

@@ -168,6 +168,13 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
+- [A slow backlog passed for a wrong clock](slow-backlog-passed-for-a-wrong-clock.md)
+- [A server that had blocked one scan was silent for a week](scanned-server-was-silent-for-a-week.md)
+- [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
+- [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
+- [An ASA's first hit counts twice](first-hit-counts-twice.md)
+- [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A lying root reversed a ranking of two passes](root-reordered-a-ranking.md)
 - [One liar changed an answer through carries that its checker did not compare](liar-hid-changes-in-carries.md)
 - [A feed's new column silenced a watch](new-column-silenced-a-watch.md)
@@ -576,6 +583,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
+- [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
 - [Peers differ on the sign of a zero, and a liar can change it](sign-of-zero-is-not-checked.md)
 - [Any token could read a saved question's red list](saved-red-list-was-shown-to-any-token.md)
 - [The packaged service could not name its machine beside the key](service-could-not-name-its-machine.md)
@@ -651,6 +660,13 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
+- [The few answers of a very short burst lack a tenth of the sites](short-burst-loses-sites.md)
+- [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
+- [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
+- [A further port of a listed address is never swept](further-port-is-never-swept.md)
+- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
