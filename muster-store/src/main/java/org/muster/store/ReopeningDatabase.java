@@ -1,6 +1,7 @@
 package org.muster.store;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import org.muster.store.database.StoreLimits;
 import org.muster.store.errors.RefusedException;
 import org.muster.store.errors.StoreException;
 import org.muster.store.files.BlockChecksums;
+import org.muster.store.files.BlockChecksums.Damage;
 import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.Reserve;
 import org.muster.store.files.Reserve.Need;
@@ -350,9 +352,9 @@ final class ReopeningDatabase implements Closeable {
   /** Before DuckDB reads them, or a checkpoint could copy their damage into sound blocks. */
   private void checkBlocks() {
     try {
-      List<Integer> damaged = BlockChecksums.checkClosed(folder, CHECKED_AT_START_BYTES);
+      List<Damage> damaged = BlockChecksums.checkClosed(folder, CHECKED_AT_START_BYTES);
       if (!damaged.isEmpty()) {
-        noteDamage(DuckDbErrors.ofDamaged(damaged));
+        noteDamage(DuckDbErrors.ofDamaged(Lists.transform(damaged, Damage::block)));
       }
     } catch (IOException e) {
       LOG.warn("Could not check the blocks of {}: {}", folder.database(), e.getMessage());

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.flows;
@@ -11,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
@@ -118,11 +122,85 @@ class ScrubbingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4_096})
+  void aBlockThatReadsWellAgainIsSoundAgain(int zeroedBytes) throws Exception {
+    byte[] sound = overwrite(new byte[zeroedBytes]);
+    assertThatThrownBy(
+            () -> {
+              try (SiteStore store = SiteStore.open(folder, "site")) {
+                withPorts(store);
+              }
+            })
+        .hasMessageContaining("Corrupt");
+
+    overwrite(sound);
+
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      assertThat(withPorts(store)).isEqualTo("100000");
+      assertThat(store.trouble()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFaultyReadingGivesNoBlockItsChecksum() throws Exception {
+    Files.delete(folder.resolve(BlockChecksums.FILE));
+    byte[] sound = overwrite(new byte[1]);
+    try (StoreFolder closed = StoreFolder.lock(folder)) {
+      BlockChecksums.checkClosed(closed, Long.MAX_VALUE);
+      overwrite(sound);
+
+      assertThat(BlockChecksums.checkClosed(closed, Long.MAX_VALUE)).isEmpty();
+    }
+  }
+
+  /** Their files have equal headers, and blocks with the same words in another order. */
+  @Test
+  void theChecksumsOfAnotherHistoryCondemnNothing() throws Exception {
+    Path one = top.resolve("one");
+    SiteStore.open(one, "site").close();
+    Path other = Files.createDirectory(top.resolve("other"));
+    HotCopy.take(one, (name, content) -> Files.copy(content, other.resolve(name)));
+    appendRandomFlows(one, 1, 2);
+    appendRandomFlows(other, 2, 1);
+
+    Files.copy(
+        other.resolve(StoreFolder.DATABASE), one.resolve(StoreFolder.DATABASE), REPLACE_EXISTING);
+
+    try (SiteStore store = SiteStore.open(one, "site")) {
+      assertThat(store.trouble()).isEmpty();
+      store.readEverything();
+    }
+  }
+
+  private static void appendRandomFlows(Path folder, int... seeds) throws StoreException {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int seed : seeds) {
+        List<Flow> rows =
+            new Random(seed)
+                .ints(8_192)
+                .mapToObj(IpAddress::ipv4)
+                .map(host -> new Flow(0, 5, host, host, null, null, 1, 1, 1, null))
+                .toList();
+        store.append(LogBatch.of(Table.FLOWS, rows));
+      }
+    }
+  }
+
   private void zeroThePage() throws IOException {
+    overwrite(new byte[4_096]);
+  }
+
+  /** Returns the bytes that the page began with. */
+  private byte[] overwrite(byte[] bytes) throws IOException {
     try (RandomAccessFile file =
         new RandomAccessFile(folder.resolve(StoreFolder.DATABASE).toFile(), "rw")) {
+      byte[] before = new byte[bytes.length];
       file.seek(pageOfEqualWords);
-      file.write(new byte[4_096]);
+      file.readFully(before);
+      file.seek(pageOfEqualWords);
+      file.write(bytes);
+      return before;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.muster.store.database;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileLock;
@@ -24,6 +25,7 @@ import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Interruption;
 import org.muster.store.database.ConnectionPool.SqlWork;
 import org.muster.store.errors.StoreException;
+import org.muster.store.files.BlockChecksums.Damage;
 import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.LogChecksums;
 import org.muster.store.files.OpenFiles;
@@ -525,8 +527,8 @@ public final class Database {
 
   /**
    * Checks about so many bytes of the file, from where the last call has stopped. It keeps commits
-   * waiting for a millisecond at a time. After damage the database has failed, since it may have
-   * those blocks in memory.
+   * waiting for a millisecond at a time. After damage that DuckDB would miss, the database has
+   * failed, since it may have those blocks in memory.
    */
   public void checkBlocks(long bytes) throws IOException {
     long left = bytes;
@@ -538,10 +540,12 @@ public final class Database {
           return;
         }
         left = isFirst ? Math.min(left, open.bytesToCheck()) : left;
-        List<Integer> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
-        if (!damaged.isEmpty()) {
+        List<Damage> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
+        if (damaged.stream().anyMatch(Damage::wasUnseen)) {
           fail();
-          whenReadingFails.accept(DuckDbErrors.ofDamaged(damaged));
+        }
+        if (!damaged.isEmpty()) {
+          whenReadingFails.accept(DuckDbErrors.ofDamaged(Lists.transform(damaged, Damage::block)));
         }
       } finally {
         gate.readLock().unlock();

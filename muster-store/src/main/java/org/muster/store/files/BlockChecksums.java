@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * A file beside the database, with a CRC for each block of data. DuckDB's own checksum combines
  * words by XOR, so it misses words that change places, and a page of equal words that turns to
  * zeros. A block with such damage is made to fail that checksum too, so that no question, copy or
- * backup takes it for sound. See journal/bugs/zeroed-page-gave-wrong-rows.md.
+ * backup takes it for sound. That is undone if the block reads well again. See
+ * journal/bugs/zeroed-page-gave-wrong-rows.md.
  *
  * <p>The file's first entry names the checkpoint that the others are of. It begins afresh if it has
  * missed one, so it may be lost or of any age. No checkpoint may run during a call.
@@ -35,6 +36,12 @@ public final class BlockChecksums implements Closeable {
   /** For a block, DuckDB's own checksum and the CRC. */
   private record Entry(long key, int value) {}
 
+  /**
+   * @param wasUnseen DuckDB would have taken the block for sound until now, and may have it in
+   *     memory
+   */
+  public record Damage(int block, boolean wasUnseen) {}
+
   private final RandomAccessFile database;
   private final RandomAccessFile file;
 
@@ -50,7 +57,7 @@ public final class BlockChecksums implements Closeable {
   }
 
   /** As {@link #check}, for a database that this process does not have open. */
-  public static List<Integer> checkClosed(StoreFolder folder, long bytes) throws IOException {
+  public static List<Damage> checkClosed(StoreFolder folder, long bytes) throws IOException {
     try (RandomAccessFile database = new RandomAccessFile(folder.database().toFile(), "rw");
         BlockChecksums checksums = new BlockChecksums(folder, database)) {
       return checksums.check(bytes);
@@ -66,7 +73,7 @@ public final class BlockChecksums implements Closeable {
       Entry head = get(HEAD).orElse(new Entry(0, 0));
       nextToCheck = head.value();
       if (head.key() != now.checkpoint()) {
-        if (head.key() == now.previous()) {
+        if (before != null && before.iteration() + 1 == now.iteration()) {
           forgetAllBut(now.data(), before);
         } else {
           file.setLength(0);
@@ -77,7 +84,10 @@ public final class BlockChecksums implements Closeable {
         BitSet added = (BitSet) now.data().clone();
         added.andNot(before == null ? now.data() : before.data());
         for (int block : added.stream().toArray()) {
-          put(block, entryOf(block, now));
+          ByteBuffer content = contentOf(block, now);
+          if (passesOwnChecksum(content)) {
+            put(block, entryOf(content));
+          }
         }
       }
       map = now;
@@ -86,13 +96,8 @@ public final class BlockChecksums implements Closeable {
     }
   }
 
-  private void forgetAllBut(BitSet kept, @Nullable BlockMap before) throws IOException {
-    BitSet freed = new BitSet();
-    if (before == null) {
-      freed.set(0, Math.toIntExact(file.length() / ENTRY_BYTES - 1));
-    } else {
-      freed.or(before.data());
-    }
+  private void forgetAllBut(BitSet kept, BlockMap before) throws IOException {
+    BitSet freed = (BitSet) before.data().clone();
     freed.andNot(kept);
     for (int block : freed.stream().toArray()) {
       if (get(block).isPresent()) {
@@ -110,23 +115,16 @@ public final class BlockChecksums implements Closeable {
     return map == null ? 0 : (long) map.data().cardinality() * map.blockBytes();
   }
 
-  /**
-   * Checks the next blocks, and gives those that lack a checksum one.
-   *
-   * @return the numbers of those that it has found damaged
-   */
-  synchronized List<Integer> check(long bytes) throws IOException {
-    List<Integer> damaged = new ArrayList<>();
+  /** Checks the next blocks, and gives those that lack a checksum one. */
+  synchronized List<Damage> check(long bytes) throws IOException {
+    List<Damage> damaged = new ArrayList<>();
     long left = Math.min(bytes, bytesInUse());
     BlockMap blocks = map;
     for (; blocks != null && left > 0; left -= blocks.blockBytes()) {
       int next = blocks.data().nextSetBit(nextToCheck);
       int block = next >= 0 ? next : blocks.data().nextSetBit(0);
       nextToCheck = block + 1;
-      if (!isSound(block, blocks)) {
-        condemn(block, blocks);
-        damaged.add(block);
-      }
+      check(block, blocks).ifPresent(damaged::add);
     }
     if (blocks != null) {
       tryToPut(HEAD, new Entry(blocks.checkpoint(), nextToCheck));
@@ -134,33 +132,59 @@ public final class BlockChecksums implements Closeable {
     return damaged;
   }
 
-  /** One that fails DuckDB's checksum already may pass. A fault in one reading condemns nothing. */
-  private boolean isSound(int block, BlockMap blocks) throws IOException {
-    Entry found = entryOf(block, blocks);
+  /** It writes to the database only where it must, since a fault may be that of one reading. */
+  private Optional<Damage> check(int block, BlockMap blocks) throws IOException {
+    ByteBuffer content = contentOf(block, blocks);
     Entry written = get(block).orElse(null);
     if (written == null) {
-      tryToPut(block, found);
+      if (passesOwnChecksum(content)) {
+        tryToPut(block, entryOf(content));
+      }
+      return Optional.empty();
     }
-    return written == null
-        || written.key() != found.key()
-        || written.equals(found)
-        || written.equals(entryOf(block, blocks));
+    long key = content.getLong(0);
+    if (key == ~written.key() && written.equals(entryOf(content.putLong(0, written.key())))) {
+      LOG.warn("Block {} of the logs reads well again, and has its first eight bytes back.", block);
+      setKey(block, blocks, written.key());
+      return Optional.empty();
+    }
+    if (key != written.key()) {
+      return key == ~written.key() ? Optional.of(new Damage(block, false)) : Optional.empty();
+    }
+    if (written.equals(entryOf(content)) || written.equals(entryOf(contentOf(block, blocks)))) {
+      return Optional.empty();
+    }
+    boolean wasUnseen = passesOwnChecksum(content);
+    if (wasUnseen) {
+      LOG.error("Block {} of the logs has changed. Its first eight bytes are now inverted.", block);
+      setKey(block, blocks, ~key);
+    }
+    return Optional.of(new Damage(block, wasUnseen));
   }
 
-  private void condemn(int block, BlockMap blocks) throws IOException {
-    LOG.error("Block {} of the logs has changed. Its first eight bytes are now inverted.", block);
+  private void setKey(int block, BlockMap blocks, long key) throws IOException {
     synchronized (database) {
       database.seek(blocks.placeOf(block));
-      long checksum = database.readLong();
-      database.seek(blocks.placeOf(block));
-      database.writeLong(~checksum);
+      database.writeLong(Long.reverseBytes(key));
     }
     database.getFD().sync();
   }
 
-  private Entry entryOf(int block, BlockMap blocks) throws IOException {
-    ByteBuffer content = BlockMap.read(database, blocks.placeOf(block), blocks.blockBytes());
-    return new Entry(content.getLong(0), Hashing.crc32c().hashBytes(content).asInt());
+  /** Only then does a block get a CRC: that of a faulty reading would condemn the sound block. */
+  private static boolean passesOwnChecksum(ByteBuffer content) {
+    long checksum = 5_381;
+    for (int place = Long.BYTES; place < content.limit(); place += Long.BYTES) {
+      checksum ^= content.getLong(place) * 0xbf58476d1ce4e5b9L;
+    }
+    return checksum == content.getLong(0);
+  }
+
+  private ByteBuffer contentOf(int block, BlockMap blocks) throws IOException {
+    return BlockMap.read(database, blocks.placeOf(block), blocks.blockBytes());
+  }
+
+  private static Entry entryOf(ByteBuffer content) {
+    return new Entry(content.getLong(0), Hashing.crc32c().hashBytes(content.array()).asInt());
   }
 
   private Optional<Entry> get(int block) throws IOException {

@@ -2,6 +2,7 @@ package org.muster.store.files;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -13,11 +14,12 @@ import java.util.BitSet;
  * to before a later checkpoint has freed it. No statement lists them without reading them all, so
  * this follows the file's header to its list of free blocks.
  *
- * @param checkpoint a hash of the last checkpoint's header
- * @param previous the same of the one before
+ * @param checkpoint a hash of the last checkpoint's header, and of the checksums of DuckDB's own
+ *     blocks. The header alone can be the same in two histories that follow one backup
+ * @param iteration counts the checkpoints
  * @param data lacks DuckDB's own blocks, which it changes in place
  */
-record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
+record BlockMap(long checkpoint, long iteration, int blockBytes, BitSet data) {
   private static final int PAGE_BYTES = 4_096;
 
   /** Places in a header. */
@@ -33,8 +35,8 @@ record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
   static BlockMap of(RandomAccessFile database) throws IOException {
     ByteBuffer first = read(database, PAGE_BYTES, PAGE_BYTES);
     ByteBuffer second = read(database, 2 * PAGE_BYTES, PAGE_BYTES);
-    boolean isFirst = first.getLong(ITERATION) > second.getLong(ITERATION);
-    ByteBuffer header = isFirst ? first : second;
+    ByteBuffer header = first.getLong(ITERATION) > second.getLong(ITERATION) ? first : second;
+    Hasher checkpoint = Hashing.farmHashFingerprint64().newHasher().putBytes(header.duplicate());
     long size = header.getLong(BLOCK_BYTES) == 0 ? USUAL_BLOCK_BYTES : header.getLong(BLOCK_BYTES);
     long blocks = header.getLong(BLOCK_COUNT);
     check(size >= PAGE_BYTES && size <= USUAL_BLOCK_BYTES);
@@ -51,11 +53,15 @@ record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
         var _ = list.next(Long.BYTES) + list.next(Integer.BYTES);
       }
       for (long own = list.nextCount(); own > 0; own--) {
-        data.clear(list.nextCount());
+        int block = list.nextCount();
+        if (data.get(block)) {
+          checkpoint.putBytes(read(database, OpenFiles.HEADER_BYTES + block * size, Long.BYTES));
+        }
+        data.clear(block);
         var _ = list.next(Long.BYTES);
       }
     }
-    return new BlockMap(hash(header), hash(isFirst ? second : first), (int) size, data);
+    return new BlockMap(checkpoint.hash().asLong(), header.getLong(ITERATION), (int) size, data);
   }
 
   long placeOf(int block) {
@@ -70,10 +76,6 @@ record BlockMap(long checkpoint, long previous, int blockBytes, BitSet data) {
       file.readFully(bytes);
     }
     return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-  }
-
-  private static long hash(ByteBuffer header) {
-    return Hashing.farmHashFingerprint64().hashBytes(header.duplicate()).asLong();
   }
 
   private static void check(boolean isSound) throws IOException {

@@ -109,7 +109,7 @@ public final class OpenFiles implements Closeable {
   }
 
   /** See {@link BlockChecksums#check}. No commit may be running. */
-  public List<Integer> checkBlocks(long bytes) throws IOException {
+  public List<BlockChecksums.Damage> checkBlocks(long bytes) throws IOException {
     checkHeaders();
     return blocks.check(bytes);
   }
