@@ -11,3 +11,5 @@
 **Test.** `WithdrawalJournalTest.noFlippedBitChangesAnEntry` tries every bit of a file. Three other tests there cover the rest.
 
 **Cost.** Six bytes an entry. A peer with a damaged file does not start until the operator has replaced or deleted it.
+
+**Attempt to break it.** A model tester made erasures and withdrawals under 0.4.0, after an upgrade, and after going back, and then upgraded and restored twice. Each release read the journal and repeated every removal. No damage was tried.

@@ -13,3 +13,5 @@ The first version took back only whole megabytes. A writer that took every free 
 **Test.** `ReserveTest`, which needs root to mount a small disk.
 
 **Cost.** Up to 16 MB of the disk. While it is full, each batch writes 4 MB more. The database's file seldom shrinks, so an audit log that has used up its own reserve still needs room from the operator.
+
+**Attempt to break it.** A model tester had another program fill an ext4 disk again and again, also between a kill and the start. Both starts and all four removals worked, and the rows stayed right. That program got 5 MB of the reserve during a start, for good. With less room than the store keeps free, batches stayed refused and the removed rows' bytes stayed, as `deletion_failing` said.

@@ -13,3 +13,5 @@
 **Test.** `RecoveryTest.anImageThatItsWitnessesKnowToBeOneHasAGapWithNoStart` and `RebootsIT.oldRecordsOfAnImportOrAShipperAreSafeOnlyOnceTheyAreNoted`.
 
 **Cost.** At a site that is cut off, a shipper stalls at its first old batch, and keeps what follows in its own buffer. Each start writes the incarnation once.
+
+**Attempt to break it.** A model tester shipped old records in a pact of one, before it opened, during a loss, and with the only witness down, also regrouped and across a restart. None was acknowledged unnoted, and none counted twice. An import of fresh records also exits with 1 while any earlier batch is unnoted that may have old ones. No image was tried.

@@ -15,3 +15,5 @@ A reboot that witnesses have outlasted marks the list too, since an unnoted one 
 **Test.** `RemarksTest.aLossIsAGapOfTheBlocklistWhileAnEarlierListIsInForce`, `BlocklistsTest.afterALossAListHasAGapUntilItsFeedIsFetched`, `LostDiskIT` and `RebootsIT`.
 
 **Cost.** After any reboot, a site whose list is posted or imported has a gap on it until the next list, or `muster site accept-loss`. Two new fields in the saved state.
+
+**Attempt to break it.** A model tester accepted a loss under 0.4.0, upgraded, replaced the list, and restored two older backups. The list had its gap after the upgrade and each restore, and none after its replacement.

@@ -11,3 +11,5 @@
 **Test.** `PostedRowsTest` and `RunningTotalsTest.theNextReportDoesNotBringBackWhatWasWithdrawn`. That replaces a test which demanded the fault.
 
 **Cost.** A posted batch with rows from before an erasure goes to the database, and not to the batch log. A backup that is older than the withdrawn report has no such floor, and that flow's time lies in the gap `lost_logs`.
+
+**Attempt to break it.** A model tester posted rows beside an erasure, and found that [a withdrawal could leave them](withdrawal-of-a-post-left-its-rows.md), which is fixed. The collector's totals were not tried.

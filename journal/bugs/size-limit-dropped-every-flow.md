@@ -13,3 +13,5 @@ Smaller steps were tried: halves, repeated down to 85% of the limit. Each deleti
 **Test.** `RetentionTest.aBurstInANearlyEmptyTableCostsNoOtherRecords`, `aFloodThatCompressesWellCostsFewOlderRecords` and `aWithdrawalAfterTheMeasurementCancelsTheStep`.
 
 **Cost.** One more scan of the row IDs at a check that finds the file over its limit. Up to 16 MB of rows that await a checkpoint are not counted.
+
+**Attempt to break it.** A model tester sent 6 million flows of very uneven weight to a site with a limit of 100 MB, amid withdrawals and a kill. Only the oldest went, and 73 MB stayed.

@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB's checksum combines words by XOR, so equal words cancel, as in the mask of a column with few NULLs.
 
-**Fix.** Each block of data gets a CRC-32C at its checkpoint, in a file beside the database. A start checks 2 GB before DuckDB reads anything, upkeep 140 MB a minute, and a backup all. A damaged block has its own checksum inverted, so DuckDB refuses it from then on, as it does any other damage.
+**Fix.** Each block of data gets a CRC-32C at its checkpoint, in a file beside the database. A start checks 2 GB before DuckDB reads anything, upkeep 140 MB a minute, and a backup all. A damaged block has its own checksum inverted, so DuckDB refuses it until it reads well again, as it does any other damage.
 
 | option | measured, on one core | verdict |
 | --- | --- | --- |
@@ -21,3 +21,5 @@ An entry must not outlive its block, since other content can have the same weak 
 **Test.** `ScrubbingTest`, and `BlockMapTest`, which holds the reading of that list to what DuckDB says.
 
 **Cost.** 0.35 s for each gigabyte at a start, and up to 50 ms a minute. A checkpoint takes one more sync, and reads its new blocks once. The file has 16 bytes for each block of 64 kB.
+
+**Attempt to break it.** A model tester had sound blocks condemned in two ways, both fixed: by [a passing fault](passing-fault-condemned-a-block-for-good.md), and by [another history's checksums](another-historys-checksums-condemned-a-database.md). Thirteen minutes of batches, withdrawals, questions and backups, under kills and losses of power, condemned none and left no entry of a freed block. Nor did restores, or a way back to 0.4.0 and forward again.

@@ -70,6 +70,7 @@ public final class PostedRows {
       throw e.failure;
     }
     if (!held.isEmpty()) {
+      transaction.countAsOneRequest();
       transaction.append(LogBatch.withoutRows().withRemarks(held).from(batch.origin()));
     }
   }

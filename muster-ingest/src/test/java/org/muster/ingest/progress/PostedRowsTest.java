@@ -66,6 +66,17 @@ class PostedRowsTest {
   }
 
   @Test
+  void theNumberInTheReplyWithdrawsBothTheStoredRowsAndTheHeld() throws Exception {
+    Receipt receipt =
+        PostedRows.append(LogBatch.of(Table.FLOWS, flows(ERASED, 2 * HOUR, 41)), store);
+
+    store.withdraw(Withdrawal.ofBatches(List.of(receipt.sequence())));
+
+    assertThat(count(store, Table.FLOWS)).isZero();
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @Test
   void laterRowsOfTheAddressAreStoredWithoutTheDatabase() throws Exception {
     long logged = folder.resolve(StoreFolder.WRITE_AHEAD_LOG).toFile().length();
 

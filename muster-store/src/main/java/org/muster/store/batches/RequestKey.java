@@ -49,6 +49,12 @@ public record RequestKey(String text, UUID keyHash, @Nullable Supplier<HashCode>
             }));
   }
 
+  /** One that no request will repeat. */
+  public static RequestKey unique() {
+    String text = UUID.randomUUID().toString();
+    return new RequestKey(text, () -> Hashing.sha256().hashString(text, UTF_8));
+  }
+
   private static UUID shorten(HashCode hash) {
     ByteBuffer bytes = ByteBuffer.wrap(hash.asBytes());
     return new UUID(bytes.getLong(), bytes.getLong());

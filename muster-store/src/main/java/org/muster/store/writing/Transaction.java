@@ -102,6 +102,7 @@ public final class Transaction {
   private long newestMillis = Head.NEVER;
   private boolean isBackdated;
   private boolean changesGaps;
+  private boolean isOneRequest;
 
   public Transaction(Parts open, Head before, SiteNetworks networks, Journal journal) {
     this.open = open;
@@ -297,12 +298,19 @@ public final class Transaction {
     return !head.equals(earlier);
   }
 
+  /** Has the last batch's number stand for them all, as it does under a key. */
+  public void countAsOneRequest() {
+    isOneRequest = true;
+  }
+
   /** Runs the change and writes its lines. The caller must commit, unless this throws. */
-  public Receipt prepare(@Nullable RequestKey key, Change change)
+  public Receipt prepare(@Nullable RequestKey given, Change change)
       throws SQLException, StoreException {
+    RequestKey key;
     UUID request;
     try {
       change.apply(this);
+      key = given == null && isOneRequest ? RequestKey.unique() : given;
       request = key == null || lines.isEmpty() ? null : key.requestHash();
     } catch (StoreException | RuntimeException | Error e) {
       rollBack();
