@@ -151,6 +151,10 @@ public final class Database {
       StoreFolder folder, StoreLimits limits, LogChecksums checksums)
       throws IOException, SQLException {
     TornLog.deleteFormerCopy(folder.writeAheadLog());
+    if (checksums.isOfAnotherCheckpoint()) {
+      folder.setLogAside();
+      TornLog.cutAt(folder.writeAheadLog(), 0);
+    }
     OptionalLong unsound = checksums.firstUnsound();
     if (unsound.isPresent()) {
       if (TornLog.hasLaterTransaction(folder.writeAheadLog(), unsound.getAsLong())) {

@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -37,6 +39,8 @@ public final class LogChecksums implements Closeable {
   /** Empty while nothing is known about the log, as when an earlier release wrote it. */
   private final List<Entry> entries = new ArrayList<>();
 
+  private final boolean isOfAnotherCheckpoint;
+
   /** Reads the entries. DuckDB must not have the database open, or it would lose its lock. */
   public LogChecksums(StoreFolder folder) throws IOException {
     log = folder.writeAheadLog();
@@ -44,7 +48,9 @@ public final class LogChecksums implements Closeable {
     file = new RandomAccessFile(folder.logChecksums().toFile(), "rw");
     try {
       folder.syncNames();
-      read(ByteBuffer.wrap(Files.readAllBytes(folder.logChecksums())));
+      byte[] bytes = Files.readAllBytes(folder.logChecksums());
+      read(ByteBuffer.wrap(bytes));
+      isOfAnotherCheckpoint = entries.isEmpty() && fitOtherHeaders(ByteBuffer.wrap(bytes));
     } catch (IOException e) {
       file.close();
       throw e;
@@ -65,6 +71,33 @@ public final class LogChecksums implements Closeable {
         return;
       }
     }
+  }
+
+  /**
+   * Whether the entries are those of the whole log, under other headers. Those change every CRC in
+   * the same bits. A checkpoint that a crash has cut short does not count, since it has first added
+   * its mark to the log.
+   */
+  private boolean fitOtherHeaders(ByteBuffer bytes) throws IOException {
+    Set<Integer> changes = new HashSet<>();
+    long size = logBytes();
+    long start = 0;
+    while (bytes.remaining() >= ENTRY_BYTES) {
+      Entry entry = new Entry(bytes.getLong(), bytes.getInt());
+      changes.add(bytes.getInt() ^ ownChecksum(entry));
+      if (entry.end() < start
+          || entry.end() > size
+          || entry.checksum() != checksumOfLog(start, entry.end())) {
+        return false;
+      }
+      start = entry.end();
+    }
+    return size > 0 && start == size && changes.size() == 1 && !changes.contains(0);
+  }
+
+  /** Whether the log is known not to follow the database's last checkpoint. DuckDB cannot tell. */
+  public boolean isOfAnotherCheckpoint() {
+    return isOfAnotherCheckpoint;
   }
 
   /** Returns where the first transaction begins that is damaged or was never confirmed. */
