@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.store.files.HotCopy;
+import org.muster.store.files.LogChecksums;
 import org.muster.store.files.StoreFolder;
 
 /** A write-ahead log lies beside the database of another checkpoint. */
@@ -45,6 +46,23 @@ class SwappedDatabaseTest {
       assertThat(count(store, Table.FLOWS)).isEqualTo(ROWS);
     }
     assertThat(crashed.resolve(StoreFolder.WRITE_AHEAD_LOG + ".aside-1")).hasBinaryContent(log);
+  }
+
+  @Test
+  void soItIsWithoutChecksums() throws Exception {
+    Files.delete(crashed.resolve(LogChecksums.FILE));
+
+    anOlderDatabaseIsALossAndTheLogIsKept();
+  }
+
+  @Test
+  void aLogWithoutChecksumsStillCountsForItsOwnDatabase() throws Exception {
+    Files.delete(crashed.resolve(LogChecksums.FILE));
+
+    try (SiteStore store = SiteStore.open(crashed, "site")) {
+      assertThat(store.hasLostLogs()).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(3 * ROWS);
+    }
   }
 
   @Test

@@ -129,7 +129,15 @@ public final class Database {
     try {
       cutUnsoundTransactions(folder, limits, checksums);
       database = replay(folder, limits, whenReadingFails);
-      format.bringUpToDate(database, database.checkOwner(site, format.number()));
+      int stored = database.checkOwner(site, format.number());
+      if (checksums.lackSomeOfTheLog() && database.hasReplayedAcrossAHole()) {
+        database.abandon();
+        database = null;
+        setLogAside(folder);
+        database = replay(folder, limits, whenReadingFails);
+        stored = database.checkOwner(site, format.number());
+      }
+      format.bringUpToDate(database, stored);
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
               + " 'enable_caching_operators'];"
@@ -152,8 +160,7 @@ public final class Database {
       throws IOException, SQLException {
     TornLog.deleteFormerCopy(folder.writeAheadLog());
     if (checksums.isOfAnotherCheckpoint()) {
-      folder.setLogAside();
-      TornLog.cutAt(folder.writeAheadLog(), 0);
+      setLogAside(folder);
     }
     OptionalLong unsound = checksums.firstUnsound();
     if (unsound.isPresent()) {
@@ -164,6 +171,21 @@ public final class Database {
       }
       TornLog.cutAt(folder.writeAheadLog(), unsound.getAsLong());
     }
+  }
+
+  private static void setLogAside(StoreFolder folder) throws IOException {
+    folder.setLogAside();
+    TornLog.cutAt(folder.writeAheadLog(), 0);
+  }
+
+  /** Whether batches are missing between the last in the file's blocks and the log's first. */
+  private boolean hasReplayedAcrossAHole() throws SQLException {
+    String missing =
+        """
+        SELECT min(sequence) FILTER (ledger.rowid >= stored) - max(sequence) FILTER (ledger.rowid < stored) - 1
+        FROM ledger, (SELECT sum(count) AS stored FROM pragma_storage_info('ledger')
+          WHERE persistent AND column_path = '[0]')""";
+    return number(writer, missing).orElse(0) > 0;
   }
 
   private static Database replay(

@@ -171,7 +171,7 @@ public final class BlockChecksums implements Closeable {
   }
 
   /** Only then does a block get a CRC: that of a faulty reading would condemn the sound block. */
-  private static boolean passesOwnChecksum(ByteBuffer content) {
+  static boolean passesOwnChecksum(ByteBuffer content) {
     long checksum = 5_381;
     for (int place = Long.BYTES; place < content.limit(); place += Long.BYTES) {
       checksum ^= content.getLong(place) * 0xbf58476d1ce4e5b9L;

@@ -1,5 +1,7 @@
 package org.muster.store.files;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -44,13 +47,15 @@ public final class LogChecksums implements Closeable {
   /** Reads the entries. DuckDB must not have the database open, or it would lose its lock. */
   public LogChecksums(StoreFolder folder) throws IOException {
     log = folder.writeAheadLog();
-    headersChecksum = checksum(OpenFiles.headersOf(folder.database()));
+    byte[] headers = OpenFiles.headersOf(folder.database());
+    headersChecksum = checksum(headers);
     file = new RandomAccessFile(folder.logChecksums().toFile(), "rw");
     try {
       folder.syncNames();
       byte[] bytes = Files.readAllBytes(folder.logChecksums());
       read(ByteBuffer.wrap(bytes));
-      isOfAnotherCheckpoint = entries.isEmpty() && fitOtherHeaders(ByteBuffer.wrap(bytes));
+      isOfAnotherCheckpoint =
+          entries.isEmpty() && areSound(headers) && fitOtherHeaders(ByteBuffer.wrap(bytes));
     } catch (IOException e) {
       file.close();
       throw e;
@@ -71,6 +76,21 @@ public final class LogChecksums implements Closeable {
         return;
       }
     }
+  }
+
+  /** Damaged headers say nothing of the log, which is then left as it is. */
+  private static boolean areSound(byte[] headers) {
+    int page = OpenFiles.HEADER_BYTES / 3;
+    return headers.length == OpenFiles.HEADER_BYTES
+        && IntStream.range(0, 3)
+            .mapToObj(
+                each -> ByteBuffer.wrap(headers).slice(each * page, page).order(LITTLE_ENDIAN))
+            .allMatch(BlockChecksums::passesOwnChecksum);
+  }
+
+  /** Whether the log has transactions that no entry ties to this database. */
+  public boolean lackSomeOfTheLog() throws IOException {
+    return logBytes() > end();
   }
 
   /**
