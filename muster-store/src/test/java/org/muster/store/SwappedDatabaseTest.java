@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.HotCopy;
 import org.muster.store.files.LogChecksums;
 import org.muster.store.files.StoreFolder;
@@ -49,7 +50,8 @@ class SwappedDatabaseTest {
   }
 
   @Test
-  void soItIsWithoutChecksums() throws Exception {
+  void soItIsIfNoOtherFileTellsOfTheLog() throws Exception {
+    Files.delete(crashed.resolve(ConfirmedBatches.FILE));
     Files.delete(crashed.resolve(LogChecksums.FILE));
 
     anOlderDatabaseIsALossAndTheLogIsKept();

@@ -133,6 +133,7 @@ public final class Database {
       if (checksums.lackSomeOfTheLog() && database.hasReplayedAcrossAHole()) {
         database.abandon();
         database = null;
+        folder.markLoss();
         setLogAside(folder);
         database = replay(folder, limits, whenReadingFails);
         stored = database.checkOwner(site, format.number());
