@@ -11,3 +11,5 @@
 **Test.** `BatchLogTest.anErasureWhileALossIsMarkedLeavesTheBatchesBeyondIt` and `aStartWithoutTheDatabaseKeepsItsLogUntilTheLossIsAccepted`.
 
 **Cost.** The bytes of removed rows can stay in those files until the loss is decided.
+
+**Attempt to break it.** A model tester took the database away, stored and erased during the loss, and put it back with the log that was kept aside: all 150,500 rows counted. An older database in its place [went unnoticed](older-database-took-a-newer-log.md), which is fixed.

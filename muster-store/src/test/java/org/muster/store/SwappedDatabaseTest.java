@@ -28,7 +28,7 @@ class SwappedDatabaseTest {
   void crashWithTheThirdBatchInTheLog() throws Exception {
     for (int batch = 0; batch < 3; batch++) {
       try (SiteStore store = SiteStore.open(folder, "site")) {
-        store.append(flows(batch * ROWS, ROWS));
+        store.append(flows((long) batch * ROWS, ROWS));
         if (batch > 0) {
           Path copy = batch == 1 ? older : crashed;
           HotCopy.take(folder, (name, content) -> Files.copy(content, copy.resolve(name)));
@@ -40,6 +40,10 @@ class SwappedDatabaseTest {
 
   @Test
   void anOlderDatabaseIsALossAndTheLogIsKept() throws Exception {
+    checkThatAnOlderDatabaseIsALoss();
+  }
+
+  private void checkThatAnOlderDatabaseIsALoss() throws Exception {
     byte[] log = Files.readAllBytes(crashed.resolve(StoreFolder.WRITE_AHEAD_LOG));
 
     try (SiteStore store = openWithTheDatabaseOf(older)) {
@@ -54,7 +58,7 @@ class SwappedDatabaseTest {
     Files.delete(crashed.resolve(ConfirmedBatches.FILE));
     Files.delete(crashed.resolve(LogChecksums.FILE));
 
-    anOlderDatabaseIsALossAndTheLogIsKept();
+    checkThatAnOlderDatabaseIsALoss();
   }
 
   @Test

@@ -37,6 +37,8 @@ public final class BlockChecksums implements Closeable {
   private record Entry(long key, int value) {}
 
   /**
+   * A block that has changed.
+   *
    * @param wasUnseen DuckDB would have taken the block for sound until now, and may have it in
    *     memory
    */
@@ -184,7 +186,7 @@ public final class BlockChecksums implements Closeable {
   }
 
   private static Entry entryOf(ByteBuffer content) {
-    return new Entry(content.getLong(0), Hashing.crc32c().hashBytes(content.array()).asInt());
+    return new Entry(content.getLong(0), Hashing.crc32c().hashBytes(content.duplicate()).asInt());
   }
 
   private Optional<Entry> get(int block) throws IOException {
