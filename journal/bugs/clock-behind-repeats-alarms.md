@@ -12,10 +12,10 @@
 - A clock that stays behind for an hour is believed. Entries were then let go, though records stored meanwhile were a day from being read.
 - Keys are then redated too. After the leap the day between was read again, and its keys were new.
 
-**Fix.** Setting the clock back lets no entry go. Those that leave afterwards are kept, until the clock has passed its old time or a week has gone by. They are sought again only after a leap of over an hour. Keys keep their former dates beside the new ones, and get them back if the clock leaps over them by as much as it went back.
+**Fix.** Setting the clock back lets no entry go. Those that leave afterwards are kept, until the clock has passed its old time or a week has gone by. They are sought again only after a leap of over an hour. Keys keep their former dates beside the new ones, and get them back if the clock leaps over them by as much as it went back, in one step or several.
 
-**Tried.** Redating at once repeated alarms after brief errors too. Giving the dates back after any leap would take a two hours' pause for a correction, and so hide a key that had truly come again.
+**Tried.** Redating at once repeated alarms after brief errors too. Giving the dates back after any leap would take a two hours' pause for a correction, and so hide a key that had truly come again. Demanding the whole way in one leap passed the modelled test, but the real peer, whose clock came back in three steps, still repeated its alarm.
 
 **Test.** `AlarmsTest.aClockThatIsADayBehindForHoursRepeatsAndLosesNoAlarm`, and its seed 16. `StandingQuestionTest.andSoItIsInAPauseThatEndsAfterItsWrongDate` guards the other side.
 
-**Cost.** Suppose that a clock was truly ahead, and has been corrected. Until its old time, a pause of over an hour can bring an alarm for an entry that has left since. A pause as long as the whole error can hide the return of a key that was reported under the wrong clock.
+**Cost.** Suppose that a clock was truly ahead, and has been corrected. Until its old time, a pause of over an hour can bring an alarm for an entry that has left since. Such pauses, if together as long as the error, can hide the return of a key that was reported under the wrong clock.

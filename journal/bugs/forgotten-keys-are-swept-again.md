@@ -4,7 +4,7 @@
 
 **Found by** a model tester, on real processes. The design had foreseen the repeat.
 
-**How it showed.** A watch of a named list reported 12,000 keys, in three bursts. One late record from the time of the first brought 2,000 alarms again. An import of 200,000 harmless flows over two days then gave `skipped` for those days.
+**How it showed.** A watch of a named list reported 12,000 keys, in three bursts. One late record from the time of the first brought 2,000 alarms again. An import of 200,000 harmless flows over two days then gave `skipped` for those days. With 6,000 keys nothing was repeated, but the skip still came.
 
 **Cause.** A site tells only the times of late records, so all records of those times are swept again. Only the latest 10,000 keys are remembered, and a sweep may have 5,000 rows.
 

@@ -101,7 +101,7 @@ final class Account {
   /** Unless 0, the clock was set back to this time, and the keys still have their later dates. */
   long setBackAt;
 
-  /** How far it was last set back. */
+  /** How far it was last set back, less its leaps since. */
   long setBackBy;
 
   /**
@@ -194,6 +194,13 @@ final class Account {
   /** A shorter leap is more likely a pause, in which a key may truly have come again. */
   boolean undoesSetBack(long asOf) {
     return isLeap(asOf) && asOf - toldAt >= setBackBy;
+  }
+
+  /** A clock may be put right in several steps. Call this before {@link #answered}. */
+  void noteLeap(long everyMillis) {
+    if (isLeap(through) && through - toldAt > 2 * everyMillis) {
+      setBackBy = Math.max(0, setBackBy - (through - toldAt));
+    }
   }
 
   /** The marks by which to read the lists as of this time. */

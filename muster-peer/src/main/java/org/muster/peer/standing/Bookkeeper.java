@@ -72,6 +72,7 @@ record Bookkeeper(State state, Events events) {
           (name, mark) -> Mark.before(reading.versions.getOrDefault(name, mark.version())));
     }
     report(reading, verdict, answer, news);
+    account.noteLeap(reading.settings.everyMillis());
     account.answered(
         work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
     if (news.unlikeTick() != 0 && shape.isDated()) {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Timestamps;
@@ -117,8 +118,9 @@ class AlarmsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aClockThatIsADayBehindForHoursRepeatsAndLosesNoAlarm(boolean leaves) throws Exception {
+  @CsvSource({"false, 1", "true, 1", "false, 2"})
+  void aClockThatIsADayBehindForHoursRepeatsAndLosesNoAlarm(boolean leaves, int corrections)
+      throws Exception {
     startLocally();
     feeds.put("one", target(1));
     refresh("one");
@@ -134,6 +136,8 @@ class AlarmsTest {
       refresh("one");
     }
     passMinutes(240);
+    clockError /= corrections;
+    passMinutes(10);
     refresh("one");
     settle(90 * SECOND);
 
