@@ -165,6 +165,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A preallocated log loses lines](preallocated-log-loses-lines.md)
 - [A file that is rotated away under a pattern is lost](file-rotated-away-under-a-pattern.md)
 - [A short-lived file is lost](short-lived-file-leaves-no-gap.md)
+- [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 
 ## Wrong answers
 
@@ -489,6 +490,14 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [The status is calm while most members are down](status-is-calm-while-most-are-down.md)
 - [A pivot's chart has one bar](pivot-of-an-open-range-has-one-bar.md)
 - [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
+- [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
+- [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
+- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
+- [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
+- [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
+- [A further port of a listed address is never swept](further-port-is-never-swept.md)
 
 ## Crashes and hangs
 
@@ -648,6 +657,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A statistic shows single flows](statistic-shows-single-flows.md)
 - [Masking misses some spellings of an own host](masking-misses-free-text.md)
 - [An erased address stays in free text](erasure-misses-free-text.md)
+- [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
+- [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
 
 ## Answers that were owed
 
