@@ -11,6 +11,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
+- [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
+- [The checksums of another history condemned a sound database](another-historys-checksums-condemned-a-database.md)
 - [A watch without a webhook dropped its hits](watch-without-a-webhook-dropped-its-hits.md)
 - [An unreadable file among others left no gap](unreadable-file-among-others.md)
 - [Losses that the input stated left no gap](stated-losses-left-no-gap.md)
@@ -169,6 +172,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
 - [A slow backlog passed for a wrong clock](slow-backlog-passed-for-a-wrong-clock.md)
 - [A server that had blocked one scan was silent for a week](scanned-server-was-silent-for-a-week.md)
