@@ -11,6 +11,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
+- [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
+- [The checksums of another history condemned a sound database](another-historys-checksums-condemned-a-database.md)
 - [A watch without a webhook dropped its hits](watch-without-a-webhook-dropped-its-hits.md)
 - [An unreadable file among others left no gap](unreadable-file-among-others.md)
 - [Losses that the input stated left no gap](stated-losses-left-no-gap.md)
@@ -161,9 +164,22 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Compaction and the limit on size took all rows to weigh the same](upkeep-was-sized-by-rows.md)
 - [A rotation left a false gap or a silent one, and a replacement undid an erasure](files-moved-under-the-follower.md)
 - [What a withdrawal left behind could cost other rows](withdrawals-left-traps.md)
+- [A linked log loses a rotation](linked-log-loses-a-rotation.md)
+- [A preallocated log loses lines](preallocated-log-loses-lines.md)
+- [A file that is rotated away under a pattern is lost](file-rotated-away-under-a-pattern.md)
+- [A short-lived file is lost](short-lived-file-leaves-no-gap.md)
+- [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 
 ## Wrong answers
 
+- [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
+- [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
+- [A slow backlog passed for a wrong clock](slow-backlog-passed-for-a-wrong-clock.md)
+- [A server that had blocked one scan was silent for a week](scanned-server-was-silent-for-a-week.md)
+- [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
+- [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
+- [An ASA's first hit counts twice](first-hit-counts-twice.md)
+- [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A lying root reversed a ranking of two passes](root-reordered-a-ranking.md)
 - [One liar changed an answer through carries that its checker did not compare](liar-hid-changes-in-carries.md)
 - [A feed's new column silenced a watch](new-column-silenced-a-watch.md)
@@ -470,6 +486,29 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
+- [Another log's archive is stored as a followed log's](unseen-twins-archive-is-stored.md)
+- [Flows that come again in another format count twice](another-format-counts-twice.md)
+- [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
+- [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
+- [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
+- [An empty answer hides its coverage](empty-answer-hides-its-coverage.md)
+- [A question over an earlier answer shows a full coverage](earlier-answer-shows-full-coverage.md)
+- [A stored answer is shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
+- [An earlier answer's intervals compare as text](earlier-intervals-compare-as-text.md)
+- [An attached list is saved in a feed's place](attached-list-is-saved-in-a-feeds-place.md)
+- [A pivot's menu names the wrong sites](pivot-names-the-wrong-sites.md)
+- [Asking the missing sites gives a false all-clear](missing-sites-alone-give-an-all-clear.md)
+- [The status is calm while most members are down](status-is-calm-while-most-are-down.md)
+- [A pivot's chart has one bar](pivot-of-an-open-range-has-one-bar.md)
+- [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
+- [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
+- [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
+- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
+- [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
+- [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
+- [A further port of a listed address is never swept](further-port-is-never-swept.md)
 
 ## Crashes and hangs
 
@@ -557,6 +596,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
+- [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
 - [Peers differ on the sign of a zero, and a liar can change it](sign-of-zero-is-not-checked.md)
 - [Any token could read a saved question's red list](saved-red-list-was-shown-to-any-token.md)
 - [The packaged service could not name its machine beside the key](service-could-not-name-its-machine.md)
@@ -623,9 +664,24 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
 - [A wiped site believed expelled members and former stewards](wiped-site-forgot-who-had-lost-power.md)
 - [After a wrong clock, a new key replaced nothing, and its publication said that it had](wrong-clock-voided-a-new-key.md)
+- [A token passes its share by asking other sites](token-passes-its-share-at-other-sites.md)
+- [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
+- [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
+- [A statistic shows single flows](statistic-shows-single-flows.md)
+- [Masking misses some spellings of an own host](masking-misses-free-text.md)
+- [An erased address stays in free text](erasure-misses-free-text.md)
+- [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
+- [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
 
 ## Answers that were owed
 
+- [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
+- [The few answers of a very short burst lack a tenth of the sites](short-burst-loses-sites.md)
+- [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
+- [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
+- [A further port of a listed address is never swept](further-port-is-never-swept.md)
+- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
@@ -779,3 +835,6 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A site whose link was full did not call itself a giant](a-paced-giant-went-unnoticed.md)
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
+- [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
+- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A site without limits is declined by the others](generous-site-is-declined.md)

@@ -1,6 +1,7 @@
 package org.muster.peer.lists;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,6 +36,7 @@ import org.muster.core.lists.RefusedListException;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.sources.Polling;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.saved.JsonFiles;
@@ -124,6 +126,11 @@ class NamedListsTest {
             lines(50, "%s scans"), "Error 429: slow down\n203.0.113.5\n203.0.113.6\n", "error"),
         Arguments.of(table, lines(50, "%s,443,heron,online"), "moved"),
         Arguments.of(
+            "# Example, Inc, 1 Main St\n" + lines(9, "%s,online,heron"),
+            "# Example, Inc, 1 Main St\n" + lines(9, "%s,heron,online"),
+            "moved"),
+        Arguments.of(plain, "error: forbidden\nallowed:\n" + lines(8, "- %s"), "error"),
+        Arguments.of(
             "# ip,a,b\n" + lines(9, "%s,0,0"), "# ip,c,a,b\n" + lines(9, "%s,0,0,0"), "moved"),
         Arguments.of("ip,n\n" + lines(9, "%s,1"), "ip,n\n" + lines(9, "%s,high"), "type bigint"),
         Arguments.of(
@@ -158,6 +165,22 @@ class NamedListsTest {
     refreshTo(lines(1, form));
     refreshTo(lines(1, form));
     assertThat(rows()).isOne();
+  }
+
+  @Test
+  void aRemarkWithACommaIsNoHeader() throws Exception {
+    put("# 9 entries, 3 new\n" + lines(9, "%s,c2"), null);
+    refreshTo("# 10 entries, 1 new\n" + lines(10, "%s,c2"));
+    assertThat(rows()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",\n,\n", "bad.example,c2\n", "::1,\"two\nlines\"\n"})
+  void aRowThatIsLastByChanceIsNoClosingLine(String end) throws Exception {
+    put("ip,kind\n" + lines(20, "%s,c2") + end, null);
+    refreshTo("ip,kind\n" + lines(8, "%s,c2"));
+    refreshTo("ip,kind\n" + lines(8, "%s,c2"));
+    assertThat(rows()).isEqualTo(8);
   }
 
   @Test
@@ -274,6 +297,16 @@ class NamedListsTest {
     refreshTo("ip,score\n192.0.2.2,1\n192.0.2.1,7\n");
     assertThat(addedAfter(swept).list().reference().getRows()).isOne();
     assertThat(addedAfter(number()).list().reference().getRows()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "further-port-is-never-swept", showing = "new entries")
+  void aFurtherPortOfAListedAddressIsNew() throws Exception {
+    put("ip,port\n192.0.2.1,443\n", null);
+    long swept = number();
+    refreshTo("ip,port\n192.0.2.1,443\n192.0.2.1,8080\n");
+
+    assertThat(addedAfter(swept).list().reference().getRows()).as("new entries").isOne();
   }
 
   @Test
@@ -413,6 +446,18 @@ class NamedListsTest {
       server.stop(0);
     }
     assertThat(shown).containsAnyOf("Line 3 has no address", "malformed").doesNotContain("s3cret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH intel AS (SELECT src_ip FROM flows) SELECT * FROM intel",
+        "SELECT 1, intel FROM (SELECT 2 AS intel) named"
+      })
+  @ExpectedFailure(value = "restricted-list-rejects-its-namesake", showing = "TLP:RED")
+  void aRestrictedListLetsAQuestionBeThatOnlySharesItsName(String sql) throws Exception {
+    put(TWO, Tlp.RED);
+    assertThatCode(() -> lists.attachTo(asking(sql))).doesNotThrowAnyException();
   }
 
   private String label() throws Exception {

@@ -1,5 +1,6 @@
 package org.muster.store.database;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileLock;
@@ -24,6 +25,7 @@ import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Interruption;
 import org.muster.store.database.ConnectionPool.SqlWork;
 import org.muster.store.errors.StoreException;
+import org.muster.store.files.BlockChecksums.Damage;
 import org.muster.store.files.ConfirmedBatches;
 import org.muster.store.files.LogChecksums;
 import org.muster.store.files.OpenFiles;
@@ -127,7 +129,16 @@ public final class Database {
     try {
       cutUnsoundTransactions(folder, limits, checksums);
       database = replay(folder, limits, whenReadingFails);
-      format.bringUpToDate(database, database.checkOwner(site, format.number()));
+      int stored = database.checkOwner(site, format.number());
+      if (checksums.lackSomeOfTheLog() && database.hasReplayedAcrossAHole()) {
+        database.abandon();
+        database = null;
+        folder.markLoss();
+        setLogAside(folder);
+        database = replay(folder, limits, whenReadingFails);
+        stored = database.checkOwner(site, format.number());
+      }
+      format.bringUpToDate(database, stored);
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
               + " 'enable_caching_operators'];"
@@ -149,6 +160,9 @@ public final class Database {
       StoreFolder folder, StoreLimits limits, LogChecksums checksums)
       throws IOException, SQLException {
     TornLog.deleteFormerCopy(folder.writeAheadLog());
+    if (checksums.isOfAnotherCheckpoint()) {
+      setLogAside(folder);
+    }
     OptionalLong unsound = checksums.firstUnsound();
     if (unsound.isPresent()) {
       if (TornLog.hasLaterTransaction(folder.writeAheadLog(), unsound.getAsLong())) {
@@ -158,6 +172,21 @@ public final class Database {
       }
       TornLog.cutAt(folder.writeAheadLog(), unsound.getAsLong());
     }
+  }
+
+  private static void setLogAside(StoreFolder folder) throws IOException {
+    folder.setLogAside();
+    TornLog.cutAt(folder.writeAheadLog(), 0);
+  }
+
+  /** Whether batches are missing between the last in the file's blocks and the log's first. */
+  private boolean hasReplayedAcrossAHole() throws SQLException {
+    String missing =
+        """
+        SELECT min(sequence) FILTER (ledger.rowid >= stored) - max(sequence) FILTER (ledger.rowid < stored) - 1
+        FROM ledger, (SELECT sum(count) AS stored FROM pragma_storage_info('ledger')
+          WHERE persistent AND column_path = '[0]')""";
+    return number(writer, missing).orElse(0) > 0;
   }
 
   private static Database replay(
@@ -525,8 +554,8 @@ public final class Database {
 
   /**
    * Checks about so many bytes of the file, from where the last call has stopped. It keeps commits
-   * waiting for a millisecond at a time. After damage the database has failed, since it may have
-   * those blocks in memory.
+   * waiting for a millisecond at a time. After damage that DuckDB would miss, the database has
+   * failed, since it may have those blocks in memory.
    */
   public void checkBlocks(long bytes) throws IOException {
     long left = bytes;
@@ -538,10 +567,12 @@ public final class Database {
           return;
         }
         left = isFirst ? Math.min(left, open.bytesToCheck()) : left;
-        List<Integer> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
-        if (!damaged.isEmpty()) {
+        List<Damage> damaged = open.checkBlocks(Math.min(left, BYTES_CHECKED_AT_ONCE));
+        if (damaged.stream().anyMatch(Damage::wasUnseen)) {
           fail();
-          whenReadingFails.accept(DuckDbErrors.ofDamaged(damaged));
+        }
+        if (!damaged.isEmpty()) {
+          whenReadingFails.accept(DuckDbErrors.ofDamaged(Lists.transform(damaged, Damage::block)));
         }
       } finally {
         gate.readLock().unlock();
