@@ -34,6 +34,11 @@ final class LoadReports {
     return heard != null && isFresh(heard) ? heard.report() : LoadReport.getDefaultInstance();
   }
 
+  boolean hasHeardSince(String site, long moment) {
+    Heard heard = bySite.get(site);
+    return heard != null && heard.at() >= moment;
+  }
+
   /** How many peers have at least this much work waiting. */
   long countBehindBy(long millis) {
     return bySite.values().stream()

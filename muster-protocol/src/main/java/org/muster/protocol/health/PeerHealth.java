@@ -12,17 +12,10 @@ import org.muster.protocol.overlay.Overlay;
 public final class PeerHealth {
   private final Overlay overlay;
   private final FailureDetector detector;
-  private final Stragglers stragglers;
 
   public PeerHealth(Overlay overlay) {
     this.overlay = overlay;
     this.detector = overlay.detector();
-    this.stragglers = new Stragglers(overlay);
-  }
-
-  /** The sites that answer probes, but do not contribute. */
-  public Stragglers stragglers() {
-    return stragglers;
   }
 
   /** Whether the site has stopped answering. False for one that has never been tried. */

@@ -1,5 +1,8 @@
 package org.muster.protocol.health;
 
+import java.util.function.BooleanSupplier;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -23,6 +26,12 @@ public final class PeerLoads {
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
 
+  /** An engine that has finished nothing for this long is taken to hang. */
+  private static final long HANG_MILLIS = 15_000;
+
+  /** The largest site without a flood sends about half of this many times the median's rows. */
+  private static final int FLOOD = 5;
+
   private static final long REVIEW_GAP_MILLIS = 500;
 
   /** Many frames carry a report, so one is used for this long. */
@@ -36,6 +45,8 @@ public final class PeerLoads {
   private final List<LongSupplier> queues = new ArrayList<>();
   private final LoadReports others;
   private final SteppingDown steppingDown;
+  private final Set<String> mute = new HashSet<>();
+  private BooleanSupplier keepsUp = () -> true;
   private LoadReport report = LoadReport.getDefaultInstance();
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -56,6 +67,34 @@ public final class PeerLoads {
   /** Adds a queue of this peer that queries wait in, such as the engine's. */
   public void watch(LongSupplier backlogMillis) {
     queues.add(backlogMillis);
+  }
+
+  /** Has this peer's reports say whether it contributes quickly enough to be waited for. */
+  public void watchPace(BooleanSupplier siteKeepsUp) {
+    keepsUp = siteKeepsUp;
+  }
+
+  public boolean hasReportedSince(String site, long moment) {
+    return site.equals(overlay.self()) || others.hasHeardSince(site, moment);
+  }
+
+  /** Whether the site has lately said that it is too slow to be waited for. */
+  public boolean fallsBehind(String site) {
+    return reportOf(site).getFallsBehind();
+  }
+
+  /** Whether the site answers probes, but by its last word or for lack of any does no work. */
+  public boolean isMute(String site) {
+    return site.equals(overlay.self()) ? hangs(report()) : mute.contains(site);
+  }
+
+  /** The site answers probes without saying how it is. Its next report refutes this. */
+  public void noteMute(String site) {
+    mute.add(site);
+  }
+
+  private static boolean hangs(LoadReport said) {
+    return said.getStandstillMillis() >= HANG_MILLIS;
   }
 
   /** See {@link SteppingDown}. */
@@ -94,17 +133,25 @@ public final class PeerLoads {
       for (LongSupplier queue : queues) {
         backlogMillis = Math.max(backlogMillis, queue.getAsLong());
       }
-      report =
-          ofEngine
-              .get()
-              .setBacklogMillis(backlogMillis)
-              .setStepsDown(steppingDown.isDown())
-              .build();
+      LoadReport.Builder own =
+          ofEngine.get().setBacklogMillis(backlogMillis).setStepsDown(steppingDown.isDown());
+      report = own.setFallsBehind(!keepsUp.getAsBoolean() && !isFlooded(own.build())).build();
     }
     return report;
   }
 
+  /** A flooded site is the victim of the attack, so it is worth waiting for however slow it is. */
+  private boolean isFlooded(LoadReport own) {
+    long median = others.median(own, LoadReport::getContributionRows);
+    return median > 0 && own.getContributionRows() > FLOOD * median;
+  }
+
   private void heard(String site, LoadReport heard) {
+    if (hangs(heard)) {
+      mute.add(site);
+    } else {
+      mute.remove(site);
+    }
     steppingDown.heard(site, heard);
     others.heard(site, heard);
     if (loop.now() - reviewedAt >= REVIEW_GAP_MILLIS) {

@@ -75,7 +75,7 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    WatchedEngine watched = new WatchedEngine(parts.engine(), overlay.loop());
+    WatchedEngine watched = new WatchedEngine(parts.engine(), parts.load(), overlay.loop());
     PeerLoads loads =
         new PeerLoads(
             overlay,
@@ -83,6 +83,7 @@ public final class Dataflow {
                 LoadReport.newBuilder()
                     .setStandstillMillis(watched.standstillMillis())
                     .setContributionMillis(watched.contributionMillis())
+                    .setContributionRows(watched.contributionRows())
                     .setSlowdownPercent(parts.load().slowdownPercent()));
     loads.watch(parts.load()::backlogMillis);
 
@@ -91,7 +92,7 @@ public final class Dataflow {
         new Dht(
             overlay,
             new Dht.Reputation(
-                health.stragglers()::isMute, loads::hasSteppedDown, loads::isBehindOthers));
+                loads::isMute, loads::hasSteppedDown, loads::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =
@@ -126,7 +127,6 @@ public final class Dataflow {
             context,
             witnesses,
             parts.codec(),
-            parts.load(),
             () -> roots.size() + aggregators.size() + reducers.size() > 0);
     dht.subscribe(Procedures.RUN, roots::run);
     dht.subscribe(

@@ -13,6 +13,11 @@ public final class Patience {
   private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
   private static final long LONGEST_ASKING_GAP_MILLIS = 1_000;
 
+  private static final long LEAST_GRACE_MILLIS = 1_500;
+
+  /** A question that allows half as long again as the usual 20 s. */
+  private static final long PATIENT_MILLIS = 30_000;
+
   private Patience() {}
 
   /**
@@ -39,9 +44,17 @@ public final class Patience {
     return Math.clamp(collectingMillis / 10, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
   }
 
-  /** Whether a reply took under a third of the time allowed, so that load delayed no other. */
-  public static boolean isPrompt(long tookMillis, long allowedMillis) {
-    return 3 * tookMillis < allowedMillis;
+  /**
+   * How long a group's last sites have, after the others took so long. It covers round trips, so a
+   * short deadline does not shorten it.
+   */
+  public static long forLastSitesMillis(long othersMillis) {
+    return Math.max(LEAST_GRACE_MILLIS, othersMillis / 2);
+  }
+
+  /** Whether the asker would rather wait for slow sites than go on without them. */
+  public static boolean isPatient(Query query) {
+    return query.getTerms().getDeadlineMillis() >= PATIENT_MILLIS;
   }
 
   /**

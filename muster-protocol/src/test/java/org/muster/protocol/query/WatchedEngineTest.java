@@ -12,7 +12,7 @@ class WatchedEngineTest {
   private final World world = new World(1);
   private final Loop loop = world.addHost("a").loop();
   private final NameEngine engine = new NameEngine("a", loop);
-  private final WatchedEngine watched = new WatchedEngine(engine, loop);
+  private final WatchedEngine watched = new WatchedEngine(engine, engine, loop);
 
   @Test
   void oneSweepDoesNotMakeASiteSeemSlowButSeveralSlowContributionsDo() {

@@ -182,7 +182,7 @@ final class DeliberateBugs {
         bug(
                 "a long queue does not wait for its slowest sites",
                 "slowest site",
-                give("Aggregator.shouldStopWaitingFor", "wasQueueLongSince", false))
+                give("Aggregator.shouldStopWaiting", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
         bug("no question is taken on trust", "slowest site", give("Line", "hasBeenLate", true))
             .under(Scenario.SLOWEST_SITE));

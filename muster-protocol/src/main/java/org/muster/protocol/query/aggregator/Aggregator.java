@@ -2,6 +2,7 @@ package org.muster.protocol.query.aggregator;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.OptionalInt;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,7 +19,6 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
-import org.muster.protocol.health.Stragglers;
 import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
@@ -64,9 +64,6 @@ public final class Aggregator implements BlockStore.Listener {
   /** The shortest pause in arrivals after which what has come is sealed without the rest. */
   private static final long SHORTEST_PAUSE_MILLIS = 150;
 
-  /** How much longer than the others a straggler may take; or half as long again, if more. */
-  private static final long GRACE_MILLIS = 600;
-
   private final Context context;
   private final Job job;
   private final SessionResponder<AggregateRequest, AggregateReport> root;
@@ -76,7 +73,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final long startedAt;
   private final long allowedMillis;
   private final long appointedAt;
-  private final Map<String, Long> muteByAsker;
+  private final LastCall lastCall;
   private final List<SealedRows> seals = new ArrayList<>();
   private final List<Effort> efforts = new ArrayList<>();
   private State state = State.COLLECTING;
@@ -84,14 +81,15 @@ public final class Aggregator implements BlockStore.Listener {
 
   private boolean merging;
   private boolean rootWantsMoreSites;
-  private long graceEndsAt = Long.MAX_VALUE;
+  private boolean rootGoesOn;
+  private OptionalInt overdue = OptionalInt.empty();
   private long queuedUntil;
   private long lastMergeAt;
 
   /** How many contributions have been merged or rejected. */
   private int settled;
 
-  /** Once it is closed: how many contributions had arrived by then. */
+  /** Once it is closed, or its last sites are overdue: how many contributions had arrived by then. */
   private int owed;
 
   private AggregateReport lastReport = AggregateReport.getDefaultInstance();
@@ -112,13 +110,13 @@ public final class Aggregator implements BlockStore.Listener {
             SHORTEST_COLLECTION_MILLIS,
             Timetable.LONGEST_MILLIS);
     this.appointedAt = startedAt - root.ageMillis();
-    this.muteByAsker = request.getMuteForMillisMap();
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
     this.exhibits = new Exhibits(job, root.caller(), store);
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
+    this.lastCall = new LastCall(job, sites);
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -169,6 +167,7 @@ public final class Aggregator implements BlockStore.Listener {
     queuedUntil =
         appointedAt + Math.clamp(request.getWantedWithinMillis(), 0, Timetable.LONGEST_MILLIS);
     rootWantsMoreSites = request.getWantsMoreSites();
+    rootGoesOn = request.getGoesOn();
     exhibits.showTo(request.getCheckersList());
     Assignment given = request.getAssignment();
     int partitions = given.getLayout().getPartitions();
@@ -198,6 +197,9 @@ public final class Aggregator implements BlockStore.Listener {
 
   private void collect() {
     sites.askTheRest(rootWantsMoreSites);
+    if (rootGoesOn && !rootWantsMoreSites) {
+      sites.dismissTheAwaited();
+    }
     sites.noteStalledDisks();
     int splitBits = sites.giveCredit();
     if (splitBits > 0) {
@@ -208,8 +210,13 @@ public final class Aggregator implements BlockStore.Listener {
       return;
     }
     List<String> awaited = sites.awaited();
-    if (state == State.COLLECTING && shouldStopWaitingFor(awaited)) {
+    if (state == State.COLLECTING && shouldStopWaiting()) {
       state = State.CLOSED;
+      owed = sites.contributed();
+    }
+    boolean wereOverdue = overdue.isPresent();
+    overdue = state == State.COLLECTING ? lastCall.review() : OptionalInt.empty();
+    if (overdue.isPresent() && !wereOverdue) {
       owed = sites.contributed();
     }
     List<ContributionTracker.Arrival> arrivals = sites.arrivals();
@@ -218,37 +225,12 @@ public final class Aggregator implements BlockStore.Listener {
     }
   }
 
-  private boolean shouldStopWaitingFor(List<String> awaited) {
-    Stragglers stragglers = context.health().stragglers();
-    if (job.hasReached(startedAt + allowedMillis)
-        && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
-      // When the others were slow too, or many are late, it is the pact or this peer that is busy.
-      if (Patience.isPrompt(sites.lastArrivalAt() - startedAt, allowedMillis)
-          && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
-        for (String site : awaited) {
-          if (stragglers.missed(site, allowedMillis)) {
-            sites.keepOnTrial(site, allowedMillis);
-          }
-        }
-      }
-      return true;
-    }
+  private boolean shouldStopWaiting() {
     // The root needs every cell to be complete at once. In a large pact sites come back all the
     // time, so that moment would never come if each of them made its cell wait again.
-    if (sites.lacksOnlyAbsentSites()) {
-      return true;
-    }
-    if (awaited.isEmpty() || !stragglers.areAll(awaited, allowedMillis, muteByAsker)) {
-      graceEndsAt = Long.MAX_VALUE;
-      return false;
-    }
-    graceEndsAt =
-        Math.min(graceEndsAt, job.now() + Math.max(GRACE_MILLIS, (job.now() - startedAt) / 2));
-    boolean isOver = job.hasReached(graceEndsAt);
-    if (isOver) {
-      awaited.forEach(site -> sites.keepOnTrial(site, allowedMillis));
-    }
-    return isOver;
+    return sites.lacksOnlyAbsentSites()
+        || (job.hasReached(startedAt + allowedMillis)
+            && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil)));
   }
 
   /**
@@ -260,7 +242,7 @@ public final class Aggregator implements BlockStore.Listener {
     if (awaited == 0 || settled < owed || bytes >= context.transfers().limits().sealBytes()) {
       return true;
     }
-    if (state == State.CLOSED) {
+    if (state == State.CLOSED || overdue.isPresent()) {
       return job.hasReached(lastMergeAt + SHORTEST_COLLECTION_MILLIS);
     }
     long last = sites.lastArrivalAt();
@@ -383,6 +365,9 @@ public final class Aggregator implements BlockStore.Listener {
             .setNewlySilent(newlySilent)
             .setStillWorking(stillWorking)
             .setDelivered(delivered ? assignment.getNumber() : 0);
+    if (!complete && sealed.size() >= owed) {
+      overdue.ifPresent(report::setOverdue);
+    }
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself.
     if (report.getSealsList().equals(lastReport.getSealsList())
@@ -391,6 +376,8 @@ public final class Aggregator implements BlockStore.Listener {
         && complete == lastReport.getComplete()
         && newlySilent == lastReport.getNewlySilent()
         && stillWorking == lastReport.getStillWorking()
+        && report.hasOverdue() == lastReport.hasOverdue()
+        && report.getOverdue() == lastReport.getOverdue()
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }

@@ -248,9 +248,20 @@ final class ContributionTracker implements Cancellable {
     return Collections.unmodifiableList(lackingMemory);
   }
 
-  /** Has the site show, outside this query, whether it still answers requests. */
-  void keepOnTrial(String site, long millis) {
-    health.stragglers().keepOnTrial(job.dht(), site, request, millis);
+  /** Whether the site's rows are on their way, or are being checked. */
+  boolean isSending(String name) {
+    Site site = requireNonNull(sites.get(name));
+    return site.hasOffered || site.hasReplied;
+  }
+
+  /** Lets the awaited sites stop work that no round will read. They can be asked again. */
+  void dismissTheAwaited() {
+    for (Site site : allIn(State.AWAITED)) {
+      if (!site.hasReplied) {
+        site.hangUp();
+        site.becomeAbsent(Reason.LATE, null);
+      }
+    }
   }
 
   boolean hasCredit(String name) {
@@ -370,7 +381,6 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void reported(ContributeReply offer) {
-      health.stragglers().replied(name);
       // It may have been starting, or out of reach, when it was last asked.
       state = State.AWAITED;
       hasOffered = true;
@@ -383,7 +393,6 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void replied(ContributeReply reply) {
-      health.stragglers().replied(name);
       session = null;
       hasOffered = false;
       hasReplied = true;
@@ -460,7 +469,7 @@ final class ContributionTracker implements Cancellable {
       state = State.ABSENT;
       absence = MissingSites.of(name, reason, decline);
       // A site says that it is recovering also while it is merely starting.
-      hasReplied = reason != Reason.RECOVERING;
+      hasReplied = reason != Reason.RECOVERING && reason != Reason.LATE;
     }
 
     private void examine(ContributeReply reply) {

@@ -196,14 +196,12 @@ final class RootSearch {
       context.counters().add(Counter.ROOT_FAILOVERS, put.appointed() > 1 ? 1 : 0);
       oneHasResigned |= isLastResort(root);
       long remainingMillis = Math.max(0, timetable.rootsReplyBy() - job.now());
-      long collectingMillis = Timetable.of(0, remainingMillis, query.getCellBits()).sealBy();
       return RunRequest.newBuilder()
           .setQuery(signed)
           .setChecker(firstCheckerOf(root))
           .setRemainingMillis(remainingMillis)
           .addAllRosterSummary(roster.summary())
           .setMayResign(!oneHasResigned)
-          .putAllMuteForMillis(context.health().stragglers().muteForMillis(collectingMillis))
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }

@@ -79,7 +79,6 @@ public final class Contributor {
   }
 
   private final Context context;
-  private final EngineLoad engineLoad;
   private final Witnesses witnesses;
   private final BooleanSupplier holdsRoles;
 
@@ -91,6 +90,7 @@ public final class Contributor {
 
   private final SiteQueue queue;
   private final Trains trains;
+  private final Pace pace;
   private final UnreadRequests unread;
   private final DeltaQueue forLink;
 
@@ -102,12 +102,10 @@ public final class Contributor {
       Context context,
       Witnesses witnesses,
       BatchCodec codec,
-      EngineLoad engineLoad,
       BooleanSupplier holdsRoles) {
     this.holdsRoles = holdsRoles;
     this.witnesses = witnesses;
     this.context = context;
-    this.engineLoad = engineLoad;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     this.pushed = new SoftTable<>(context.loop(), _ -> {});
     HeapAccounts heap = context.transfers().limits().accounts();
@@ -116,6 +114,8 @@ public final class Contributor {
     this.queue = new SiteQueue(context.loop());
     this.trains = new Trains(context.loop());
     this.unread = new UnreadRequests(queue, trains);
+    this.pace = new Pace(context.loop(), () -> queue.waiting() + underWay);
+    context.loads().watchPace(pace::keepsUp);
     context.loads().watch(queue::backlogMillis);
     context.loads().watch(forLink::backlogMillis);
   }
@@ -135,12 +135,7 @@ public final class Contributor {
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    if (request.getTrial()) {
-      Cancellable emptyJob =
-          engineLoad.probe(() -> responder.reply(ContributeReply.getDefaultInstance()));
-      responder.onAbandoned(emptyJob::cancel);
-      return;
-    }
+    pace.requested();
     long arrivedAt = context.loop().now();
     if (entries.size() + queue.waiting() >= MANY_QUERIES) {
       context
@@ -276,6 +271,7 @@ public final class Contributor {
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
     counter.accept(bytes);
+    pace.finished();
     entry.waiting.forEach(waiter -> waiter.deliver.accept(result));
     entry.waiting.clear();
     entry.work.cancel();

@@ -1,5 +1,7 @@
 package org.muster.protocol.query.engine;
 
+import org.muster.core.execution.EngineLoad;
+import org.muster.core.query.Batch;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,19 +27,27 @@ import org.muster.core.runtime.Scope;
 public final class WatchedEngine implements Engine {
   private static final int AVERAGED_CONTRIBUTIONS = 64;
 
+  /** An empty job that has not ended in this time is tried afresh. */
+  private static final long PROBE_MILLIS = 15_000;
+
   private final Engine engine;
+  private final EngineLoad load;
   private final Loop loop;
   private int stepsOfRoles;
   private long movedAt;
+  private long ended;
   private int contributions;
   private double contributionMillis;
+  private double contributionRows;
+  private boolean isInDoubt;
 
-  public WatchedEngine(Engine engine, Loop loop) {
+  public WatchedEngine(Engine engine, EngineLoad load, Loop loop) {
+    this.load = load;
     this.engine = engine;
     this.loop = loop;
   }
 
-  /** For how long some role has waited for the engine, while no work of any kind was finished. */
+  /** For how long a role or a probe has waited for the engine, while no work of any kind was finished. */
   public long standstillMillis() {
     return stepsOfRoles == 0 ? 0 : loop.now() - movedAt;
   }
@@ -45,6 +55,11 @@ public final class WatchedEngine implements Engine {
   /** A moving average of how long a contribution takes, with its waits for a processor. */
   public long contributionMillis() {
     return (long) Math.ceil(contributionMillis);
+  }
+
+  /** The same average of its rows. */
+  public long contributionRows() {
+    return (long) contributionRows;
   }
 
   @Override
@@ -56,7 +71,8 @@ public final class WatchedEngine implements Engine {
   public Cancellable contribute(
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     AtomicLong since = new AtomicLong(loop.now());
-    return engine.contribute(
+    long endedBefore = ended;
+    Cancellable running = engine.contribute(
         query,
         leastSequence,
         new Attempts() {
@@ -74,8 +90,56 @@ public final class WatchedEngine implements Engine {
         moving(
             contribution -> {
               count(loop.now() - since.get());
+              contributionRows += (rowsOf(contribution) - contributionRows) / contributions;
               done.accept(contribution);
             }));
+    return () -> {
+      running.cancel();
+      if (ended == endedBefore && !isInDoubt) {
+        probe();
+      }
+    };
+  }
+
+  private static long rowsOf(Contribution contribution) {
+    long rows = 0;
+    for (Batch batch : contribution.getRows().getBundle().getBatchesList()) {
+      rows += batch.getRows();
+    }
+    return rows;
+  }
+
+  /**
+   * Nothing was finished in a contribution's whole time. An empty job shows whether that question
+   * was heavy, or the engine hangs.
+   */
+  private void probe() {
+    isInDoubt = true;
+    Scope doubt = new Scope();
+    doubt.add(() -> isInDoubt = false);
+    doubt.add(this.<Boolean>step(_ -> doubt.cancel(), done -> new Probing(() -> done.accept(true))));
+  }
+
+  private final class Probing implements Cancellable {
+    private final Runnable done;
+    private Scope attempt = new Scope();
+
+    Probing(Runnable done) {
+      this.done = done;
+      tryAfresh();
+    }
+
+    private void tryAfresh() {
+      attempt.cancel();
+      attempt = new Scope();
+      attempt.add(load.probe(done));
+      attempt.add(loop.schedule(PROBE_MILLIS, this::tryAfresh));
+    }
+
+    @Override
+    public void cancel() {
+      attempt.cancel();
+    }
   }
 
   @Override
@@ -143,6 +207,7 @@ public final class WatchedEngine implements Engine {
   private <T> Consumer<T> moving(Consumer<T> done) {
     return result -> {
       movedAt = loop.now();
+      ended++;
       done.accept(result);
     };
   }

@@ -42,6 +42,9 @@ final class AggregatorAttempt {
   /** Whether it is gone, and a reducer lacks a block that it took for delivered. */
   boolean hasLostBlocks;
 
+  /** Whether a round has begun without the sites that it awaits. */
+  boolean isLeftBehind;
+
   AggregatorAttempt(Holder holder, CheckTracker checks, boolean wasStarved) {
     this.wasStarved = wasStarved;
     this.checks = checks;

@@ -2,6 +2,7 @@ package org.muster.protocol.query.root;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalInt;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -229,6 +230,26 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .orElse(0);
   }
 
+  /** If the group awaits only sites that have failed the last call: how many may be working. */
+  OptionalInt overdue() {
+    return best()
+        .filter(attempt -> !isAsker(attempt) && attempt.report.hasOverdue())
+        .map(attempt -> OptionalInt.of(Math.max(0, attempt.report.getOverdue())))
+        .orElse(OptionalInt.empty());
+  }
+
+  /** Tells the aggregator that a round has begun, if sites are still working for it in vain. */
+  void goOnWith(AggregatorAttempt attempt) {
+    boolean hasLateSites =
+        attempt.report.getOverdue() > 0
+            || (attempt.report.getComplete()
+                && attempt.report.getMissingList().stream().anyMatch(site -> site.getReason() == Reason.LATE));
+    if (hasLateSites && !attempt.isLeftBehind) {
+      attempt.isLeftBehind = true;
+      put.update();
+    }
+  }
+
   /** A silent aggregator may be the only one that its group can have. */
   private boolean mayGiveMore(AggregatorAttempt attempt) {
     return switch (attempt.holder.state()) {
@@ -384,7 +405,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
-    CheckTracker checked = requireNonNull(attempts.get(holder)).checks;
+    AggregatorAttempt attempt = requireNonNull(attempts.get(holder));
+    CheckTracker checked = attempt.checks;
     return rootContext
         .forAggregator(holder)
         .setGroup(group)
@@ -392,6 +414,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setFirstChecker(checked.firstChecker())
         .setAssignment(assignment)
         .setWantsMoreSites(wantsMoreSites)
+        .setGoesOn(attempt.isLeftBehind)
         .build();
   }
 

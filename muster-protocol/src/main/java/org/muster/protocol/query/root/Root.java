@@ -3,6 +3,7 @@ package org.muster.protocol.query.root;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,11 +80,11 @@ final class Root implements Cancellable {
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
-  /** So many of the sites are only a few, and so is one. */
+  /**
+   * So many of the sites are only a few. A large pact always has a slow machine, and sites that
+   * have just started, so their lateness shows no overload, and a pass may go on without them.
+   */
   private static final double FEW_SHARE = 0.05;
-
-  /** In a large pact some sites have always just started. So many late ones show no overload. */
-  private static final double LATE_BY_CHANCE_SHARE = 0.01;
 
   private final Context context;
   private final Archive archive;
@@ -265,7 +266,7 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSites() || isTimeToChoose())) {
       decide(choose());
     }
   }
@@ -277,18 +278,24 @@ final class Root implements Cancellable {
             || job.hasReached(rootContext.timetable().lastSealBy()));
   }
 
-  private boolean awaitsOnlyAFewSilentSites() {
+  private boolean awaitsOnlyAFewSites() {
     long silent = 0;
+    long overdue = 0;
     for (GroupTracker group : groups) {
       if (group.isAwaited()) {
-        if (group.newlySilent() == 0) {
+        OptionalInt called = group.overdue();
+        if (called.isPresent()) {
+          overdue += called.getAsInt();
+        } else if (group.newlySilent() > 0) {
+          silent += group.newlySilent();
+        } else {
           log.awaits(group);
           return false;
         }
-        silent += group.newlySilent();
       }
     }
-    return silent <= FewSites.among(sitesOf(offers()));
+    return silent <= FewSites.among(sitesOf(offers()))
+        && overdue <= FEW_SHARE * context.addressed(query).size();
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
@@ -296,7 +303,7 @@ final class Root implements Cancellable {
     Optional<String> objection = choice.objection(query.getTerms());
     if (job.now() >= rootContext.timetable().queuedUntil()
         && GroupTracker.countLate(context, choice.manifest().getMissingList())
-            > LATE_BY_CHANCE_SHARE * context.addressed(query).size()) {
+            > FEW_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
     } else if (objection.isPresent()) {
       afterCollecting = Awaited.ONLY_ABSENT_SITES;
@@ -322,6 +329,7 @@ final class Root implements Cancellable {
         job.reviewSoon();
       } else {
         shuffle.run(choice);
+        choice.offers().forEach(offer -> offer.group().goOnWith(offer.attempt()));
         log.roundStarted();
         job.trace().mark("chosen");
         state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;

@@ -41,7 +41,6 @@ final class RootContext {
   private final Job job;
   private final SignedQuery signed;
   private final Appointment own;
-  private final Map<String, Long> muteByAsker;
   private final long startedAt;
   private final Timetable forOneReducer;
 
@@ -62,7 +61,6 @@ final class RootContext {
     this.job = job;
     this.signed = request.getQuery();
     this.own = request.getAppointment();
-    this.muteByAsker = request.getMuteForMillisMap();
     this.startedAt = job.now();
     this.forOneReducer = timetable;
     this.timetable = timetable;
@@ -105,10 +103,7 @@ final class RootContext {
 
   AggregateRequest.Builder forAggregator(Holder holder) {
     Query query = job.query();
-    boolean isInAskersCell =
-        Cells.areMates(holder.site(), query.getAskingSite(), query.getCellBits());
     return AggregateRequest.newBuilder()
-        .putAllMuteForMillis(isInAskersCell ? muteByAsker : Map.of())
         .setQuery(signed)
         .setAppointment(
             appointments.computeIfAbsent(

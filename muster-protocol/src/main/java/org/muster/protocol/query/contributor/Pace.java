@@ -1,0 +1,54 @@
+package org.muster.protocol.query.contributor;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntSupplier;
+import org.muster.core.runtime.Loop;
+
+/**
+ * Whether this site contributes quickly enough for a loaded pact to wait for it. It does unless it
+ * has a backlog, and has lately served fewer than ten queries a second. journal/the-last-call.md
+ * has the reasons.
+ */
+final class Pace {
+  private static final long MILLIS_PER_QUERY = 100;
+  private static final long MEASURED_MILLIS = 4_000;
+
+  /** With fewer to do, a site is late for a heavy question and not for being slow. */
+  private static final int BACKLOG = 8;
+
+  private final Loop loop;
+  private final IntSupplier unfinished;
+  private final Deque<Long> finishedAt = new ArrayDeque<>();
+  private long busySince;
+
+  Pace(Loop loop, IntSupplier unfinished) {
+    this.loop = loop;
+    this.unfinished = unfinished;
+  }
+
+  /** Call it before the request counts as unfinished. */
+  void requested() {
+    if (unfinished.getAsInt() == 0) {
+      busySince = loop.now();
+    }
+  }
+
+  void finished() {
+    finishedAt.add(loop.now());
+    forgetBefore(loop.now() - MEASURED_MILLIS);
+  }
+
+  boolean keepsUp() {
+    long from = Math.max(busySince, loop.now() - MEASURED_MILLIS);
+    forgetBefore(from);
+    return unfinished.getAsInt() < BACKLOG
+        || (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from;
+  }
+
+  private void forgetBefore(long moment) {
+    while (!finishedAt.isEmpty() && finishedAt.element() < moment) {
+      finishedAt.remove();
+    }
+  }
+}
