@@ -1,5 +1,6 @@
 package org.muster.lab.cli;
 
+import org.muster.lab.simulation.pact.Hardships;
 import java.io.PrintWriter;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -79,6 +80,27 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--surge-seconds", description = "For hunt. Default: ${DEFAULT-VALUE}.")
   int surgeSeconds = Conditions.USUAL.surgeSeconds();
 
+  @Option(names = "--cell-size", description = "For hunt: the sites of a cell. Default: the usual number.")
+  int cellSize;
+
+  @Option(
+      names = "--slow-machine",
+      defaultValue = "${sys:muster.simulate.slow:-0}",
+      description = "For hunt: the speed, such as 0.2, of a machine with one site in 60.")
+  double slowSpeed;
+
+  @Option(
+      names = "--cold-factor",
+      defaultValue = "${sys:muster.simulate.cold:-1}",
+      description = "For hunt: multiplies what a new process spends on cold code.")
+  double coldFactor;
+
+  @Option(
+      names = "--victims-machine",
+      defaultValue = "${sys:muster.simulate.victim:-0}",
+      description = "For hunt: the speed of the first flooded site's machine.")
+  double victimsSpeed;
+
   // Shows how a run came to its end. It is off because it prints every frame. Turn it on to trace a
   // seed that failed. The gain was not measured. See journal/simulator.md.
   @Option(names = "--narrate", description = "Prints every frame, fault and reply of one seed.")
@@ -92,6 +114,7 @@ public final class SimulateCommand implements Callable<Integer> {
         || commitMillis < 1
         || floodedSites < 0
         || surgeSeconds < 0
+ || cellSize < 0 || slowSpeed < 0 || coldFactor <= 0 || victimsSpeed < 0
         || !isPositive(sites)
         || !isPositive(seconds)
         || !isPositive(cores)) {
@@ -112,7 +135,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 thinVictim,
                 commitMillis,
                 surgeSeconds,
-                seeds == 1 ? threads : 1));
+                seeds == 1 ? threads : 1, cellSize, new Hardships(slowSpeed, coldFactor, victimsSpeed)));
     PrintWriter out = spec.commandLine().getOut();
     return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
   }

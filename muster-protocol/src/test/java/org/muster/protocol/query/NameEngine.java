@@ -45,6 +45,9 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private final String site;
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
+  /** An empty job, which belongs to no query. */
+  private Runnable lastProbe = () -> {};
+
   private boolean isHolding;
   private boolean isStarting;
   private int padding;
@@ -121,7 +124,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
 
   /** How many jobs are being held, and have not been cancelled. */
   int unfinishedJobs() {
-    return held.size();
+    return held.size() - (held.contains(lastProbe) ? 1 : 0);
   }
 
   void release() {
@@ -248,6 +251,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
 
   @Override
   public Cancellable probe(Runnable done) {
+    lastProbe = done;
     return run(done);
   }
 
