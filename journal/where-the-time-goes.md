@@ -356,3 +356,8 @@ It did not go as planned.
 - Sites on the small side refused, some with "Only 92 of 1431 sites were reached". Of the 37 questions with no reply, 35 had been put to a destroyed machine.
 
 My guesses for the waits, the rate, the refusals and the coverage were all too good, and so was the simulator's, which has no machine as bad as this one.
+
+## The fifth question
+
+**With every step checked, a last call and a cheaper question, do 3,000 sites carry 200 analysts?** One host has neither 64 cells, nor unequal machines, nor two starts a second.
+The last two runs lost their checks of rows, so two smaller ones come first. Two machines show whether the reference fits their disks. Then 32 machines, with 752 sites in 16 full cells, show how the rules for waiting meet unequal machines while there is still time to change them.
