@@ -1,11 +1,11 @@
 package org.muster.lab.cli;
 
-import org.muster.lab.simulation.pact.Hardships;
 import java.io.PrintWriter;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.muster.lab.simulation.pact.Hardships;
 import org.muster.lab.simulation.scenarios.Conditions;
 import org.muster.lab.simulation.scenarios.Scenario;
 import org.muster.lab.simulation.scenarios.ScenarioReport;
@@ -80,7 +80,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--surge-seconds", description = "For hunt. Default: ${DEFAULT-VALUE}.")
   int surgeSeconds = Conditions.USUAL.surgeSeconds();
 
-  @Option(names = "--cell-size", description = "For hunt: the sites of a cell. Default: the usual number.")
+  @Option(
+      names = "--cell-size",
+      description = "For hunt: the sites of a cell. Default: the usual number.")
   int cellSize;
 
   @Option(
@@ -114,7 +116,10 @@ public final class SimulateCommand implements Callable<Integer> {
         || commitMillis < 1
         || floodedSites < 0
         || surgeSeconds < 0
- || cellSize < 0 || slowSpeed < 0 || coldFactor <= 0 || victimsSpeed < 0
+        || cellSize < 0
+        || slowSpeed < 0
+        || coldFactor <= 0
+        || victimsSpeed < 0
         || !isPositive(sites)
         || !isPositive(seconds)
         || !isPositive(cores)) {
@@ -135,7 +140,9 @@ public final class SimulateCommand implements Callable<Integer> {
                 thinVictim,
                 commitMillis,
                 surgeSeconds,
-                seeds == 1 ? threads : 1, cellSize, new Hardships(slowSpeed, coldFactor, victimsSpeed)));
+                seeds == 1 ? threads : 1,
+                cellSize,
+                new Hardships(slowSpeed, coldFactor, victimsSpeed)));
     PrintWriter out = spec.commandLine().getOut();
     return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
   }

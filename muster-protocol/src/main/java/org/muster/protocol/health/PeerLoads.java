@@ -1,10 +1,10 @@
 package org.muster.protocol.health;
 
-import java.util.function.BooleanSupplier;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;

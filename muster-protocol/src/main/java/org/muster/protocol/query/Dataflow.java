@@ -91,8 +91,7 @@ public final class Dataflow {
     Dht dht =
         new Dht(
             overlay,
-            new Dht.Reputation(
-                loads::isMute, loads::hasSteppedDown, loads::isBehindOthers));
+            new Dht.Reputation(loads::isMute, loads::hasSteppedDown, loads::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =

@@ -45,6 +45,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private final String site;
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
+
   /** An empty job, which belongs to no query. */
   private Runnable lastProbe = () -> {};
 

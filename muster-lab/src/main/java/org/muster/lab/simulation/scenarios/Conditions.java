@@ -1,8 +1,8 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.lab.simulation.pact.Hardships;
 import java.nio.file.Path;
 import org.muster.lab.simulation.costs.CostTable;
+import org.muster.lab.simulation.pact.Hardships;
 
 /**
  * What the scenario {@code hunt} can be told besides a {@link Setup}'s sizes.
@@ -29,8 +29,24 @@ public record Conditions(
   public static final Conditions USUAL = new Conditions("hunt", 1, 3, false, 10_000, 45, 1);
 
   /** With the usual cells, and no hardships. */
-  public Conditions(String table, double costFactor, int floodedSites, boolean thinVictim, int commitMillis, int surgeSeconds, int threads) {
-    this(table, costFactor, floodedSites, thinVictim, commitMillis, surgeSeconds, threads, 0, Hardships.NONE);
+  public Conditions(
+      String table,
+      double costFactor,
+      int floodedSites,
+      boolean thinVictim,
+      int commitMillis,
+      int surgeSeconds,
+      int threads) {
+    this(
+        table,
+        costFactor,
+        floodedSites,
+        thinVictim,
+        commitMillis,
+        surgeSeconds,
+        threads,
+        0,
+        Hardships.NONE);
   }
 
   CostTable costs() {
@@ -39,7 +55,15 @@ public record Conditions(
 
   Conditions withThreads(int count) {
     return new Conditions(
-        table, costFactor, floodedSites, thinVictim, commitMillis, surgeSeconds, count, cellSize, hardships);
+        table,
+        costFactor,
+        floodedSites,
+        thinVictim,
+        commitMillis,
+        surgeSeconds,
+        count,
+        cellSize,
+        hardships);
   }
 
   /** Returns them as the arguments of {@code muster simulate}, unless they are the usual ones. */
@@ -53,6 +77,10 @@ public record Conditions(
                 floodedSites,
                 thinVictim ? " --thin-victim" : "",
                 commitMillis,
-                surgeSeconds, cellSize, hardships.slowSpeed(), hardships.coldFactor(), hardships.victimsSpeed());
+                surgeSeconds,
+                cellSize,
+                hardships.slowSpeed(),
+                hardships.coldFactor(),
+                hardships.victimsSpeed());
   }
 }

@@ -2,13 +2,12 @@ package org.muster.protocol.query.aggregator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.OptionalInt;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
@@ -89,7 +88,9 @@ public final class Aggregator implements BlockStore.Listener {
   /** How many contributions have been merged or rejected. */
   private int settled;
 
-  /** Once it is closed, or its last sites are overdue: how many contributions had arrived by then. */
+  /**
+   * Once it is closed, or its last sites are overdue: how many contributions had arrived by then.
+   */
   private int owed;
 
   private AggregateReport lastReport = AggregateReport.getDefaultInstance();

@@ -30,7 +30,6 @@ import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.protocol.scheduling.AskerTimetable;
 import org.muster.protocol.scheduling.Patience;
-import org.muster.protocol.scheduling.Timetable;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.BatchCodec;
-import org.muster.core.execution.EngineLoad;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -99,10 +98,7 @@ public final class Contributor {
   private int underWay;
 
   public Contributor(
-      Context context,
-      Witnesses witnesses,
-      BatchCodec codec,
-      BooleanSupplier holdsRoles) {
+      Context context, Witnesses witnesses, BatchCodec codec, BooleanSupplier holdsRoles) {
     this.holdsRoles = holdsRoles;
     this.witnesses = witnesses;
     this.context = context;

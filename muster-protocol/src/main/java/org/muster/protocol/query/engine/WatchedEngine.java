@@ -1,7 +1,5 @@
 package org.muster.protocol.query.engine;
 
-import org.muster.core.execution.EngineLoad;
-import org.muster.core.query.Batch;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,9 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.muster.core.execution.Computed;
 import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
@@ -47,7 +47,10 @@ public final class WatchedEngine implements Engine {
     this.loop = loop;
   }
 
-  /** For how long a role or a probe has waited for the engine, while no work of any kind was finished. */
+  /**
+   * For how long a role or a probe has waited for the engine, while no work of any kind was
+   * finished.
+   */
   public long standstillMillis() {
     return stepsOfRoles == 0 ? 0 : loop.now() - movedAt;
   }
@@ -72,27 +75,28 @@ public final class WatchedEngine implements Engine {
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     AtomicLong since = new AtomicLong(loop.now());
     long endedBefore = ended;
-    Cancellable running = engine.contribute(
-        query,
-        leastSequence,
-        new Attempts() {
-          @Override
-          public void started() {
-            since.set(loop.now());
-            attempts.started();
-          }
+    Cancellable running =
+        engine.contribute(
+            query,
+            leastSequence,
+            new Attempts() {
+              @Override
+              public void started() {
+                since.set(loop.now());
+                attempts.started();
+              }
 
-          @Override
-          public void stopped() {
-            attempts.stopped();
-          }
-        },
-        moving(
-            contribution -> {
-              count(loop.now() - since.get());
-              contributionRows += (rowsOf(contribution) - contributionRows) / contributions;
-              done.accept(contribution);
-            }));
+              @Override
+              public void stopped() {
+                attempts.stopped();
+              }
+            },
+            moving(
+                contribution -> {
+                  count(loop.now() - since.get());
+                  contributionRows += (rowsOf(contribution) - contributionRows) / contributions;
+                  done.accept(contribution);
+                }));
     return () -> {
       running.cancel();
       if (ended == endedBefore && !isInDoubt) {
@@ -117,7 +121,8 @@ public final class WatchedEngine implements Engine {
     isInDoubt = true;
     Scope doubt = new Scope();
     doubt.add(() -> isInDoubt = false);
-    doubt.add(this.<Boolean>step(_ -> doubt.cancel(), done -> new Probing(() -> done.accept(true))));
+    doubt.add(
+        this.<Boolean>step(_ -> doubt.cancel(), done -> new Probing(() -> done.accept(true))));
   }
 
   private final class Probing implements Cancellable {

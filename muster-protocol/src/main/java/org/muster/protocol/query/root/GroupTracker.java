@@ -2,7 +2,6 @@ package org.muster.protocol.query.root;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.OptionalInt;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -243,7 +243,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     boolean hasLateSites =
         attempt.report.getOverdue() > 0
             || (attempt.report.getComplete()
-                && attempt.report.getMissingList().stream().anyMatch(site -> site.getReason() == Reason.LATE));
+                && attempt.report.getMissingList().stream()
+                    .anyMatch(site -> site.getReason() == Reason.LATE));
     if (hasLateSites && !attempt.isLeftBehind) {
       attempt.isLeftBehind = true;
       put.update();

@@ -13,7 +13,6 @@ import org.muster.core.query.Query;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
-import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
