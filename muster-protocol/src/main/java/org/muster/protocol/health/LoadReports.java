@@ -62,6 +62,17 @@ final class LoadReports {
     return Math.max(0, values[(values.length - 1) / 2]);
   }
 
+  /** The lower median of the rows that others contribute, or 0 while none has contributed any. */
+  long medianRows() {
+    long[] rows =
+        kept().stream()
+            .mapToLong(heard -> heard.report().getContributionRows())
+            .filter(count -> count > 0)
+            .sorted()
+            .toArray();
+    return rows.length == 0 ? 0 : rows[(rows.length - 1) / 2];
+  }
+
   private Collection<Heard> kept() {
     bySite.values().removeIf(heard -> loop.now() - heard.at() > KEPT_MILLIS);
     return bySite.values();

@@ -135,15 +135,14 @@ public final class PeerLoads {
       }
       LoadReport.Builder own =
           ofEngine.get().setBacklogMillis(backlogMillis).setStepsDown(steppingDown.isDown());
-      report = own.setFallsBehind(!keepsUp.getAsBoolean() && !isFlooded(own.build())).build();
+      report = own.setFallsBehind(!keepsUp.getAsBoolean() && !isFlooded(own)).build();
     }
     return report;
   }
 
   /** A flooded site is the victim of the attack, so it is worth waiting for however slow it is. */
-  private boolean isFlooded(LoadReport own) {
-    long median = others.median(own, LoadReport::getContributionRows);
-    return median > 0 && own.getContributionRows() > FLOOD * median;
+  private boolean isFlooded(LoadReport.Builder own) {
+    return own.getContributionRows() > FLOOD * others.medianRows();
   }
 
   private void heard(String site, LoadReport heard) {
