@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
@@ -46,7 +45,7 @@ public final class PeerLoads {
   private final LoadReports others;
   private final SteppingDown steppingDown;
   private final Set<String> mute = new HashSet<>();
-  private BooleanSupplier keepsUp = () -> true;
+  private Supplier<LoadReport.Pace> pace = () -> LoadReport.Pace.KEEPS_UP;
   private LoadReport report = LoadReport.getDefaultInstance();
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -70,17 +69,16 @@ public final class PeerLoads {
   }
 
   /** Has this peer's reports say whether it contributes quickly enough to be waited for. */
-  public void watchPace(BooleanSupplier siteKeepsUp) {
-    keepsUp = siteKeepsUp;
+  public void watchPace(Supplier<LoadReport.Pace> ofSite) {
+    pace = ofSite;
   }
 
   public boolean hasReportedSince(String site, long moment) {
     return site.equals(overlay.self()) || others.hasHeardSince(site, moment);
   }
 
-  /** Whether the site has lately said that it is too slow to be waited for. */
-  public boolean fallsBehind(String site) {
-    return reportOf(site).getFallsBehind();
+  public LoadReport.Pace paceOf(String site) {
+    return reportOf(site).getPace();
   }
 
   /** Whether the site answers probes, but by its last word or for lack of any does no work. */
@@ -122,6 +120,10 @@ public final class PeerLoads {
     return said.hasStandstillMillis() && said.getStandstillMillis() < STANDSTILL_MILLIS;
   }
 
+  public boolean hasLatelyReported(String site) {
+    return reportOf(site).hasStandstillMillis();
+  }
+
   private LoadReport reportOf(String site) {
     return site.equals(overlay.self()) ? report() : others.of(site);
   }
@@ -135,7 +137,8 @@ public final class PeerLoads {
       }
       LoadReport.Builder own =
           ofEngine.get().setBacklogMillis(backlogMillis).setStepsDown(steppingDown.isDown());
-      report = own.setFallsBehind(!keepsUp.getAsBoolean() && !isFlooded(own)).build();
+      LoadReport.Pace now = pace.get();
+      report = (now == LoadReport.Pace.KEEPS_UP || isFlooded(own) ? own : own.setPace(now)).build();
     }
     return report;
   }

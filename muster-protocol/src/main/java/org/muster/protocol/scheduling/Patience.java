@@ -13,6 +13,7 @@ public final class Patience {
   private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
   private static final long LONGEST_ASKING_GAP_MILLIS = 1_000;
 
+  private static final long LONGEST_SILENCE_MILLIS = 2_500;
   private static final long LEAST_GRACE_MILLIS = 1_500;
 
   /** A question that allows half as long again as the usual 20 s. */
@@ -52,17 +53,40 @@ public final class Patience {
     return Math.max(LEAST_GRACE_MILLIS, othersMillis / 2);
   }
 
+  /**
+   * The last moment to wait for a few sites that work through a long queue. The rest of the time is
+   * for the last steps, which take seconds in a busy pact.
+   */
+  public static long forQueuingSitesUntil(Query query, long replyBy) {
+    return replyBy - Timetable.longestWork(query) / 3;
+  }
+
   /** Whether the asker would rather wait for slow sites than go on without them. */
   public static boolean isPatient(Query query) {
     return query.getTerms().getDeadlineMillis() >= PATIENT_MILLIS;
   }
 
   /**
-   * How long a question waits for its turn. One that started later would leave the sites too little
-   * time, and until then a cold pact cannot be told from a slow one.
+   * How long a question waits for room before its trial. Until then a cold pact cannot be told
+   * from a slow one.
    */
-  public static long forSeatMillis(long allowedMillis) {
+  public static long beforeTrialMillis(long allowedMillis) {
     return Math.max(0, allowedMillis * 2 / 5);
+  }
+
+  /** A question that started later would leave the sites too little time. */
+  public static long beforeLastChanceMillis(long allowedMillis) {
+    return Math.max(0, allowedMillis * 11 / 20);
+  }
+
+  /** After this, a question that has not started never will, and one that has is left to finish. */
+  public static long forSeatMillis(long allowedMillis) {
+    return Math.max(0, allowedMillis * 3 / 5);
+  }
+
+  /** How long a question waits for its keepers' first word. */
+  public static long forKeepersMillis(long allowedMillis) {
+    return Math.clamp(allowedMillis / 8, 0, LONGEST_SILENCE_MILLIS);
   }
 
   /** How long a root leads a query before it tells the asking peer whom it is waiting for. */

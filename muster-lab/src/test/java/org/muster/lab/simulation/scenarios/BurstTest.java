@@ -48,8 +48,8 @@ class BurstTest {
     long standInsLeft =
         counters.getOrDefault("aggregations_held", 0L)
             - CELLS * counters.getOrDefault("roots_held", 0L);
-    assertThat(counters.get("aggregator_failovers")).isGreaterThan(200);
-    assertThat(standInsLeft).isLessThan(100);
+    assertThat(counters.get("aggregator_failovers")).isGreaterThan(40);
+    assertThat(standInsLeft).isLessThan(20);
     trial.awaitReplies();
     assertThat(replies).allMatch(Reply.Answered.class::isInstance);
   }

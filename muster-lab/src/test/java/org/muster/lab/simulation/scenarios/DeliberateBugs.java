@@ -184,7 +184,7 @@ final class DeliberateBugs {
                 "slowest site",
                 give("Aggregator.shouldStopWaiting", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
-        bug("no question is taken on trust", "slowest site", give("Line", "hasBeenLate", true))
+        bug("no question is taken on trust", "slowest site", give("Line", "isOverloaded", true))
             .under(Scenario.SLOWEST_SITE));
   }
 

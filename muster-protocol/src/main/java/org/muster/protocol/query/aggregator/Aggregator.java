@@ -117,7 +117,7 @@ public final class Aggregator implements BlockStore.Listener {
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
-    this.lastCall = new LastCall(job, sites);
+    this.lastCall = new LastCall(job, sites, appointedAt + Timetable.longestWork(query) - request.getSpentMillis());
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -246,9 +246,20 @@ public final class Aggregator implements BlockStore.Listener {
     if (state == State.CLOSED || overdue.isPresent()) {
       return job.hasReached(lastMergeAt + SHORTEST_COLLECTION_MILLIS);
     }
+    if (sites.contributed() < awaited) {
+      return false;
+    }
     long last = sites.lastArrivalAt();
-    return sites.contributed() >= awaited
-        && job.hasReached(last + Math.max(SHORTEST_PAUSE_MILLIS, (last - startedAt) / 2));
+    boolean hasPaused =
+        job.hasReached(last + Math.max(SHORTEST_PAUSE_MILLIS, (last - startedAt) / 2));
+    boolean isBulk = 2 * arrivals.size() > settled;
+    // A large merge that began at the ceiling would end too late, and the whole group be missing.
+    if (job.hasReached(startedAt + allowedMillis / 2)) {
+      return hasPaused || isBulk;
+    }
+    // In a queue the sites come one by one, and processors are too short for a seal at each pause.
+    return hasPaused
+        && (!context.admission().wasQueueLongSince(startedAt) || (isBulk && lastCall.areLast(awaited)));
   }
 
   /**

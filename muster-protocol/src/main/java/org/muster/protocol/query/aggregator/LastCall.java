@@ -33,9 +33,14 @@ final class LastCall {
   private final PeerLoads loads;
   private final ContributionTracker sites;
   private final long startedAt;
+  private final long queuesUntil;
   private long dueAt = Long.MAX_VALUE;
 
-  LastCall(Job job, ContributionTracker sites) {
+  /**
+   * @param replyBy when the root gives the query up
+   */
+  LastCall(Job job, ContributionTracker sites, long replyBy) {
+    this.queuesUntil = Patience.forQueuingSitesUntil(job.query(), replyBy);
     this.job = job;
     this.context = job.context();
     this.loads = context.loads();
@@ -52,7 +57,7 @@ final class LastCall {
     List<String> awaited = sites.awaited();
     int silent = sites.newlySilent();
     int last = awaited.size() + silent;
-    if (last == 0 || last > Math.ceilDiv(sites.contributed(), OTHERS_PER_LAST_SITE)) {
+    if (last == 0 || !areLast(last)) {
       return OptionalInt.empty();
     }
     dueAt = Math.min(dueAt, job.now() + Patience.forLastSitesMillis(job.now() - startedAt));
@@ -67,6 +72,11 @@ final class LastCall {
             && awaited.stream().noneMatch(site -> isWorthAwaiting(site, isUrgent))
         ? OptionalInt.of(last - (int) awaited.stream().filter(loads::isMute).count())
         : OptionalInt.empty();
+  }
+
+  /** Whether so many sites are only the last ones, beside those that have contributed. */
+  boolean areLast(int count) {
+    return count <= Math.ceilDiv(sites.contributed(), OTHERS_PER_LAST_SITE);
   }
 
   private void call(String site) {
@@ -90,6 +100,14 @@ final class LastCall {
     return !loads.isMute(site)
         && (!isUrgent
             || sites.isSending(site)
-            || (loads.hasReportedSince(site, job.now() - WORD_MILLIS) && !loads.fallsBehind(site)));
+            || (loads.hasReportedSince(site, job.now() - WORD_MILLIS) && isQuickEnough(site)));
+  }
+
+  private boolean isQuickEnough(String site) {
+    return switch (loads.paceOf(site)) {
+      case KEEPS_UP -> true;
+      case QUEUES -> job.now() < queuesUntil;
+      case FALLS_BEHIND, UNRECOGNIZED -> false;
+    };
   }
 }

@@ -110,7 +110,6 @@ public final class Asking implements Cancellable {
             .setSeries(question.series())
             .setEarlierTickMillis(question.earlierTickMillis())
             .setCautions(question.cautions())
-            .setLineIsLong(context.admission().wasToldThatLineIsLong())
             .build();
     return context.engine().planVersion().stamp(unstamped);
   }

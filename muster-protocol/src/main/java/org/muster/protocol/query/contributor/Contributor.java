@@ -111,7 +111,7 @@ public final class Contributor {
     this.trains = new Trains(context.loop());
     this.unread = new UnreadRequests(queue, trains);
     this.pace = new Pace(context.loop(), () -> queue.waiting() + underWay);
-    context.loads().watchPace(pace::keepsUp);
+    context.loads().watchPace(pace::now);
     context.loads().watch(queue::backlogMillis);
     context.loads().watch(forLink::backlogMillis);
   }
@@ -240,7 +240,7 @@ public final class Contributor {
   }
 
   private Entry start(ByteString key, Query query, long arrivedAt) {
-    context.admission().saw(query);
+    context.admission().sawQuery();
     Entry entry = new Entry(query);
     entry.work.add(context.queries().hold(query));
     underWay++;

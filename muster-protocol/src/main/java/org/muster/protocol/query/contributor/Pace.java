@@ -1,5 +1,6 @@
 package org.muster.protocol.query.contributor;
 
+import org.muster.core.transport.LoadReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntSupplier;
@@ -39,11 +40,15 @@ final class Pace {
     forgetBefore(loop.now() - MEASURED_MILLIS);
   }
 
-  boolean keepsUp() {
+  LoadReport.Pace now() {
     long from = Math.max(busySince, loop.now() - MEASURED_MILLIS);
     forgetBefore(from);
-    return unfinished.getAsInt() < BACKLOG
-        || (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from;
+    if (unfinished.getAsInt() < BACKLOG) {
+      return LoadReport.Pace.KEEPS_UP;
+    }
+    return (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from
+        ? LoadReport.Pace.QUEUES
+        : LoadReport.Pace.FALLS_BEHIND;
   }
 
   private void forgetBefore(long moment) {

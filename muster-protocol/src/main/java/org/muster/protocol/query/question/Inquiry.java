@@ -82,19 +82,10 @@ public final class Inquiry implements Cancellable {
   public void start() {
     Admission admission = dataflow.admission();
     Turn turn = new Turn();
-    Optional<Cancellable> leave =
-        admission.isLineLong() ? Optional.empty() : admission.leaveToPlanAhead();
-    if (leave.isEmpty()) {
-      hold(admission.queueUp(question.terms(), deadline, turn));
-    } else {
-      whileOpen.add(leave.get());
-      plan(
-          planner::planFirst,
-          planned -> {
-            leave.get().cancel();
-            hold(admission.announce(question.terms(), deadline, isLookUp(planned), turn));
-            ask(planned);
-          });
+    ticket = admission.queueUp(question.terms(), deadline, turn);
+    whileOpen.add(ticket);
+    if (!admission.mayBeFull()) {
+      turn.planAhead();
     }
   }
 
@@ -113,11 +104,6 @@ public final class Inquiry implements Cancellable {
     progressTimer.cancel();
     whileOpen.cancel();
     work.cancel();
-  }
-
-  private void hold(Ticket held) {
-    ticket = held;
-    whileOpen.add(held);
   }
 
   private static boolean isLookUp(Planned planned) {
@@ -219,9 +205,7 @@ public final class Inquiry implements Cancellable {
                 .setQueuedBehind(ahead)
                 .build());
       }
-      if (!hasBegunPlanning) {
-        dataflow.admission().leaveToPlanAhead().ifPresent(this::planAhead);
-      }
+      planAhead();
     }
 
     @Override
@@ -242,7 +226,13 @@ public final class Inquiry implements Cancellable {
       done.accept(dataflow.turnedAway());
     }
 
-    private void planAhead(Cancellable leave) {
+    void planAhead() {
+      if (!hasBegunPlanning) {
+        dataflow.admission().leaveToPlanAhead().ifPresent(this::planWith);
+      }
+    }
+
+    private void planWith(Cancellable leave) {
       whileOpen.add(whileWaiting);
       whileWaiting.add(leave);
       planFirst();

@@ -202,11 +202,12 @@ final class Root implements Cancellable {
     boolean isStuck = !wantsBackup && job.hasReached(packingOverdueAt);
     boolean isTimeShort =
         !hasToldWhoIsReached && job.hasReached(rootContext.timetable().chooseBy());
-    // Most queries end sooner, so where they stand is not worth a message.
+    // The line lets another question in once this one's sites have done their part.
     Standing standing =
         afterCollecting == null
                 && job.now() - startedAt
                     < Patience.beforeNewsMillis(rootContext.timetable().replyBy() - startedAt)
+                && (shareOf(offers()) < 0.5 || awaited() == Awaited.MANY_SITES)
             ? told
             : Standing.newBuilder()
                 .setAwaited(awaited())
@@ -305,7 +306,7 @@ final class Root implements Cancellable {
         && GroupTracker.countLate(context, choice.manifest().getMissingList())
             > FEW_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
-    } else if (objection.isPresent()) {
+    } else if (objection.isPresent() && groups.stream().allMatch(group -> group.overdue().orElse(0) == 0)) {
       afterCollecting = Awaited.ONLY_ABSENT_SITES;
     }
     if (objection.isPresent()) {

@@ -1,5 +1,6 @@
 package org.muster.protocol.query.root;
 
+import org.muster.protocol.health.PeerLoads;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -171,9 +172,14 @@ final class RootContext {
     return Patience.forStallMillis(job.now() - holder.since(), timetable.replyBy() - job.now());
   }
 
-  /** Whether the site says that its queues move, and nothing tells against that. */
+  /**
+   * Whether the site says that its queues move, and nothing tells against that. In a busy pact any
+   * engine stands still for a second now and then, and {@link Speculation} finds those that hang.
+   */
   boolean isWorking(String site) {
-    return job.context().loads().isWorking(site)
+    PeerLoads loads = job.context().loads();
+    boolean isBusy = job.context().admission().wasQueueLongSince(startedAt);
+    return (loads.isWorking(site) || (isBusy && loads.hasLatelyReported(site) && !loads.isMute(site)))
         && !job.context().health().isStarved(site)
         && !stuck.contains(site);
   }

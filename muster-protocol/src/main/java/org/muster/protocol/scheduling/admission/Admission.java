@@ -16,16 +16,13 @@ import org.muster.protocol.overlay.Overlay;
 
 /**
  * One peer's part in deciding when questions start: as an asker, as a site and perhaps as a keeper.
- *
- * <p>A question waits for a keeper's word only while the line is known to be long. A peer that has
- * been told so marks its queries, and so every site knows.
  */
 public final class Admission {
-  /** For this long, word of a long line holds. */
-  private static final long LONG_LINE_MILLIS = 5_000;
+  /** For this long after a 429, no question is planned before it has a place in the line. */
+  private static final long FULL_MILLIS = 5_000;
 
   /** A query was in a long queue if the site has been asked for so many in its time, or before. */
-  private static final int LONG_QUEUE = 32;
+  private static final int LONG_QUEUE = 16;
 
   /** A flood must not use up the processor on plans that will never run. */
   private static final int MOST_PLANNED_AHEAD = 16;
@@ -35,8 +32,7 @@ public final class Admission {
   private final Dht dht;
   private final Keeper keeper;
   private final Queue<Long> arrivals = EvictingQueue.create(LONG_QUEUE);
-  private long toldUntil = Long.MIN_VALUE;
-  private long seenUntil = Long.MIN_VALUE;
+  private long fullUntil = Long.MIN_VALUE;
   private int plannedAhead;
 
   public Admission(Overlay overlay) {
@@ -53,39 +49,30 @@ public final class Admission {
   }
 
   /** Takes note of a query that this site is asked to contribute to. */
-  public void saw(Query query) {
+  public void sawQuery() {
     arrivals.add(loop.now());
-    if (query.getLineIsLong()) {
-      seenUntil = loop.now() + LONG_LINE_MILLIS;
-    }
   }
 
-  /** Whether a new question must wait for a keeper's word. */
-  public boolean isLineLong() {
-    return wasToldThatLineIsLong() || loop.now() < seenUntil;
-  }
-
-  /** Only a keeper's own word is passed on, or the rumour would never end. */
-  public boolean wasToldThatLineIsLong() {
-    return loop.now() < toldUntil;
+  /** Whether a new question may well be turned away at once. */
+  public boolean mayBeFull() {
+    return loop.now() < fullUntil;
   }
 
   /** Whether a query that began at that moment has been in a long queue at the sites. */
   public boolean wasQueueLongSince(long moment) {
-    return isLineLong()
-        || (arrivals.size() == LONG_QUEUE && arrivals.element() >= moment - Events.MEMORY_MILLIS);
+    return arrivals.size() == LONG_QUEUE && arrivals.element() >= moment - Events.MEMORY_MILLIS;
   }
 
   /** Puts a question in the line. The listener is never called before this returns. */
   public Ticket queueUp(Terms terms, long deadline, Ticket.Listener listener) {
-    return put(newTicket(deadline, listener), terms);
-  }
-
-  /** The same for a question that starts without waiting. */
-  public Ticket announce(Terms terms, long deadline, boolean isLookUp, Ticket.Listener listener) {
-    Ticket ticket = newTicket(deadline, listener);
-    ticket.underWay(isLookUp);
-    return put(ticket, terms);
+    Ticket ticket = new Ticket(loop, deadline, listener, () -> fullUntil = loop.now() + FULL_MILLIS);
+    Cells cells = Cells.of(overlay.roster());
+    ticket.putAt(
+        dht.confinedTo(Query.newBuilder().setTerms(terms).build()),
+        List.of(
+            Key.near(cells.bits(), 0, 0),
+            Key.near(cells.bits(), cells.count() / 2, cells.slots() / 2)));
+    return ticket;
   }
 
   /** Leave to plan a question that has no keeper's word yet. It lasts until it is cancelled. */
@@ -97,19 +84,5 @@ public final class Admission {
     Scope leave = new Scope();
     leave.add(() -> plannedAhead--);
     return Optional.of(leave);
-  }
-
-  private Ticket newTicket(long deadline, Ticket.Listener listener) {
-    return new Ticket(loop, deadline, listener, () -> toldUntil = loop.now() + LONG_LINE_MILLIS);
-  }
-
-  private Ticket put(Ticket ticket, Terms terms) {
-    Cells cells = Cells.of(overlay.roster());
-    ticket.putAt(
-        dht.confinedTo(Query.newBuilder().setTerms(terms).build()),
-        List.of(
-            Key.near(cells.bits(), 0, 0),
-            Key.near(cells.bits(), cells.count() / 2, cells.slots() / 2)));
-    return ticket;
   }
 }

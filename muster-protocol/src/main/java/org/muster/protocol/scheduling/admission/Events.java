@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling.admission;
 
+import java.util.NavigableSet;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
@@ -22,11 +23,16 @@ final class Events {
 
   /**
    * How many happen in a millisecond. It is measured from the first in that span, so a delay before
-   * they began does not lower it.
+   * they began does not lower it, and to when the next is due, so bunches do not raise it.
    */
   double rateInLast(long millis, long now) {
     SortedMultiset<Long> last = last(millis, now);
-    return last.isEmpty() ? 0 : last.size() / (1.0 + now - last.elementSet().first());
+    NavigableSet<Long> times = last.elementSet();
+    if (times.isEmpty()) {
+      return 0;
+    }
+    double gap = (double) (times.last() - times.first()) / Math.max(1, times.size() - 1);
+    return last.size() / Math.max(1, Math.max((double) now, times.last() + gap) - times.first());
   }
 
   private SortedMultiset<Long> last(long millis, long now) {

@@ -43,7 +43,7 @@ final class Keeper {
     String member = session.caller();
     if (!FairShare.hasRoom(MOST_TICKETS, size(), () -> ticketsByMember.count(member))) {
       session.reply(
-          SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).setLineIsLong(true).build());
+          SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).build());
       return;
     }
     Seat seat = new Seat(member, loop, session.ageMillis(), request, cellBits.getAsInt());
@@ -91,7 +91,7 @@ final class Keeper {
     }
 
     void tell() {
-      boolean isWaiting = seat.verdict == Verdict.WAIT && !seat.isRunning();
+      boolean isWaiting = seat.isWaiting();
       if (seat.verdict != told || (isWaiting && loop.now() - toldAt >= PLACE_GAP_MILLIS)) {
         told = seat.verdict;
         toldAt = loop.now();
@@ -99,7 +99,6 @@ final class Keeper {
             SeatReport.newBuilder()
                 .setVerdict(told)
                 .setAhead(isWaiting ? seat.ahead : 0)
-                .setLineIsLong(line.isLong())
                 .build());
       }
     }

@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling.admission;
 
+import org.muster.protocol.scheduling.Patience;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Standing.Awaited;
 import org.muster.core.runtime.Loop;
@@ -18,18 +19,20 @@ final class Seat {
   /** The sites that have not contributed by then are left out. */
   final long dueAt;
 
-  /** Its root stops hoping for enough sites. */
-  final long lastAt;
-
+  final long trialAt;
+  final long lastChanceAt;
   final long refusedAt;
 
   /** The asking peer's latest word. */
   SeatRequest request;
 
   Verdict verdict = Verdict.WAIT;
+  long startedAt;
   long turnedAwayAt;
   boolean wasInLongLine;
-  boolean wasCollected;
+  boolean isFinishedByMost;
+  boolean isFinishedByAll;
+  long finishedByAllAt;
 
   /** How many questions go before it, as of the line's last review. */
   int ahead;
@@ -43,7 +46,8 @@ final class Seat {
     long rootsMillis = AskerTimetable.of(0, allowedMillis).rootsReplyBy();
     Timetable timetable = Timetable.of(askedAt, rootsMillis, cellBits);
     this.dueAt = timetable.queuedUntil();
-    this.lastAt = timetable.coverBy();
+    this.trialAt = askedAt + Patience.beforeTrialMillis(allowedMillis);
+    this.lastChanceAt = askedAt + Patience.beforeLastChanceMillis(allowedMillis);
     this.refusedAt = timetable.replyBy();
   }
 
@@ -57,9 +61,26 @@ final class Seat {
     return request.getStanding().getAwaited() == whom;
   }
 
-  /** Whether more than a few sites still have work to do for it. */
-  boolean isCollecting() {
-    return isRunning() && awaits(Awaited.MANY_SITES);
+  /** Whether sites have work to do for it. A look-up passes all others, and does not count. */
+  boolean needsSites() {
+    return !request.getLookUp() && (awaits(Awaited.MANY_SITES) || awaits(Awaited.FEW_SITES));
+  }
+
+  boolean needsManySites() {
+    return needsSites() && awaits(Awaited.MANY_SITES);
+  }
+
+  /** Whether many sites have had it for a fifth of its time, and have not finished it. */
+  boolean lags(long now) {
+    return verdict == Verdict.GO && needsManySites() && now - startedAt > allowedMillis / 5;
+  }
+
+  boolean isOnTrial(long now) {
+    return now >= trialAt && now - askedAt < Patience.forSeatMillis(allowedMillis);
+  }
+
+  boolean isWaiting() {
+    return verdict == Verdict.WAIT && !request.getUnderWay();
   }
 
   boolean isRunning() {

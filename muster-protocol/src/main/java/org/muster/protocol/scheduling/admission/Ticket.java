@@ -42,7 +42,7 @@ public final class Ticket implements Cancellable {
   private final Loop loop;
   private final long deadline;
   private final Listener listener;
-  private final Runnable onLongLine;
+  private final Runnable onTurnedAway;
   private final List<Put<SeatRequest, SeatReport>> puts = new ArrayList<>();
   private final SeatRequest.Builder state =
       SeatRequest.newBuilder().setStanding(Standing.getDefaultInstance());
@@ -52,19 +52,18 @@ public final class Ticket implements Cancellable {
   private final Scope whileWaiting = new Scope();
   private boolean hasBeenHeldBack;
 
-  Ticket(Loop loop, long deadline, Listener listener, Runnable onLongLine) {
+  Ticket(Loop loop, long deadline, Listener listener, Runnable onTurnedAway) {
     this.loop = loop;
     this.deadline = deadline;
     this.listener = listener;
-    this.onLongLine = onLongLine;
+    this.onTurnedAway = onTurnedAway;
     whileHeld.add(whileWaiting);
   }
 
   void putAt(Dht dht, List<Key> keys) {
-    if (!state.getUnderWay()) {
-      whileWaiting.add(
-          loop.schedule(Patience.forSeatMillis(deadline - loop.now()), this::stopWaiting));
-    }
+    long millis = deadline - loop.now();
+    whileWaiting.add(loop.schedule(Patience.forKeepersMillis(millis), this::goUnlessHeldBack));
+    whileWaiting.add(loop.schedule(Patience.forSeatMillis(millis), this::turnAway));
     for (Key key : keys) {
       Put<SeatRequest, SeatReport> put = dht.put(key, SEAT, 0, null, new KeeperListener());
       put.avoid(keepers::contains);
@@ -104,10 +103,8 @@ public final class Ticket implements Cancellable {
   }
 
   /** Silence turns no question away. */
-  private void stopWaiting() {
-    if (hasBeenHeldBack) {
-      turnAway();
-    } else {
+  private void goUnlessHeldBack() {
+    if (!hasBeenHeldBack) {
       go();
     }
   }
@@ -115,6 +112,7 @@ public final class Ticket implements Cancellable {
   private void turnAway() {
     if (!whileHeld.isCancelled()) {
       cancel();
+      onTurnedAway.run();
       listener.turnedAway();
     }
   }
@@ -128,9 +126,6 @@ public final class Ticket implements Cancellable {
 
     @Override
     public void reported(Holder keeper, SeatReport report) {
-      if (report.getLineIsLong()) {
-        onLongLine.run();
-      }
       turnedAwayBy.remove(keeper.site());
       switch (report.getVerdict()) {
         case GO -> go();

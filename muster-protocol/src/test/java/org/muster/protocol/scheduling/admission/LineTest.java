@@ -128,7 +128,6 @@ class LineTest {
     "15, 15, false, 0",
     "15, 15, true, 0"
   })
-  @ExpectedFailure(value = "flood-starts-questions-that-it-loses", showing = "started and lost")
   void aFloodLosesHardlyAnyQuestionThatItHasStarted(
       int perSecond, int atATime, boolean followsHeavyUse, int mostLost) {
     beginFlood(perSecond, atATime, followsHeavyUse);
@@ -189,8 +188,8 @@ class LineTest {
     pact.serve(13, 1);
     pact.runFor(60_000);
 
-    assertThat(pact.lostLate()).isPositive();
-    assertThat(pact.takeTurnedAway()).isZero();
+    // The pact can answer 140 of the first questions in time.
+    assertThat(pact.lostLate() + pact.takeTurnedAway()).isBetween(1, ANALYSTS - 140);
   }
 
   @ParameterizedTest

@@ -1,0 +1,118 @@
+package org.muster.protocol.scheduling.admission;
+
+import org.muster.core.query.Standing.Awaited;
+import org.muster.core.runtime.Loop;
+
+/**
+ * How quickly the pact has lately got through its questions, and so how many it has room for.
+ * Look-ups do not count, since they pass all others.
+ */
+final class Throughput {
+  /**
+   * Questions that sites have yet to finish.
+   *
+   * @param ofMost those that await more than a few sites
+   * @param ofAll those that await any
+   */
+  record Work(int ofMost, int ofAll) {}
+
+  /** The window holds so many questions, and those that were finished in {@link #WINDOW_MILLIS}. */
+  static final int LEAST_WINDOW = 16;
+
+  static final long WINDOW_MILLIS = 4_000;
+
+  /** 200 analysts need so many starts in a second, so a few sites that lag do not prevent them. */
+  private static final int LEAST_STARTS = 13;
+
+  /**
+   * Questions a millisecond, for a pact that has finished none yet. Nor can a few sites hold a pact
+   * below this rate, since a slow site looks like a hostile one. They are left out instead.
+   */
+  private static final double PRESUMED_RATE = 0.01;
+
+  private static final long RATE_MILLIS = 8_000;
+
+  /** One question that hangs must not set the average. */
+  private static final long LONGEST_LAST_STEPS_MILLIS = 6_000;
+
+  private static final int AVERAGED_LAST_STEPS = 16;
+
+  private final Loop loop;
+  private final Events starts = new Events();
+  private final Events byMost = new Events();
+  private final Events byAll = new Events();
+  private double lastStepsMillis;
+
+  Throughput(Loop loop) {
+    this.loop = loop;
+  }
+
+  void started() {
+    starts.add(loop.now());
+  }
+
+  /** Takes note of a question's latest standing. */
+  void advanced(Seat seat) {
+    if (seat.awaits(Awaited.FEW_SITES) || seat.awaits(Awaited.NO_SITES)) {
+      countFinished(seat, seat.awaits(Awaited.NO_SITES));
+    }
+  }
+
+  /** The question has ended in its time. */
+  void ended(Seat seat) {
+    if (seat.isFinishedByAll && seat.awaits(Awaited.NO_SITES)) {
+      long millis = Math.min(loop.now() - seat.finishedByAllAt, LONGEST_LAST_STEPS_MILLIS);
+      lastStepsMillis += (millis - lastStepsMillis) / AVERAGED_LAST_STEPS;
+    }
+    countFinished(seat, true);
+  }
+
+  /** How many the sites have finished in the last {@link #WINDOW_MILLIS}. */
+  int latelyFinished() {
+    return byAll.countInLast(WINDOW_MILLIS, loop.now());
+  }
+
+  /**
+   * Whether the window has room beside that work.
+   *
+   * @param isTrusted whether the pact is taken to manage {@link #LEAST_STARTS}, whatever it has shown
+   */
+  boolean hasRoomBeside(Work work, boolean isTrusted) {
+    long window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
+    if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS) {
+      return work.ofMost < window && work.ofAll < LEAST_WINDOW + latelyFinished();
+    }
+    return work.ofMost < window
+        || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000);
+  }
+
+  /** How long the sites need for that work. */
+  double millisFor(Work work) {
+    double rateOfMost = byMost.rateInLast(RATE_MILLIS, loop.now());
+    double rateOfAll = byAll.rateInLast(RATE_MILLIS, loop.now());
+    return Math.max(
+        work.ofMost / (rateOfMost == 0 ? PRESUMED_RATE : rateOfMost),
+        work.ofAll / Math.max(PRESUMED_RATE, rateOfAll));
+  }
+
+  /** When the sites must have finished it. A wide question's last steps take twice the mean. */
+  long dueAt(Seat seat) {
+    long reserve = Math.min((long) (2 * lastStepsMillis), seat.allowedMillis / 3);
+    return Math.min(seat.dueAt, seat.refusedAt - reserve);
+  }
+
+  private void countFinished(Seat seat, boolean isByAll) {
+    if (seat.request.getLookUp()) {
+      return;
+    }
+    if (!seat.isFinishedByMost) {
+      seat.isFinishedByMost = true;
+      byMost.add(loop.now());
+    }
+    if (isByAll && !seat.isFinishedByAll) {
+      seat.isFinishedByAll = true;
+      seat.finishedByAllAt = loop.now();
+      byAll.add(loop.now());
+    }
+  }
+}
