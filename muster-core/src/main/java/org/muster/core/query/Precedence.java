@@ -49,6 +49,14 @@ public final class Precedence {
     return remainingMillis < LONGEST_DEADLINE_MILLIS - LOOK_UP_MILLIS;
   }
 
+  /**
+   * Whether that is the place of a look-up, or of a query near its deadline. Half of the margin
+   * allows for clocks that differ.
+   */
+  public static boolean isDueSoon(long precedence, long wallClockMillis) {
+    return precedence < wallClockMillis + 2 * LOOK_UP_MILLIS;
+  }
+
   public static Query assign(Query query, long precedence) {
     return query.toBuilder().setPrecedence(precedence).build();
   }

@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -92,11 +92,23 @@ public final class Dht {
 
   /** The best of the key's first owners that are wanted, and are not suspected. */
   public Optional<String> choose(Key key, Predicate<String> isWanted) {
-    return FluentIterable.from(owners(key))
-        .filter(site -> isWanted.test(site) && !overlay.detector().suspects(site))
-        .limit(compared)
-        .stream()
-        .min(Comparator.comparingInt(site -> penalty(key, site)));
+    String best = null;
+    int least = Integer.MAX_VALUE;
+    // Ranking the rest of a cell is most of the work, and the first owner seldom has a drawback.
+    Iterator<String> candidates =
+        FluentIterable.from(owners(key))
+            .filter(site -> isWanted.test(site) && !overlay.detector().suspects(site))
+            .limit(compared)
+            .iterator();
+    while (least > 0 && candidates.hasNext()) {
+      String site = candidates.next();
+      int penalty = penalty(key, site);
+      if (penalty < least) {
+        best = site;
+        least = penalty;
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /**

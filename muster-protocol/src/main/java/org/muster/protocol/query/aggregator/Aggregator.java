@@ -140,6 +140,8 @@ public final class Aggregator implements BlockStore.Listener {
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
     aggregator.job.trace().mark("appointed");
+    aggregator.job.gatherEventsWhile(
+        () -> aggregator.state == State.COLLECTING && !aggregator.sites.awaited().isEmpty());
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
     held.start(aggregator.job, root, request.getSpentMillis());

@@ -19,9 +19,6 @@ import org.muster.core.runtime.Scope;
 final class Trains {
   static final int TICKS_IN_A_GAP = 5;
 
-  /** Half of it allows for clocks that differ. */
-  private static final long HURRIED_MILLIS = 2 * Precedence.LOOK_UP_MILLIS;
-
   private final Loop loop;
   private final Train requests = new Train();
   private final Train results = new Train();
@@ -50,7 +47,7 @@ final class Trains {
   }
 
   private boolean isHurried(long precedence) {
-    return precedence < loop.wallClock() + HURRIED_MILLIS;
+    return Precedence.isDueSoon(precedence, loop.wallClock());
   }
 
   private final class Train {

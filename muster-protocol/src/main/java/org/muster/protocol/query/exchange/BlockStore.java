@@ -2,6 +2,7 @@ package org.muster.protocol.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -47,6 +49,9 @@ public final class BlockStore implements Cancellable {
     final SortedMap<Integer, Chunk> chunks = new TreeMap<>();
     final Scope holdings = new Scope();
 
+    /** Null until all its chunks are here. */
+    @Nullable Bundle rows;
+
     Block(int count) {
       this.count = count;
     }
@@ -72,17 +77,17 @@ public final class BlockStore implements Cancellable {
 
   public boolean has(String sender, long block) {
     Block held = blocks.get(new Name(sender, block));
-    return held != null && held.chunks.size() == held.count;
+    return held != null && held.rows != null;
   }
 
   /** The blocks that it has, in the order in which they began to arrive. */
   public List<Name> names() {
-    return blocks.keySet().stream().filter(name -> has(name.sender(), name.block())).toList();
+    return List.copyOf(Maps.filterValues(blocks, block -> block.rows != null).keySet());
   }
 
   /** Only for a block that it {@link #has}. */
   public Bundle get(String sender, long block) {
-    return Chunks.join(requireNonNull(blocks.get(new Name(sender, block))).chunks.values());
+    return requireNonNull(requireNonNull(blocks.get(new Name(sender, block))).rows);
   }
 
   public void remove(String sender, long block) {
@@ -129,8 +134,11 @@ public final class BlockStore implements Cancellable {
             case Computed.Value(Bundle rows) -> {
               block.chunks.putIfAbsent(
                   index, Chunk.newBuilder().setContinues(continues).setRows(rows).build());
-              held.run();
               if (block.chunks.size() == block.count) {
+                block.rows = Chunks.join(block.chunks.values());
+              }
+              held.run();
+              if (block.rows != null) {
                 listener.changed();
               }
             }

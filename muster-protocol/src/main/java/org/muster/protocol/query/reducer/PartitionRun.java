@@ -119,10 +119,17 @@ final class PartitionRun implements Cancellable {
         .toList();
   }
 
+  boolean lacksFirstBlocks() {
+    return state == State.AWAITING_BLOCKS && steps.isEmpty() && !hasItsBlocks();
+  }
+
+  private boolean hasItsBlocks() {
+    return inputs.stream().allMatch(input -> store.has(input.sender(), input.name()));
+  }
+
   void advance() {
     outputs.forEach(output -> output.pushTo(round.getReducersList()));
-    if (state != State.AWAITING_BLOCKS
-        || !inputs.stream().allMatch(input -> store.has(input.sender(), input.name()))) {
+    if (state != State.AWAITING_BLOCKS || !hasItsBlocks()) {
       return;
     }
     state = State.COMPUTING;

@@ -54,6 +54,7 @@ public final class Reducer implements BlockStore.Listener {
     this.partition = request.getPartition();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
     this.exhibits = new Exhibits(job, root.caller(), store);
+    job.gatherEventsWhile(() -> runs.stream().allMatch(PartitionRun::lacksFirstBlocks));
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */

@@ -4,16 +4,19 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.muster.core.execution.Computed;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.FailureCause;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.query.exchange.Transfers;
@@ -34,6 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class Job implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
+  private static final int TICKS_BETWEEN_REVIEWS = 4;
+
   private final Context context;
   private final Query query;
   private final Dht dht;
@@ -42,6 +47,8 @@ public final class Job implements Cancellable {
   private final Consumer<Ending> onFault;
   private final Trace trace;
   private final Scope scope = new Scope();
+  private BooleanSupplier awaitsMany = () -> false;
+  private long reviewedAt = Long.MIN_VALUE / 2;
   private boolean reviewIsDue;
   private boolean isSpent;
   private Cancellable alarm = Cancellable.NOTHING;
@@ -85,8 +92,31 @@ public final class Job implements Cancellable {
     return part;
   }
 
+  /**
+   * A review looks at all of a role's peers, and each of those causes one. So while the role awaits
+   * many and processors are short, the events of several {@linkplain Loop#tickMillis ticks} share a
+   * review. Those of a look-up, or of a query near its deadline, never wait.
+   */
+  public void gatherEventsWhile(BooleanSupplier awaitsMany) {
+    this.awaitsMany = awaitsMany;
+  }
+
   /** Reviews the role after the present callback, once for any number of requests. */
   public void reviewSoon() {
+    if (reviewIsDue) {
+      return;
+    }
+    long restsUntil = reviewedAt + TICKS_BETWEEN_REVIEWS * context.loop().tickMillis();
+    if (restsUntil > now()
+        && awaitsMany.getAsBoolean()
+        && !Precedence.isDueSoon(Precedence.of(query), context.loop().wallClock())) {
+      reviewAt(restsUntil);
+    } else {
+      reviewNext();
+    }
+  }
+
+  private void reviewNext() {
     if (!reviewIsDue) {
       reviewIsDue = true;
       context
@@ -94,7 +124,7 @@ public final class Job implements Cancellable {
           .execute(
               () -> {
                 reviewIsDue = false;
-
+                reviewedAt = now();
                 guarded(review);
               });
     }
@@ -124,7 +154,7 @@ public final class Job implements Cancellable {
                   moment - now(),
                   () -> {
                     alarmAt = Long.MAX_VALUE;
-                    reviewSoon();
+                    reviewNext();
                   });
     }
   }

@@ -39,8 +39,9 @@ public final class Output {
    * review, since the reducers must be logged first.
    */
   public void pushTo(List<Destination> reducers) {
-    if (!job.mayShowRowsTo(
-        Lists.transform(reducers.subList(0, blocks.size()), Destination::getSite))) {
+    List<Destination> receivers = reducers.subList(0, blocks.size());
+    if (pushed.containsAll(receivers)
+        || !job.mayShowRowsTo(Lists.transform(receivers, Destination::getSite))) {
       return;
     }
     for (int partition = 0; partition < blocks.size(); partition++) {
@@ -52,7 +53,9 @@ public final class Output {
         Runnable done =
             () -> {
               delivered.add(reducer);
-              job.reviewSoon();
+              if (delivered.containsAll(receivers)) {
+                job.reviewSoon();
+              }
             };
         job.own(
             job.context()

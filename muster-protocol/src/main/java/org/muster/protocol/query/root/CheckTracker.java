@@ -184,7 +184,7 @@ final class CheckTracker implements Cancellable {
     if (held.state() == Holder.State.ENDED && steps.isEmpty()) {
       cancel();
     }
-    if (isCancelled || !isWanted()) {
+    if (isCancelled || !isWanted() || haveAllPassed()) {
       return;
     }
     List<Destination> before = checkers();
@@ -206,6 +206,10 @@ final class CheckTracker implements Cancellable {
   public void cancel() {
     isCancelled = true;
     appointees.values().forEach(Appointee::hangUp);
+  }
+
+  private boolean haveAllPassed() {
+    return !steps.isEmpty() && Iterables.all(steps.values(), step -> step.hasPassed);
   }
 
   /** A scout's result is only a hint, and the pass that follows it is proved without it. */

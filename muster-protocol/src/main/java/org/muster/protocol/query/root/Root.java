@@ -143,6 +143,7 @@ final class Root implements Cancellable {
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     job.trace().mark("led");
+    job.gatherEventsWhile(() -> true);
     for (int cell = 0; cell < 1 << query.getCellBits(); cell++) {
       groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));
     }

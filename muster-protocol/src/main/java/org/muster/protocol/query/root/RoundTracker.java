@@ -52,6 +52,9 @@ final class RoundTracker {
   /** A signed step, and the checks of its holder. */
   private record Held(Step step, CheckTracker checks) {}
 
+  /** The seals and steps of a round, of which each has read what the earlier ones wrote. */
+  private record Linked(List<Seal> seals, List<Held> signed) {}
+
   private static final String OTHER_BLOCK = "a block was not read as it was written";
 
   private final Topology topology;
@@ -61,6 +64,7 @@ final class RoundTracker {
   private final List<Holder> reducers;
   private final Round round;
   private final Map<AggregatorAttempt, Long> lostAt = new HashMap<>();
+  private Optional<Linked> linked = Optional.empty();
   private boolean broken;
 
   RoundTracker(
@@ -154,6 +158,12 @@ final class RoundTracker {
     if (rows == null || broken) {
       return Optional.empty();
     }
+    linked = linked.or(this::link).filter(chain -> endsIn(chain, rows));
+    return linked.flatMap(chain -> confirm(chain.seals(), chain.signed(), rows));
+  }
+
+  /** Compares every block's two digests, which is too much to do again for each verdict. */
+  private Optional<Linked> link() {
     List<Seal> seals = new ArrayList<>();
     List<Held> signed = new ArrayList<>();
     ListMultimap<Integer, Producer> byStage = ArrayListMultimap.create();
@@ -184,10 +194,15 @@ final class RoundTracker {
                 step.get().getOutputsList(), dismissal, _ -> dismissal.accept(OTHER_BLOCK)));
       }
     }
-    if (!signed.getLast().step().getOutputsList().equals(List.of(Digests.ofResult(rows)))) {
-      blame(dismissalOf(0), "its rows are not those that it has signed for");
-      return Optional.empty();
-    }
+    return Optional.of(new Linked(seals, signed));
+  }
+
+  private boolean endsIn(Linked chain, ByteString rows) {
+    return chain.signed().getLast().step().getOutputsList().equals(List.of(Digests.ofResult(rows)))
+        || blame(dismissalOf(0), "its rows are not those that it has signed for");
+  }
+
+  private Optional<Result> confirm(List<Seal> seals, List<Held> signed, ByteString rows) {
     List<Step> steps =
         signed.stream()
             .flatMap(held -> held.checks().confirmed(held.step(), choice.manifest()).stream())
@@ -241,8 +256,9 @@ final class RoundTracker {
     int partition = step.getAttestation().getPartition();
     Iterator<ByteString> read = step.getInputsList().iterator();
     for (int stage : topology.newProducers(step.getAttestation().getStage(), partition)) {
+      int receivers = topology.receivers(stage);
       for (Producer producer : byStage.get(stage)) {
-        if (producer.outputs().size() != topology.receivers(stage)) {
+        if (producer.outputs().size() != receivers) {
           return blame(producer.dismissal(), "it has signed for the wrong number of blocks");
         }
         if (!read.hasNext() || !read.next().equals(producer.outputs().get(partition))) {
