@@ -190,7 +190,7 @@ public final class Answers implements Archive {
   @Override
   public PackedAnswer offer(PackedAnswer answer, Scope scope) {
     return transfers
-        .offer(answer.getCiphertext(), scope)
+        .offer(answer.getCiphertext(), CopyTransfers.MOST_PUSHED_DRAFT_BYTES, scope)
         .map(offer -> answer.toBuilder().clearCiphertext().setOffered(offer).build())
         .orElse(answer);
   }
@@ -215,7 +215,7 @@ public final class Answers implements Archive {
                       all -> answer.toBuilder().clearOffered().setCiphertext(all).build())));
     }
     Runnable take = () -> received.accept(Optional.of(answer));
-    if (bytes > CopyTransfers.MOST_PUSHED_BYTES) {
+    if (bytes > CopyTransfers.MOST_PUSHED_DRAFT_BYTES) {
       return transfers.forAnswers().reserve(2L * bytes, order, take);
     }
     // A small one is here already, so that waiting would save nothing.

@@ -43,6 +43,12 @@ final class CopyTransfers {
   /** A new answer of up to this size travels in the message that speaks of it. */
   static final int MOST_PUSHED_BYTES = 256 << 10;
 
+  /**
+   * The same for a root's draft, whose manifest is not yet in columns. That of 3,000 sites alone
+   * can take over 256 kB, and fetching it would cost two round trips.
+   */
+  static final int MOST_PUSHED_DRAFT_BYTES = 2 * MOST_PUSHED_BYTES;
+
   private final Overlay overlay;
   private final ReplicaStore replicaStore;
   private final MemoryBudget forAnswers;
@@ -92,8 +98,8 @@ final class CopyTransfers {
   }
 
   /** Serves the bytes until the scope is cancelled, unless they are few enough to be pushed. */
-  Optional<OfferedBytes> offer(ByteString bytes, Scope scope) {
-    if (bytes.size() <= MOST_PUSHED_BYTES) {
+  Optional<OfferedBytes> offer(ByteString bytes, int mostPushed, Scope scope) {
+    if (bytes.size() <= mostPushed) {
       return Optional.empty();
     }
     long number = overlay.loop().random().nextLong();
@@ -104,7 +110,7 @@ final class CopyTransfers {
 
   /** The request as it is sent: with an offer in place of a large ciphertext. */
   KeepRequest offer(KeepRequest request, Scope scope) {
-    return offer(request.getCopy().getCiphertext(), scope)
+    return offer(request.getCopy().getCiphertext(), MOST_PUSHED_BYTES, scope)
         .map(
             offer ->
                 request.toBuilder()

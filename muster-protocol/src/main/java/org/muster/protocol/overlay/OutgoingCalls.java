@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,10 +175,7 @@ final class OutgoingCalls {
   /** The probe that is due first. Of those that are due now, it is the most closely watched. */
   Watch.Due nextProbe() {
     long heardAt = detector.heardAt(site);
-    long owedAt = Long.MAX_VALUE;
-    for (Call<?, ?> call : calls.values()) {
-      owedAt = Math.min(owedAt, call.owedAt());
-    }
+    long owedAt = owedAt(calls.values());
     Watch.Due due = new Watch.Due(this, owedAt, null, heardAt);
     if (owedAt <= loop.now() || links.isSelf(site)) {
       return due;
@@ -195,6 +193,20 @@ final class OutgoingCalls {
       }
     }
     return due;
+  }
+
+  /** When the first of these calls needs a probe whatever the allowance. */
+  private long owedAt(Collection<Call<?, ?>> some) {
+    boolean isLossy = watch.isLosingFramesTo(site) && !links.isSelf(site);
+    long first = Long.MAX_VALUE;
+    for (Call<?, ?> call : some) {
+      long at =
+          isLossy
+              ? call.probedAt + GAP_AMID_LOSSES_MILLIS
+              : Math.max(call.renewalDueAt(), probedAt + REPEAT_MILLIS);
+      first = Math.min(first, at);
+    }
+    return owesProbe && !some.isEmpty() ? loop.now() : first;
   }
 
   /** Asks for a sign of life, renews every call, and finds out which have been lost. */
@@ -242,7 +254,7 @@ final class OutgoingCalls {
       call.send();
       detector.awaitDial(site);
     }
-    watch.lookAt(Math.min(call.owedAt(), call.wantedAt(detector.heardAt(site), 0)));
+    watch.lookAt(Math.min(owedAt(List.of(call)), call.wantedAt(detector.heardAt(site), 0)));
     return call;
   }
 
@@ -324,17 +336,8 @@ final class OutgoingCalls {
       return procedure.renewal();
     }
 
-    /** When it needs a probe whatever the allowance. */
-    long owedAt() {
-      long lastProbe = OutgoingCalls.this.probedAt;
-      if (owesProbe) {
-        return loop.now();
-      }
-      if (watch.isLosingFramesTo(site) && !links.isSelf(site)) {
-        return probedAt + GAP_AMID_LOSSES_MILLIS;
-      }
-      long renewAt = renewedAt + policy().renewalGapMillis(renewedAt - sentAt);
-      return Math.max(renewAt, lastProbe + REPEAT_MILLIS);
+    long renewalDueAt() {
+      return renewedAt + policy().renewalGapMillis(renewedAt - sentAt);
     }
 
     /** When its callee has been silent for too long, or it may itself have been lost. */

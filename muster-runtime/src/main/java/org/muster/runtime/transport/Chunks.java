@@ -35,8 +35,11 @@ final class Chunks {
   /** A {@link Contest}. It may follow {@link #RETIRE}, since each end may write elsewhere. */
   static final int CONTEST = 5;
 
-  /** The largest content of a chunk. It leaves room for the header within one TLS record. */
-  static final int MAX_CONTENT_BYTES = (16 << 10) - 8;
+  /**
+   * The largest content of a chunk, which then fills one TLS record exactly. Otherwise every record
+   * of a large frame would straddle two chunks, and both ends would copy it once more.
+   */
+  static final int MAX_CONTENT_BYTES = (16 << 10) - 3;
 
   static final int MAX_UNFINISHED_FRAMES = 8;
   static final long MAX_UNFINISHED_BYTES = 2L * Transport.MAX_FRAME_BYTES;

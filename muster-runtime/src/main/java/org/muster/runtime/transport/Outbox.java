@@ -77,7 +77,8 @@ final class Outbox {
       unfinishedBytes += queued.frame().getSerializedSize();
     }
     Unfinished frame = unfinished.element();
-    int size = Math.min(Chunks.MAX_CONTENT_BYTES, frame.bytes.size() - frame.sent);
+    int room = Chunks.MAX_CONTENT_BYTES - (frame.sent == 0 ? 4 : 0);
+    int size = Math.min(room, frame.bytes.size() - frame.sent);
     ByteBuf chunk =
         frame.sent == 0
             ? Chunks.start(allocator, Chunks.BEGIN, 4 + size).writeInt(frame.bytes.size())
