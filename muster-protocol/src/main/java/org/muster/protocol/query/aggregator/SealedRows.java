@@ -161,7 +161,9 @@ final class SealedRows {
       Batch.Builder size =
           sizes.computeIfAbsent(
               batch.getExchange(), number -> Batch.newBuilder().setExchange(number));
-      size.setRows(size.getRows() + batch.getRows()).addAllHeavyKeys(batch.getHeavyKeysList());
+      size.setRows(size.getRows() + batch.getRows())
+          .setDataBytes(size.getDataBytes() + batch.getData().size())
+          .addAllHeavyKeys(batch.getHeavyKeysList());
     }
     Bundle.Builder bundle = Bundle.newBuilder();
     sizes.values().forEach(bundle::addBatches);

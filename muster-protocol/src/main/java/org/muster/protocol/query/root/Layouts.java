@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
@@ -14,6 +15,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.HeavyKey;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.protocol.query.engine.SitePolicy;
 
 /**
  * Decides how many reducers a query gets, and which keys are spread over all of them. It goes by
@@ -26,14 +28,27 @@ public final class Layouts {
   /** The fewest rows worth a partition. With fewer, a reducer's fixed costs outweigh its work. */
   private static final long ROWS_PER_PARTITION = 16_000;
 
-  /** The fewest rows worth a block. Each partition costs one block from every cell. */
-  private static final long ROWS_PER_BLOCK = 1_000;
+  /**
+   * The fewest rows worth a block, for each cell. Each partition costs one block from every seal,
+   * and the more reducers there are, the likelier it is that a pass waits for one that is paused.
+   * See journal/fewer-reducers.md.
+   */
+  private static final long ROWS_PER_BLOCK_AND_CELL = 125;
+
+  /** A reducer should get no more than this many of one seal's rows, for each cell. */
+  private static final long MOST_OF_A_SEAL_PER_CELL = 1_000;
+
+  /** So many of a seal's blocks should fit in what its aggregator may send a cell in an hour. */
+  private static final int BLOCKS_IN_AN_ACCOUNT = 8;
 
   /**
    * Beyond this many rows in a partition, a cell gets several reducers, although they need a second
    * to open their links.
    */
   private static final long MOST_ROWS_PER_PARTITION = 2_000_000;
+
+  /** The same for each cell, if that is more. Many cells would have to deal their seals again. */
+  private static final long MOST_ROWS_PER_PARTITION_AND_CELL = 64_000;
 
   /** A large pact has at most two reducers in a cell. A small one may always have this many. */
   private static final int PARTITIONS_OF_A_SMALL_PACT = 16;
@@ -74,7 +89,11 @@ public final class Layouts {
    */
   static Layout choose(Plan plan, List<Bundle> sizes, double share, int cells, int members) {
     Layouts layouts = new Layouts(plan, sizes);
-    var layout = Layout.newBuilder().setPartitions(partitions(plan, sizes, share, cells, members));
+    int partitions = partitionsForAll(plan, sizes, share, cells, members);
+    for (Bundle seal : sizes) {
+      partitions = Math.max(partitions, partitionsForOne(plan, seal, cells));
+    }
+    var layout = Layout.newBuilder().setPartitions(partitions);
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
       if (layout.getPartitions() > 1 && plan.getExchanges(exchange).hasSpreadAgainst()) {
         layouts.addHotKeys(exchange, layout);
@@ -85,9 +104,8 @@ public final class Layouts {
 
   /** The fewest that a root may keep once it knows of one seal with these sizes. */
   static int fewestPartitions(Query query, Bundle sizes) {
-    return 2
-        * partitions(query.getPlan(), List.of(sizes), 1, 1 << query.getCellBits(), 0)
-        / MOST_UNDERESTIMATE;
+    int wanted = partitionsForOne(query.getPlan(), sizes, 1 << query.getCellBits());
+    return 2 * wanted / MOST_UNDERESTIMATE;
   }
 
   /**
@@ -109,28 +127,48 @@ public final class Layouts {
             || 2L * held.elementSet().size() >= available.getAsLong());
   }
 
-  /**
-   * The number of partitions. It is a power of two, so that each is made of whole buckets of a
-   * large merge.
-   */
-  private static int partitions(
+  /** As many as are worth their cost. */
+  private static int partitionsForAll(
       Plan plan, List<Bundle> sizes, double share, int cells, int members) {
-    double rehashed =
-        sizes.stream()
-                .flatMap(bundle -> bundle.getBatchesList().stream())
-                .filter(
-                    batch ->
-                        batch.getExchange() >= 0 && batch.getExchange() < plan.getExchangesCount())
-                .filter(batch -> isHashed(plan.getExchanges(batch.getExchange())))
-                .mapToLong(Batch::getRows)
-                .sum()
-            / share;
-    double surely = rehashed * (1 - SAMPLING_ERROR * (1 - share));
-    double oneInACell =
-        Math.min(cells, surely / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK * cells));
+    double rows =
+        sizes.stream().mapToDouble(seal -> rehashed(plan, seal, Batch::getRows)).sum() / share;
+    double surely = rows * (1 - SAMPLING_ERROR * (1 - share));
+    double worthwhile =
+        surely / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK_AND_CELL * cells * cells);
+    return rounded(worthwhile, rows, cells, members);
+  }
+
+  /** As many as one seal needs, whatever the others hold. It may be that of a flooded site. */
+  private static int partitionsForOne(Plan plan, Bundle seal, int cells) {
+    double rows = rehashed(plan, seal, Batch::getRows);
+    // Rosters differ, so the pact's size is taken from its cells, which the asker has signed.
+    double account = (double) SitePolicy.USUAL_POOLED_BYTES / cells / cells;
+    double needed =
+        Math.max(
+            rows / Math.max(ROWS_PER_PARTITION, MOST_OF_A_SEAL_PER_CELL * cells),
+            rehashed(plan, seal, Batch::getDataBytes) * BLOCKS_IN_AN_ACCOUNT / account);
+    return rounded(needed, rows, cells, 0);
+  }
+
+  /** To a power of two, so that each partition is made of whole buckets of a large merge. */
+  private static int rounded(double partitions, double rows, int cells, int members) {
     int most = Math.max(2 * cells, Math.min(PARTITIONS_OF_A_SMALL_PACT, members / 4));
-    double wanted = Math.max(oneInACell, rehashed / MOST_ROWS_PER_PARTITION);
+    long mostRows = Math.max(MOST_ROWS_PER_PARTITION, MOST_ROWS_PER_PARTITION_AND_CELL * cells);
+    double wanted = Math.max(Math.min(cells, partitions), rows / mostRows);
     return Integer.highestOneBit((int) Math.clamp(2 * Math.ceil(wanted) - 1, 1, most));
+  }
+
+  private static double rehashed(Plan plan, Bundle seal, ToLongFunction<Batch> size) {
+    double sum = 0;
+    for (Batch batch : seal.getBatchesList()) {
+      int exchange = batch.getExchange();
+      if (exchange >= 0
+          && exchange < plan.getExchangesCount()
+          && isHashed(plan.getExchanges(exchange))) {
+        sum += (double) size.applyAsLong(batch);
+      }
+    }
+    return sum;
   }
 
   private void addHotKeys(int exchange, Layout.Builder layout) {

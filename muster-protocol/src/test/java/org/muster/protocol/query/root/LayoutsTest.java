@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.HotKey;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.protocol.query.engine.SitePolicy;
 
 class LayoutsTest {
   private static final Plan JOIN =
@@ -38,6 +42,29 @@ class LayoutsTest {
     assertThat(layout(batch(0, 100_000_000), batch(1, 10)).getPartitions()).isEqualTo(16);
   }
 
+  @ParameterizedTest
+  @CsvSource({"47000, 8", "250000, 32", "900000, 64", "3000000, 64", "5000000, 128"})
+  void aLargePactGivesEachReducerHalfAMillionRows(long rowsOfACell, int partitions) {
+    List<Bundle> seals = Collections.nCopies(64, seal(rowsOfACell, 4));
+
+    assertThat(Layouts.choose(JOIN, seals, 1, 64, 3_000).getPartitions()).isEqualTo(partitions);
+  }
+
+  /** One cell has a flooded site, and the others have no such rows. */
+  @ParameterizedTest
+  @CsvSource({"50000, 30", "120000, 13", "128000, 4", "1000000, 5", "1000000, 30"})
+  void noLayoutThatAnAggregatorAcceptsFillsItsAccount(long rows, int bytesOfARow) {
+    Query query = Query.newBuilder().setPlan(JOIN).setCellBits(6).build();
+    Bundle flooded = seal(rows, bytesOfARow);
+
+    int fewest = Math.max(1, Layouts.fewestPartitions(query, flooded));
+
+    assertThat(rows * bytesOfARow / fewest).isLessThan(SitePolicy.USUAL_POOLED_BYTES / 3_000);
+    assertThat(rows / fewest).isLessThanOrEqualTo(128_000);
+    assertThat(Layouts.choose(JOIN, List.of(flooded), 1, 64, 3_000).getPartitions())
+        .isGreaterThanOrEqualTo(fewest);
+  }
+
   @Test
   void onlyOneSideOfAHotKeyIsSpread() {
     Layout layout =
@@ -56,6 +83,12 @@ class LayoutsTest {
         1,
         8,
         100);
+  }
+
+  private static Bundle seal(long rows, int bytesOfARow) {
+    return Bundle.newBuilder()
+        .addBatches(Batch.newBuilder().setRows(rows).setDataBytes(rows * bytesOfARow))
+        .build();
   }
 
   private static Batch batch(int exchange, long rows, long... rowsByKey) {
