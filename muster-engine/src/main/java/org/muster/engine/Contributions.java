@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.muster.core.query.Snapshots;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Timestamps;
 import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
@@ -95,6 +97,19 @@ final class Contributions {
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
     }
+  }
+
+  /** Returns whether the copy in memory now has the log's rows from that time on. */
+  boolean load(Table log, Instant since, Workspace workspace) throws SQLException, IOException {
+    for (int attempt = 1; !store.hasLostLogs(); attempt++) {
+      try (Snapshot snapshot = store.pin()) {
+        return view(snapshot, profile.pseudonyms(), memory, attempt < MOST_SNAPSHOTS)
+            .load(log, since, workspace);
+      } catch (Overtaken byLaterBatches) {
+        Interruption.check();
+      }
+    }
+    return false;
   }
 
   OwnRows ofOwnLogs(Query query, Computation computation, JsonPages.Shelf shelf)

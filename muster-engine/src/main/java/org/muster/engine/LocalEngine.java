@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.muster.core.execution.EngineLoad;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -71,8 +73,15 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
   }
 
   /** Runs a query of the peer's own, for what that leaves in memory. */
-  public void warmUpWith(Query query, boolean isUrgent, Runnable done) {
-    var _ = contribute(query, Long.MAX_VALUE, () -> {}, isUrgent, _ -> done.run());
+  public void warmUpWith(Query query, Runnable done) {
+    var _ = contribute(query, Long.MAX_VALUE, () -> {}, false, _ -> done.run());
+  }
+
+  /** Has the copy of a log in memory reach back to a time, as far as it has room. */
+  public void load(Table log, Instant since, boolean isUrgent, Runnable done) {
+    Task.Calculation<Boolean> loading = workspace -> contributions.load(log, since, workspace);
+    Query issuedNow = Query.newBuilder().setIssuedAtMillis(loop.wallClock()).build();
+    var _ = queue(issuedNow, isUrgent, task(loading, _ -> done.run()));
   }
 
   private Cancellable contribute(

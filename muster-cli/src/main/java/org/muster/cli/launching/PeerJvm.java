@@ -29,6 +29,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:+UnlockDiagnosticVMOptions",
           // Otherwise loading classes sets off full collections.
           "-XX:MetaspaceSize=128m",
+          // Nor should compiling. And code that has not run lately is kept for the next attack.
+          "-XX:SweeperThreshold=60",
+          "-XX:NmethodSweepActivity=0",
           "-XX:TrimNativeHeapInterval=10000");
 
   /** This leaves a quarter of the optimising compiler's work, and most of its gain. */

@@ -1,6 +1,13 @@
 package org.muster.engine.run;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.sql.SQLException;
+import java.time.Instant;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
+import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.store.SiteStore;
@@ -21,4 +28,17 @@ public record SiteData(
     Snapshot snapshot,
     Memory memory,
     ScanThreads scanThreads,
-    boolean mayMoveOn) {}
+    boolean mayMoveOn) {
+
+  /** Returns whether the copy in memory now has the log's rows from that time on. */
+  public boolean load(Table log, Instant since, Workspace workspace) throws SQLException {
+    return memory
+        .table(store, log)
+        .covering(
+            MILLISECONDS.toMicros(since.toEpochMilli()),
+            snapshot.head(),
+            new SnapshotReader(this, log, Plan.getDefaultInstance()),
+            workspace.untilTidy())
+        .isPresent();
+  }
+}

@@ -25,11 +25,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -90,6 +92,11 @@ public final class AuditFiles {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
 
+  private interface LineReader {
+    /** Throws a {@link JsonProcessingException} if the line is damaged. */
+    void read(String line) throws IOException;
+  }
+
   private final Path folder;
   private final OpenFiles.Opener opener;
   private @Nullable FairShares shares;
@@ -144,16 +151,30 @@ public final class AuditFiles {
    * holds only for each asking site.
    */
   public void read(Instant since, Consumer<AuditEntry> reader) throws IOException {
-    String firstHour = hourOf(since.toString());
-    Map<String, Set<Path>> hours = new TreeMap<>();
+    for (Set<Path> hour : foldersByHour(since)) {
+      readHour(hour, since, reader);
+    }
+  }
+
+  /** Reads what each entry has used up, oldest first. It is much quicker than {@link #read}. */
+  public void readUsage(Instant since, Consumer<Usage> reader) throws IOException {
+    for (Set<Path> hour : foldersByHour(since)) {
+      List<Usage> usages = new ArrayList<>();
+      for (Path closed : hour) {
+        readOpenOrClosed(closed, line -> usages.add(Usage.parse(JSON.getFactory(), line)));
+      }
+      usages.removeIf(usage -> usage.time().isBefore(since));
+      usages.sort(Comparator.comparing(Usage::time));
+      usages.forEach(reader);
+    }
+  }
+
+  private Collection<Set<Path>> foldersByHour(Instant since) throws IOException {
+    NavigableMap<String, Set<Path>> hours = new TreeMap<>();
     for (Path path : hours()) {
       hours.computeIfAbsent(hourOf(path), _ -> new TreeSet<>()).add(closedFolderOf(path));
     }
-    for (Map.Entry<String, Set<Path>> hour : hours.entrySet()) {
-      if (hour.getKey().compareTo(firstHour) >= 0) {
-        readHour(hour.getValue(), since, reader);
-      }
-    }
+    return hours.tailMap(hourOf(since.toString())).values();
   }
 
   private static void readHour(Set<Path> folders, Instant since, Consumer<AuditEntry> reader)
@@ -163,7 +184,8 @@ public final class AuditFiles {
     for (Path closed : folders) {
       readOpenOrClosed(
           closed,
-          entry -> {
+          line -> {
+            AuditEntry entry = JSON.readValue(line, AuditEntry.class);
             entries.add(entry);
             int length =
                 entry.asked().sql().length() + Strings.nullToEmpty(entry.packedSql()).length();
@@ -304,8 +326,7 @@ public final class AuditFiles {
   }
 
   /** Reads a closed folder, or else the open file that it will replace. */
-  private static void readOpenOrClosed(Path closed, Consumer<AuditEntry> reader)
-      throws IOException {
+  private static void readOpenOrClosed(Path closed, LineReader reader) throws IOException {
     Path open = closed.resolveSibling(closed.getFileName() + OpenFiles.SUFFIX);
     if (Files.isDirectory(closed) || !readEntries(open, reader)) {
       for (Path file : list(closed)) {
@@ -331,7 +352,7 @@ public final class AuditFiles {
   }
 
   /** Returns false if there is no such file. */
-  private static boolean readEntries(Path file, Consumer<AuditEntry> reader) throws IOException {
+  private static boolean readEntries(Path file, LineReader reader) throws IOException {
     try (InputStream stored = Files.newInputStream(file);
         InputStream plain =
             file.toString().endsWith(CLOSED) ? new GZIPInputStream(stored) : stored;
@@ -339,7 +360,7 @@ public final class AuditFiles {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         try {
           if (!line.isBlank()) {
-            reader.accept(JSON.readValue(line, AuditEntry.class));
+            reader.read(line);
           }
         } catch (JsonProcessingException e) {
           LOG.warn("Skipped a damaged line of {}", file);

@@ -31,6 +31,7 @@ import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditEntry.Release;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.audit.AuditLog;
+import org.muster.peer.audit.Usage;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -104,7 +105,7 @@ public final class PolicyLedger implements AutoCloseable {
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
-    files.read(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
+    files.readUsage(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
     log = new AuditLog(loop, committer, tidier, files, keptBytes);
     loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
   }
@@ -365,16 +366,14 @@ public final class PolicyLedger implements AutoCloseable {
     }
   }
 
-  private void recall(AuditEntry entry) {
-    Asked asked = entry.asked();
-    long age = Math.max(0, loop.wallClock() - entry.time().toEpochMilli());
-    if (entry.outcome().wasAdmitted()) {
-      long key = HexFormat.fromHexDigitsToLong(asked.query());
-      recent.remember(asked.site(), key, asked.issuedAtMillis(), age);
+  private void recall(Usage usage) {
+    long atMillis = usage.time().toEpochMilli();
+    if (usage.outcome().wasAdmitted()) {
+      long age = Math.max(0, loop.wallClock() - atMillis);
+      recent.remember(usage.asker(), usage.query(), usage.issuedAtMillis(), age);
     }
-    Map<String, Long> charged = entry.charged();
-    if (charged != null) {
-      recalled.add(new Charge(asked.site(), charged, entry.time().toEpochMilli()));
+    if (!usage.charged().isEmpty()) {
+      recalled.add(new Charge(usage.asker(), usage.charged(), atMillis));
       chargeRecalled(MOST_RECALLED, loop::wallClock);
     }
   }

@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.warming.HeapPages;
@@ -19,9 +23,9 @@ import org.muster.sql.Planner;
 import org.muster.store.SiteStore;
 
 /**
- * Has a starting site run a few queries on its own logs, which loads its blocklist and the last
- * hour of its logs into memory. Otherwise the pact's first questions would wait for that loading,
- * and those that came meanwhile would each read the store. Nothing leaves the site.
+ * Has a starting site load the last hour of its logs into memory. Otherwise the pact's first
+ * questions would wait for that loading, and those that came meanwhile would each read the store.
+ * Nothing leaves the site.
  *
  * <p>An attack comes after days of quiet. So where memory is set aside anyway, this is repeated
  * while no question comes, which also keeps the roll-ups and the blocklist's marks up to date.
@@ -39,19 +43,20 @@ final class WarmUp implements Closeable {
   private static final long RENEWED_AFTER_SECONDS = 30;
 
   /** What most questions read. With these a site that is late may be counted. */
-  private static final List<String> RECENT_LOGS =
+  private static final Duration RECENT_LOGS = Duration.ofMinutes(20);
+
+  private static final Duration ALL_LOGS = Duration.ofMinutes(70);
+
+  /**
+   * These leave the blocklist's marks. A restart does without, since the planner is dear to start.
+   */
+  private static final List<String> LISTED_SOURCES =
       List.of(
-          "SELECT count(*) FROM flows WHERE ts >= now() - INTERVAL '20' MINUTE",
           """
           SELECT src_ip, count(*) FROM firewall f
           WHERE ts >= now() - INTERVAL '20' MINUTE
             AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
-          GROUP BY src_ip""");
-
-  private static final List<String> EARLIER_LOGS =
-      List.of(
-          "SELECT count(*) FROM flows WHERE ts >= now() - INTERVAL '70' MINUTE",
-          "SELECT count(*) FROM firewall WHERE ts >= now() - INTERVAL '70' MINUTE",
+          GROUP BY src_ip""",
           """
           SELECT count(*) FROM flows f
           WHERE ts >= now() - INTERVAL '20' MINUTE
@@ -132,22 +137,32 @@ final class WarmUp implements Closeable {
   }
 
   private CompletableFuture<?> load(boolean isUrgent) {
-    CompletableFuture<Void> recent = runAfter(CompletableFuture.allOf(), RECENT_LOGS, isUrgent);
-    return runAfter(recent.thenRun(() -> hasRecentLogs = true), EARLIER_LOGS, isUrgent);
-  }
-
-  /** One at a time, since only one thread takes urgent jobs. */
-  private CompletableFuture<Void> runAfter(
-      CompletableFuture<Void> before, List<String> texts, boolean isUrgent) {
-    CompletableFuture<Void> last = before;
-    for (String sql : texts) {
-      Query query = resources.warmUpQuery(sql);
-      CompletableFuture<Void> done = new CompletableFuture<>();
-      Runnable run = () -> engine.warmUpWith(query, isUrgent, () -> done.complete(null));
-      var _ = last.thenRun(() -> loop.execute(run));
-      last = done;
+    CompletableFuture<Void> last = loadAfter(CompletableFuture.allOf(), RECENT_LOGS, isUrgent);
+    last = loadAfter(last.thenRun(() -> hasRecentLogs = true), ALL_LOGS, isUrgent);
+    if (!isUrgent) {
+      for (String sql : LISTED_SOURCES) {
+        Query query = resources.warmUpQuery(sql);
+        last = after(last, done -> engine.warmUpWith(query, done));
+      }
     }
     return last;
+  }
+
+  private CompletableFuture<Void> loadAfter(
+      CompletableFuture<Void> before, Duration span, boolean isUrgent) {
+    Instant since = Instant.now().minus(span);
+    CompletableFuture<Void> last = before;
+    for (Table log : Schema.tablesThat(TableDefinition::isLog)) {
+      last = after(last, done -> engine.load(log, since, isUrgent, done));
+    }
+    return last;
+  }
+
+  /** One step at a time, since only one thread takes urgent jobs. */
+  private CompletableFuture<Void> after(CompletableFuture<Void> before, Consumer<Runnable> step) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    var _ = before.thenRun(() -> loop.execute(() -> step.accept(() -> done.complete(null))));
+    return done;
   }
 
   static Query query(Planner planner, String sql, Instant now) {

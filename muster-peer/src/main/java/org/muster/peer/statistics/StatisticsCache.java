@@ -1,15 +1,24 @@
 package org.muster.peer.statistics;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Table;
 import org.muster.sql.cost.SiteStatistics;
@@ -21,11 +30,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a site's statistics, and renews them in the background, so that no question waits for them.
- * Most sites are seldom asked, so theirs are seldom renewed.
+ * Most sites are seldom asked, so theirs are seldom renewed. A site that has just started has no
+ * time to spare, so there the first question does wait for them, and nothing else draws them.
  */
 public final class StatisticsCache implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StatisticsCache.class);
   private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
+  private static final Duration STARTING_TIME = Duration.ofMinutes(1);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
   private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
 
@@ -38,9 +50,11 @@ public final class StatisticsCache implements Closeable {
   private final SiteStore store;
   private final Pseudonyms pseudonyms;
   private final Future<?> checking;
-  private volatile SiteStatistics masked = SiteStatistics.NONE;
-  private volatile SiteStatistics asLogged = SiteStatistics.NONE;
+  private final Supplier<Future<?>> firstCheck;
+  private volatile @Nullable SiteStatistics masked;
+  private volatile @Nullable SiteStatistics asLogged;
   private volatile boolean used;
+  private volatile boolean isStarting = true;
 
   // Touched only by the background task.
   private long sampledSequence;
@@ -53,20 +67,42 @@ public final class StatisticsCache implements Closeable {
       SiteStore store, Pseudonyms pseudonyms, ScheduledExecutorService background) {
     this.pseudonyms = pseudonyms;
     this.store = store;
+    firstCheck = Suppliers.memoize(() -> background.submit(this::renewIfDue));
+    Stopwatch age = Stopwatch.createStarted();
     checking =
         background.scheduleWithFixedDelay(
-            this::renewIfDue, 0, CHECK_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+            () -> {
+              if (!isStarting || age.elapsed().compareTo(STARTING_TIME) > 0) {
+                renewIfDue();
+                isStarting = false;
+              }
+            },
+            0,
+            CHECK_EVERY.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   /** An analyst sees estimates, so they must not rest on what the site withholds. */
   public SiteStatistics forPactQuestions(BiPredicate<Table, String> hasRule) {
-    used = true;
-    return masked.without(hasRule);
+    noteUse();
+    return requireNonNullElse(masked, SiteStatistics.NONE).without(hasRule);
   }
 
   public SiteStatistics forLocalQuestions() {
+    noteUse();
+    return requireNonNullElse(asLogged, SiteStatistics.NONE);
+  }
+
+  private void noteUse() {
+    if (isStarting) {
+      try {
+        Uninterruptibles.getUninterruptibly(firstCheck.get(), LONGEST_WAIT);
+      } catch (ExecutionException | TimeoutException withoutThem) {
+        LOG.debug("A question is planned before the logs have been sampled", withoutThem);
+      }
+      isStarting = false;
+    }
     used = true;
-    return asLogged;
   }
 
   @Override

@@ -47,6 +47,18 @@ class StatisticsCacheTest {
     }
   }
 
+  @Test
+  void aSiteThatHasJustStartedDrawsNoSampleUntilItIsAsked(@TempDir Path folder) throws IOException {
+    try (SiteStore store = SiteStore.open(folder, "a");
+        var background = new HandCranked();
+        var cache = new StatisticsCache(store, Pseudonyms.NONE, background)) {
+      appendAndCheck(store, 1_000);
+      store.append(LogBatch.ofCsv(Table.BLOCKLIST, ByteSource.wrap(logs.blocklist(100))));
+
+      assertThat(cache.forLocalQuestions().samples()).containsKeys(Table.FLOWS, Table.BLOCKLIST);
+    }
+  }
+
   private void appendAndCheck(SiteStore store, int rows) throws IOException {
     store.append(
         LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(logs.flows(rows, Duration.ofMinutes(5)))));
