@@ -5,6 +5,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.muster.lab.simulation.pact.Hardships;
 import org.muster.lab.simulation.scenarios.Conditions;
 import org.muster.lab.simulation.scenarios.Scenario;
 import org.muster.lab.simulation.scenarios.ScenarioReport;
@@ -79,6 +80,29 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--surge-seconds", description = "For hunt. Default: ${DEFAULT-VALUE}.")
   int surgeSeconds = Conditions.USUAL.surgeSeconds();
 
+  @Option(
+      names = "--cell-size",
+      description = "For hunt: the sites of a cell. Default: the usual number.")
+  int cellSize;
+
+  @Option(
+      names = "--slow-machine",
+      defaultValue = "${sys:muster.simulate.slow:-0}",
+      description = "For hunt: the speed, such as 0.2, of a machine with one site in 60.")
+  double slowSpeed;
+
+  @Option(
+      names = "--cold-factor",
+      defaultValue = "${sys:muster.simulate.cold:-1}",
+      description = "For hunt: multiplies what a new process spends on cold code.")
+  double coldFactor;
+
+  @Option(
+      names = "--victims-machine",
+      defaultValue = "${sys:muster.simulate.victim:-0}",
+      description = "For hunt: the speed of the first flooded site's machine.")
+  double victimsSpeed;
+
   // Shows how a run came to its end. It is off because it prints every frame. Turn it on to trace a
   // seed that failed. The gain was not measured. See journal/simulator.md.
   @Option(names = "--narrate", description = "Prints every frame, fault and reply of one seed.")
@@ -92,6 +116,10 @@ public final class SimulateCommand implements Callable<Integer> {
         || commitMillis < 1
         || floodedSites < 0
         || surgeSeconds < 0
+        || cellSize < 0
+        || slowSpeed < 0
+        || coldFactor <= 0
+        || victimsSpeed < 0
         || !isPositive(sites)
         || !isPositive(seconds)
         || !isPositive(cores)) {
@@ -112,7 +140,9 @@ public final class SimulateCommand implements Callable<Integer> {
                 thinVictim,
                 commitMillis,
                 surgeSeconds,
-                seeds == 1 ? threads : 1));
+                seeds == 1 ? threads : 1,
+                cellSize,
+                new Hardships(slowSpeed, coldFactor, victimsSpeed)));
     PrintWriter out = spec.commandLine().getOut();
     return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
   }
