@@ -13,7 +13,6 @@ import org.muster.core.query.Query;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
-import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
@@ -41,7 +40,6 @@ final class RootContext {
   private final Job job;
   private final SignedQuery signed;
   private final Appointment own;
-  private final Map<String, Long> muteByAsker;
   private final long startedAt;
   private final Timetable forOneReducer;
 
@@ -62,7 +60,6 @@ final class RootContext {
     this.job = job;
     this.signed = request.getQuery();
     this.own = request.getAppointment();
-    this.muteByAsker = request.getMuteForMillisMap();
     this.startedAt = job.now();
     this.forOneReducer = timetable;
     this.timetable = timetable;
@@ -105,10 +102,7 @@ final class RootContext {
 
   AggregateRequest.Builder forAggregator(Holder holder) {
     Query query = job.query();
-    boolean isInAskersCell =
-        Cells.areMates(holder.site(), query.getAskingSite(), query.getCellBits());
     return AggregateRequest.newBuilder()
-        .putAllMuteForMillis(isInAskersCell ? muteByAsker : Map.of())
         .setQuery(signed)
         .setAppointment(
             appointments.computeIfAbsent(
