@@ -63,10 +63,48 @@ final class PlanShapeTest {
     assertThat(
             sentBySites(
                 plan(
-                    "SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1")))
+                    "SELECT dst_port, count(*) FROM (SELECT DISTINCT dst_port, src_ip FROM flows) p GROUP BY 1")))
+        .containsExactly("[src_ip, dst_port] by src_ip, merged on the way");
+  }
+
+  @Test
+  void aSourceIsSentOnceForAllItsMinutes() {
+    Plan plan = plan("SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1");
+
+    assertThat(sentBySites(plan))
         .singleElement()
         .asString()
-        .contains("[src_ip, time_bucket('60 seconds', ts)] by src_ip,");
+        .startsWith("[src_ip, time_bucket('1800 seconds', ")
+        .contains("bit_or(")
+        .endsWith("] by src_ip, merged on the way");
+    assertThat(plan.getStagesCount()).isEqualTo(3);
+  }
+
+  @Test
+  void rowsThatAreRehashedOnceNeedNoSecondRehash() {
+    for (String sql :
+        List.of(
+            "SELECT src_ip, count(dst_port) FROM (SELECT DISTINCT src_ip, dst_port FROM flows) p GROUP BY 1",
+            """
+            SELECT * FROM (SELECT proto, src_ip, rank() OVER (PARTITION BY proto ORDER BY count(*) DESC) AS place
+            FROM flows GROUP BY 1, 2) t WHERE place <= 3""")) {
+      assertThat(plan(sql).getStagesCount()).as(sql).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aJoinWithAShortListIsScoutedHoweverManySitesThereAre() {
+    String sql =
+        """
+        SELECT site, src_ip, dst_ip, count(*) FROM flows WHERE ts >= now() - INTERVAL '15' MINUTE
+          AND dst_ip <<= ANY (SELECT network FROM blocklist WHERE network >>= '192.0.2.1')
+        GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 50
+        """;
+
+    assertThat(
+            new Planner()
+                .firstPass(sql, Instant.EPOCH, CostEstimator.TYPICAL, PassPlanner.suiting(1)))
+        .isInstanceOf(Pass.Scout.class);
   }
 
   @Test

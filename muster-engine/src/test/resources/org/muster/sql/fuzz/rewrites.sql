@@ -155,3 +155,34 @@ SELECT f.site, b.reason, count(*), count(f.ts) FROM flows f «JOIN¦LEFT JOIN¦R
 SELECT f.site, f.ts, f.bytes, w.action, w.ts FROM flows f «JOIN¦LEFT JOIN¦FULL JOIN» firewall w
   ON w.site = f.site AND (w.src_ip = f.src_ip OR «w.src_ip = f.dst_ip¦w.dst_port = f.dst_port¦(w.dst_port = f.src_port AND w.proto = 6)») «¦AND w.ts < f.ts»;
 SELECT site, ts, bytes, EXISTS (SELECT 1 FROM firewall w WHERE w.site = f.site AND (w.dst_port = f.dst_port OR w.dst_port = f.src_port)) FROM flows f;
+
+# buckets sent as bits: bit_or\(.*\n(.*\n)*Stage 1
+SELECT «date_trunc('minute', ts)¦time_bucket(INTERVAL '«1 second¦7 seconds¦30 seconds¦5 minutes¦1 day¦1500 milliseconds»', ts)» AS t«G=¦¦, proto¦, reply»,
+  count(DISTINCT «src_ip¦dst_ip¦src_port¦duration_ms¦subnet(src_ip, 24)») «¦¦FILTER (WHERE packets > 1)¦FILTER (WHERE proto = 99)» AS n
+  «¦¦, count(*)¦, sum(bytes), count(DISTINCT site)¦, count(DISTINCT dst_port)¦, max(ts), count(DISTINCT dst_ip)»
+  FROM flows WHERE «true¦ts >= now() - INTERVAL '«10 minutes¦1190 seconds¦2 hours»'¦ts > now() - INTERVAL '7 minutes' OR proto = 17¦ts < now() - INTERVAL '3 minutes'»
+  GROUP BY t«G»;
+SELECT time_bucket(INTERVAL '«10 seconds¦1 minute»', «f.ts¦f.ts¦w.ts¦f.ts - INTERVAL '100 years'»), kind, count(DISTINCT f.src_ip)
+  FROM flows f JOIN sites USING (site) «¦LEFT» JOIN firewall w ON w.site = f.site AND w.src_ip = f.src_ip
+  WHERE f.ts > now() - INTERVAL '«15 minutes¦1 day»' GROUP BY «1, 2¦1, 2¦ROLLUP (1, 2)» «¦HAVING count(DISTINCT f.src_ip) > 1»;
+SELECT m, count(«*¦v») FROM (SELECT DISTINCT date_trunc('minute', ts) AS m, «src_ip¦duration_ms» AS v FROM flows) seen GROUP BY m;
+
+# values counted rather than groups: count\(DISTINCT
+SELECT k, count(«*¦v¦v¦k») «¦¦¦FILTER (WHERE v IS NULL)» «¦¦¦, max(v)» FROM
+  (SELECT DISTINCT «src_ip AS k, dst_port AS v¦dst_port AS k, src_ip AS v¦reply AS k, duration_ms AS v¦duration_ms AS k, tcp_flags AS v¦src_ip AS k, dst_ip AS v» «¦¦¦, proto»
+   FROM «flows¦flows WHERE packets > 1¦(SELECT * FROM flows ORDER BY ts, site, src_ip, dst_ip, dst_port, reply, duration_ms, tcp_flags, proto LIMIT 40) f») pairs GROUP BY k;
+SELECT «src_ip¦src_ip¦family(src_ip)», count(«dst_port¦*¦dst_port + 1») FROM (SELECT src_ip, dst_port FROM flows GROUP BY 1, 2 «¦¦HAVING count(*) > 1») pairs GROUP BY 1;
+
+# own matches dropped at home: Stage 0.*\n(  .*\n)*? *Join \(anti\)
+SELECT «K=src_ip¦dst_ip¦duration_ms», «count(*)¦sum(bytes)¦count(DISTINCT site)¦count(DISTINCT dst_port)¦max(ts)» FROM flows f WHERE ts >= now() - INTERVAL '«M=5¦10¦15» minutes'
+  AND NOT EXISTS (SELECT 1 FROM flows g WHERE g.«K» «=¦=¦IS NOT DISTINCT FROM» f.«K» AND g.ts < now() - INTERVAL '«M» minutes'
+  «AND g.packets = 10¦AND g.proto = f.proto¦AND g.dst_port = f.dst_port¦AND g.site <> f.site AND g.packets = 10¦AND g.bytes > f.bytes») GROUP BY 1;
+SELECT «site, ts, src_ip¦count(*), sum(bytes)¦DISTINCT site, dst_port» FROM flows WHERE «src_ip¦src_ip¦src_port» IS NOT NULL AND «K=src_ip¦dst_ip¦src_port» NOT IN
+  (SELECT «K» FROM «firewall WHERE action = 'deny' AND dst_port = 22¦flows WHERE packets = 45 AND reply¦firewall WHERE site = 'site-0001'»);
+SELECT f.src_ip, count(*) FROM flows f LEFT JOIN firewall w ON w.src_ip = f.«src_ip¦dst_ip» AND w.dst_port = «22¦f.dst_port» WHERE w.src_ip IS NULL GROUP BY 1;
+
+# first rows of a few partitions gathered: to one peer.*\n *Filter .*\n *Window
+SELECT k, src_ip, n FROM (SELECT «K=proto¦reply¦dst_port» AS k, src_ip, count(*) AS n,
+  «row_number() OVER (PARTITION BY «K» ORDER BY count(*) DESC, src_ip)¦rank() OVER (PARTITION BY «K» ORDER BY count(*))» AS place FROM flows GROUP BY 1, 2) t
+  WHERE place «<= 2¦= 1¦< 4¦= 2¦> 1»;
+SELECT DISTINCT ON («K=proto¦direction») «K», bytes FROM flows ORDER BY «K», bytes DESC;

@@ -20,6 +20,9 @@ public final class AnnouncedBytes {
   /** An address, a text of forty characters and a count, as JSON. */
   private static final int ROW_BYTES = 72;
 
+  /** A ranking with a LIMIT up to this is taken to fill it. */
+  private static final int LIKELY_LIMIT = 200;
+
   private AnnouncedBytes() {}
 
   /**
@@ -33,12 +36,31 @@ public final class AnnouncedBytes {
     }
     try {
       PlanBounds bounds = new PlanBounds(plan);
-      return bounds.result().hasValueOfAnyLength() && bounds.sitesSendMoreThanShows()
-          ? Math.clamp(likelyBytes(bounds.result()), LEAST_GUESS_BYTES, FIRST_GUESS_BYTES)
-          : 0;
+      RowBound result = bounds.result();
+      if (!result.hasValueOfAnyLength() || !bounds.sitesSendMoreThanShows()) {
+        return 0;
+      }
+      int guess = Math.clamp(likelyBytes(result), LEAST_GUESS_BYTES, FIRST_GUESS_BYTES);
+      // Too few would have the whole query run twice, and the sites would charge for both runs.
+      int full = result.rows() <= LIKELY_LIMIT ? (int) result.rows() * shortRowBytes(plan) : 0;
+      return Math.max(guess, Math.min(full, likelyBytes(result)));
     } catch (Declined malformed) {
       return 0;
     }
+  }
+
+  /** The length of a row as JSON, if its texts are a word or two. */
+  private static int shortRowBytes(Plan plan) {
+    return plan.getColumnsList().stream()
+        .mapToInt(
+            column ->
+                switch (column.getType().getKind()) {
+                  case TIMESTAMP -> 28;
+                  case INET, CIDR -> 20;
+                  case TEXT -> 14;
+                  default -> 8;
+                })
+        .sum();
   }
 
   /** The likely length of an answer with free text, if it has all the rows that it can have. */

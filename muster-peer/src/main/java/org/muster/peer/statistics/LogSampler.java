@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
@@ -32,21 +32,22 @@ public final class LogSampler {
   /** Logs whose newest record is at most this old are taken to go on. */
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 
+  /**
+   * One draw in two forms.
+   *
+   * @param masked the rows as a question to the pact sees them
+   */
+  record Samples(SiteStatistics masked, SiteStatistics asLogged) {}
+
   private final Snapshot snapshot;
   private final TableReader reader;
   private final Statement statement;
   private final Pseudonyms pseudonyms;
-
-  /** What is applied to the values that are drawn. */
-  private final Pseudonyms mask;
+  private final Map<Table, TableSample> masked = new EnumMap<>(Table.class);
+  private final Map<Table, TableSample> asLogged = new EnumMap<>(Table.class);
 
   private LogSampler(
-      Snapshot snapshot,
-      TableReader reader,
-      Statement statement,
-      Pseudonyms pseudonyms,
-      Pseudonyms mask) {
-    this.mask = mask;
+      Snapshot snapshot, TableReader reader, Statement statement, Pseudonyms pseudonyms) {
     this.pseudonyms = pseudonyms;
     this.reader = reader;
     this.snapshot = snapshot;
@@ -56,25 +57,30 @@ public final class LogSampler {
   /** Of the rows as a question to the pact sees them. */
   public static SiteStatistics sample(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
       throws SQLException {
-    return sample(snapshot, pseudonyms, pseudonyms, now);
+    return samples(snapshot, pseudonyms, now).masked();
   }
 
-  static SiteStatistics sample(
-      Snapshot snapshot, Pseudonyms pseudonyms, Pseudonyms mask, Instant now) throws SQLException {
-    Map<Table, TableSample> samples = new EnumMap<>(Table.class);
+  static Samples samples(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
+      throws SQLException {
+    Map<Table, TableSample> masked = new EnumMap<>(Table.class);
+    Map<Table, TableSample> asLogged = new EnumMap<>(Table.class);
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
-            LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms, mask);
+            LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms);
             for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
-              sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
+              sampler.sampleLog(table, now);
             }
             for (Table table : Schema.tablesThat(TableDefinition::isList)) {
-              sampler.list(table).ifPresent(sample -> samples.put(table, sample));
+              sampler.sampleList(table);
             }
+            masked.putAll(sampler.masked);
+            asLogged.putAll(sampler.asLogged);
           }
         });
-    return new SiteStatistics(samples, pseudonyms.masks());
+    return new Samples(
+        new SiteStatistics(masked, pseudonyms.masks()),
+        new SiteStatistics(asLogged, pseudonyms.masks()));
   }
 
   /** For each log, how many rows it has, and how many of them are recent. This reads only times. */
@@ -83,8 +89,7 @@ public final class LogSampler {
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
-            LogSampler sampler =
-                new LogSampler(snapshot, reader, statement, Pseudonyms.NONE, Pseudonyms.NONE);
+            LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
             for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
               volumes.add(reader.storedRows(table));
               volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
@@ -99,14 +104,13 @@ public final class LogSampler {
     return reader.rows(table, new Restriction(span, null));
   }
 
-  private Optional<TableSample> log(Table table, Instant now) throws SQLException {
+  private void sampleLog(Table table, Instant now) throws SQLException {
     long newest = Math.min(snapshot.head().newestRecord().orElse(0L), now.toEpochMilli());
     long from = newest - TableSample.SPAN.toMillis();
     String recent = spanUpTo(table, newest);
     long count = count(recent);
-    List<long[]> rows = draw(table, recent, count);
-    if (rows.isEmpty()) {
-      return Optional.empty();
+    if (count == 0) {
+      return;
     }
     long oldest = reader.oldestMillis(table).orElse(newest);
     long oldestRecent = Math.min(Math.max(from, oldest), newest - 1);
@@ -114,7 +118,7 @@ public final class LogSampler {
     // A short burst, such as a file that was imported, is no rate at which the logs go on.
     boolean isRate = newest - oldestRecent >= LONGEST_PAUSE.toMillis();
     long older = Math.max(0, reader.storedRows(table) - count);
-    return Optional.of(
+    draw(table, recent, count, rows ->
         TableSample.ofLog(
                 table,
                 rows,
@@ -124,24 +128,20 @@ public final class LogSampler {
             .withOlderRows(older, from * 1000));
   }
 
-  private Optional<TableSample> list(Table table) throws SQLException {
+  private void sampleList(Table table) throws SQLException {
     String relation = reader.rows(table);
     long count = count(relation);
-    List<long[]> rows = draw(table, relation, count);
-    return rows.isEmpty()
-        ? Optional.empty()
-        : Optional.of(TableSample.ofList(rows, (double) count));
+    draw(table, relation, count, rows -> TableSample.ofList(rows, (double) count));
   }
 
   /**
    * Each row is drawn with the same chance, so the sample has about the size that is wanted. The
    * draw is by the row's hash, so the same logs give the same plans.
    */
-  private List<long[]> draw(Table table, String relation, long count) throws SQLException {
+  private void draw(
+      Table table, String relation, long count, Function<List<long[]>, TableSample> toSample)
+      throws SQLException {
     List<Column> columns = Schema.ingestedColumns(table);
-    TableDefinition definition = Schema.definition(table);
-    boolean hasDirection = definition.has(Role.DIRECTION);
-    int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
     String sql =
         "SELECT %s FROM (SELECT * FROM %s) WHERE hash(*COLUMNS(*)) %% %d < %d ORDER BY ALL"
             .formatted(
@@ -149,21 +149,34 @@ public final class LogSampler {
                 relation,
                 Math.max(1, count),
                 TableSample.ROWS);
-    List<long[]> rows = new ArrayList<>();
+    List<long[]> shown = new ArrayList<>();
+    List<long[]> logged = new ArrayList<>();
     try (ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
-        String direction = hasDirection ? result.getString("direction") : null;
-        long[] row = new long[1 + columns.size()];
-        int field = 1;
-        for (int position = 0; position < columns.size(); position++) {
-          Column column = columns.get(position);
-          row[1 + position] = code(column, 1 + position == source, result, field, direction);
-          field += isAddress(column) ? 3 : 1;
-        }
-        rows.add(row);
+        shown.add(row(table, result, pseudonyms));
+        logged.add(pseudonyms.masks() ? row(table, result, Pseudonyms.NONE) : shown.getLast());
       }
     }
-    return rows;
+    if (!shown.isEmpty()) {
+      TableSample sample = toSample.apply(shown);
+      masked.put(table, sample);
+      asLogged.put(table, pseudonyms.masks() ? toSample.apply(logged) : sample);
+    }
+  }
+
+  private long[] row(Table table, ResultSet result, Pseudonyms mask) throws SQLException {
+    List<Column> columns = Schema.ingestedColumns(table);
+    TableDefinition definition = Schema.definition(table);
+    int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
+    String direction = definition.has(Role.DIRECTION) ? result.getString("direction") : null;
+    long[] row = new long[1 + columns.size()];
+    int field = 1;
+    for (int position = 0; position < columns.size(); position++) {
+      Column column = columns.get(position);
+      row[1 + position] = code(column, 1 + position == source, result, field, direction, mask);
+      field += isAddress(column) ? 3 : 1;
+    }
+    return row;
   }
 
   private static String fields(Column column) {
@@ -177,7 +190,7 @@ public final class LogSampler {
   }
 
   private long code(
-      Column column, boolean isSource, ResultSet result, int field, @Nullable String direction)
+      Column column, boolean isSource, ResultSet result, int field, @Nullable String direction, Pseudonyms mask)
       throws SQLException {
     if (isAddress(column)) {
       IpAddress address =

@@ -213,6 +213,8 @@ class DisclosureTest {
       textBlock =
           """
           100000 | 1600 | 100 | SELECT rule, count(DISTINCT src_ip) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 30
+          100000 | 3520 | 220 | SELECT rule, action, count(*), count(DISTINCT site) FROM firewall GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 80
+          100000 | 1600 | 100 | SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 1000
           100000 |  720 |  45 | SELECT rule, count(*) FROM firewall GROUP BY 1 ORDER BY 2 DESC LIMIT 10
           100000 |  720 |  50 | SELECT src_ip, rule, count(*) FROM firewall GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
           100000 |  720 |  50 | SELECT src_ip, max(rule), count(*) FROM firewall GROUP BY 1 ORDER BY 3 DESC LIMIT 10

@@ -243,7 +243,7 @@ class EstimatesTest {
           forPact.add(
               rows.applyAsDouble(
                   LogSampler.sample(snapshot, mask, NOW).without(policy::hasRuleFor)));
-          local.add(rows.applyAsDouble(LogSampler.sample(snapshot, mask, Pseudonyms.NONE, NOW)));
+          local.add(rows.applyAsDouble(LogSampler.samples(snapshot, mask, NOW).asLogged()));
         }
       }
     }

@@ -21,6 +21,7 @@ import org.muster.sql.tree.Order;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Variety;
 
 /** Places a tree from the bottom up, and moves rows only when an operator needs them elsewhere. */
 final class Placer {
@@ -169,8 +170,10 @@ final class Placer {
   private PlacedTree placeWindow(Node.Window window, Term filterAbove) {
     PlacedTree input = place(window.input());
     if (!input.keepsTogether(window.partition())) {
-      Node.Exchange.Route route = shipping.together(window.partition());
       Optional<Term> cutOff = cutOff(window, filterAbove);
+      // The first rows of a few partitions are better gathered at once, which saves a hop.
+      boolean tiny = cutOff.isPresent() && Variety.greatest(window.partition()) == Variety.FEW;
+      Node.Exchange.Route route = tiny ? Shipping.GATHER : shipping.together(window.partition());
       if (cutOff.isPresent()) {
         UnaryOperator<Node> leading =
             rows ->

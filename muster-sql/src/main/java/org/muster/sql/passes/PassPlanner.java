@@ -369,7 +369,14 @@ public record PassPlanner(
         return true;
       }
       Plan keys = Distributor.distribute(Subtrees.asQuery(hint.likelyKeys(margins, Buckets.MOST)));
-      return question.cost(keys).reducers().getLast().intake().rows() <= margins.joinKeys();
+      // One site's sample cannot tell how far lists overlap, but most come from shared feeds.
+      boolean readsLogs =
+          hint.sides()
+              .small()
+              .contains(part -> part instanceof Node.Scan scan && !scan.definition().isList());
+      Cost cost = question.cost(keys);
+      Cost.Volume found = readsLogs ? cost.reducers().getLast().intake() : cost.perSite();
+      return found.rows() <= margins.joinKeys();
     }
   }
 }

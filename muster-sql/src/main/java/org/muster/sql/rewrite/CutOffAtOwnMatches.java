@@ -20,7 +20,10 @@ final class CutOffAtOwnMatches implements Rule {
   }
 
   private static Node apply(CutOff cutOff, Node node) {
-    if (!(node instanceof Node.Join join) || !cutOff.canBeComputed() || !hasOwnMatches(join)) {
+    if (!(node instanceof Node.Join join)
+        || join.kind() != Node.Join.Kind.SEMI
+        || !cutOff.canBeComputed()
+        || !hasOwnMatches(join)) {
       return node;
     }
     Copy left = Copy.of(join.left());
@@ -36,9 +39,9 @@ final class CutOffAtOwnMatches implements Rule {
         join.right());
   }
 
-  private static boolean hasOwnMatches(Node.Join join) {
-    return join.kind() == Node.Join.Kind.SEMI
-        && !Home.runs(join)
+  /** Whether a site can find some of the matches of a join across sites by itself. */
+  static boolean hasOwnMatches(Node.Join join) {
+    return !Home.runs(join)
         && Home.runs(join.left())
         && Home.runs(join.right())
         && Copy.isFaithful(join)

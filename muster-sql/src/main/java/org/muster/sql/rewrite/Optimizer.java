@@ -86,7 +86,10 @@ public final class Optimizer {
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);
     node = once(node, new ExpandOrderStatistics());
+    node = once(node, new CountValuesRatherThanGroups());
     node = once(node, new SplitDistinctAggregates());
+    node = once(node, new SendBucketsAsBits());
+    node = upward(node, new DropOwnMatches());
     node = once(node, new TestGroupsRatherThanRows());
     node = once(node, new CountSitesBelowJoin());
     node = upward(node, new MatchNetworksBeforeListings());
