@@ -69,7 +69,8 @@ final class PlanShapeTest {
 
   @Test
   void aSourceIsSentOnceForAllItsMinutes() {
-    Plan plan = plan("SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1");
+    Plan plan =
+        plan("SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1");
 
     assertThat(sentBySites(plan))
         .singleElement()
@@ -98,12 +99,11 @@ final class PlanShapeTest {
         """
         SELECT site, src_ip, dst_ip, count(*) FROM flows WHERE ts >= now() - INTERVAL '15' MINUTE
           AND dst_ip <<= ANY (SELECT network FROM blocklist WHERE network >>= '192.0.2.1')
-        GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 50
+        GROUP BY 1, 2, 3
         """;
+    Instant now = Instant.parse("2030-01-01T00:00:00Z");
 
-    assertThat(
-            new Planner()
-                .firstPass(sql, Instant.EPOCH, CostEstimator.TYPICAL, PassPlanner.suiting(1)))
+    assertThat(new Planner().firstPass(sql, now, CostEstimator.TYPICAL, PassPlanner.suiting(1)))
         .isInstanceOf(Pass.Scout.class);
   }
 

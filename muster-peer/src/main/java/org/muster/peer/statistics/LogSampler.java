@@ -39,6 +39,17 @@ public final class LogSampler {
    */
   record Samples(SiteStatistics masked, SiteStatistics asLogged) {}
 
+  /** How many rows a log has, and how many of them are recent. */
+  record Volume(long stored, long recent) {
+    private static final double LEAST_CHANGE = 0.1;
+
+    /** A log that grows at a steady rate stays as its sample shows it, so its size counts less. */
+    boolean differsFrom(Volume earlier) {
+      return Math.abs(recent - earlier.recent) > LEAST_CHANGE * earlier.recent
+          || Math.max(stored, earlier.stored) > 2 * Math.min(stored, earlier.stored);
+    }
+  }
+
   private final Snapshot snapshot;
   private final TableReader reader;
   private final Statement statement;
@@ -83,16 +94,16 @@ public final class LogSampler {
         new SiteStatistics(asLogged, pseudonyms.masks()));
   }
 
-  /** For each log, how many rows it has, and how many of them are recent. This reads only times. */
-  static List<Long> volumes(Snapshot snapshot, Instant now) throws SQLException {
-    List<Long> volumes = new ArrayList<>();
+  /** The volume of each log. This reads only times. */
+  static List<Volume> volumes(Snapshot snapshot, Instant now) throws SQLException {
+    List<Volume> volumes = new ArrayList<>();
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
             LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
             for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
-              volumes.add(reader.storedRows(table));
-              volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
+              long recent = sampler.count(sampler.spanUpTo(table, now.toEpochMilli()));
+              volumes.add(new Volume(reader.storedRows(table), recent));
             }
           }
         });
@@ -118,14 +129,18 @@ public final class LogSampler {
     // A short burst, such as a file that was imported, is no rate at which the logs go on.
     boolean isRate = newest - oldestRecent >= LONGEST_PAUSE.toMillis();
     long older = Math.max(0, reader.storedRows(table) - count);
-    draw(table, recent, count, rows ->
-        TableSample.ofLog(
-                table,
-                rows,
-                (double) count * TableSample.SPAN.toMillis() / (newest - oldestRecent),
-                Math.min(oldest, oldestRecent) * 1000,
-                goOn && isRate ? Long.MAX_VALUE : newest * 1000)
-            .withOlderRows(older, from * 1000));
+    draw(
+        table,
+        recent,
+        count,
+        rows ->
+            TableSample.ofLog(
+                    table,
+                    rows,
+                    (double) count * TableSample.SPAN.toMillis() / (newest - oldestRecent),
+                    Math.min(oldest, oldestRecent) * 1000,
+                    goOn && isRate ? Long.MAX_VALUE : newest * 1000)
+                .withOlderRows(older, from * 1000));
   }
 
   private void sampleList(Table table) throws SQLException {
@@ -190,7 +205,12 @@ public final class LogSampler {
   }
 
   private long code(
-      Column column, boolean isSource, ResultSet result, int field, @Nullable String direction, Pseudonyms mask)
+      Column column,
+      boolean isSource,
+      ResultSet result,
+      int field,
+      @Nullable String direction,
+      Pseudonyms mask)
       throws SQLException {
     if (isAddress(column)) {
       IpAddress address =

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Table;
+import org.muster.peer.statistics.LogSampler.Volume;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -38,14 +39,14 @@ public final class StatisticsCache implements Closeable {
   private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
   private static final Duration STARTING_TIME = Duration.ofMinutes(1);
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
-  private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
-  private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
 
-  /**
-   * While no log's volume has changed by this share, a sample in use lasts as long as an unused
-   * one.
-   */
-  private static final double LEAST_CHANGE = 0.1;
+  /** The logs' volumes are counted this often. A new sample is drawn if they have changed. */
+  private static final Duration COUNT_IN_USE = Duration.ofMinutes(1);
+
+  private static final Duration COUNT_UNUSED = Duration.ofMinutes(15);
+
+  /** A sample that is used at this age is renewed, whatever the volumes. */
+  private static final Duration LIFE_IN_USE = Duration.ofMinutes(15);
 
   private final SiteStore store;
   private final Pseudonyms pseudonyms;
@@ -61,7 +62,7 @@ public final class StatisticsCache implements Closeable {
   private long checkedSequence;
   private Instant sampledAt = Instant.EPOCH;
   private Instant checkedAt = Instant.EPOCH;
-  private List<Long> sampledVolumes = List.of();
+  private List<Volume> sampledVolumes = List.of();
 
   public StatisticsCache(
       SiteStore store, Pseudonyms pseudonyms, ScheduledExecutorService background) {
@@ -119,9 +120,10 @@ public final class StatisticsCache implements Closeable {
     Instant now = Instant.now();
     boolean isDue =
         store.head().withdrawalSequence() > sampledSequence
-            || now.isAfter(sampledAt.plus(LIFE_UNUSED));
+            || (used && now.isAfter(sampledAt.plus(LIFE_IN_USE)));
     boolean mayBeDue =
-        sequence >= 2 * checkedSequence || (used && now.isAfter(checkedAt.plus(LIFE_IN_USE)));
+        sequence >= 2 * checkedSequence
+            || now.isAfter(checkedAt.plus(used ? COUNT_IN_USE : COUNT_UNUSED));
     if (sequence == sampledSequence || !(isDue || mayBeDue)) {
       return;
     }
@@ -132,16 +134,14 @@ public final class StatisticsCache implements Closeable {
       markSampled(sequence, now);
     }
     try (Snapshot snapshot = store.pin()) {
-      List<Long> volumes = LogSampler.volumes(snapshot, now);
+      List<Volume> volumes = LogSampler.volumes(snapshot, now);
       if (isDue
           || snapshot.head().blocklistSequence() > sampledSequence
           || differ(sampledVolumes, volumes)) {
         markSampled(sequence, now);
-        masked = LogSampler.sample(snapshot, pseudonyms, now);
-        asLogged =
-            pseudonyms.masks()
-                ? LogSampler.sample(snapshot, pseudonyms, Pseudonyms.NONE, now)
-                : masked;
+        LogSampler.Samples drawn = LogSampler.samples(snapshot, pseudonyms, now);
+        masked = drawn.masked();
+        asLogged = drawn.asLogged();
         sampledVolumes = volumes;
       }
     } catch (SQLException | StoreException e) {
@@ -155,11 +155,9 @@ public final class StatisticsCache implements Closeable {
     sampledAt = now;
   }
 
-  private static boolean differ(List<Long> earlier, List<Long> later) {
+  private static boolean differ(List<Volume> earlier, List<Volume> later) {
     return earlier.size() != later.size()
         || IntStream.range(0, later.size())
-            .anyMatch(
-                log ->
-                    Math.abs(later.get(log) - earlier.get(log)) > LEAST_CHANGE * earlier.get(log));
+            .anyMatch(log -> later.get(log).differsFrom(earlier.get(log)));
   }
 }

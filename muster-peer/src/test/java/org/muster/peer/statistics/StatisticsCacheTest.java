@@ -48,6 +48,16 @@ class StatisticsCacheTest {
   }
 
   @Test
+  void steadyGrowthChangesALogsVolumeOnlyOnceItHasDoubled() {
+    var sampled = new LogSampler.Volume(1_000, 500);
+
+    assertThat(new LogSampler.Volume(1_900, 520).differsFrom(sampled)).isFalse();
+    assertThat(new LogSampler.Volume(2_100, 520).differsFrom(sampled)).isTrue();
+    assertThat(new LogSampler.Volume(1_100, 600).differsFrom(sampled)).isTrue();
+    assertThat(new LogSampler.Volume(400, 500).differsFrom(sampled)).isTrue();
+  }
+
+  @Test
   void aSiteThatHasJustStartedDrawsNoSampleUntilItIsAsked(@TempDir Path folder) throws IOException {
     try (SiteStore store = SiteStore.open(folder, "a");
         var background = new HandCranked();

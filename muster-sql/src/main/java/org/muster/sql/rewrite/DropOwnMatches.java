@@ -3,7 +3,6 @@ package org.muster.sql.rewrite;
 import java.util.List;
 import java.util.Set;
 import org.muster.sql.tree.Equality;
-import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
