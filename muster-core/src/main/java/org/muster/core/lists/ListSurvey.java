@@ -185,6 +185,19 @@ public class ListSurvey {
         : unlike(last);
   }
 
+  /**
+   * Estimates the shape of a last version of which little but the size is known. It had this one's
+   * form, unless this is as short as an error.
+   *
+   * @param counts what else is known of it
+   */
+  public ListShape guessFormer(ListShape counts, double timesAsLong, boolean endedInNewline) {
+    long former = Math.max(counts.entries(), (long) (entries * timesAsLong));
+    int form = entries <= MOST_ADDRESSES_OF_AN_ERROR ? 0 : counts.traits();
+    return new ListShape(
+        former, former, counts.otherLines(), 0, form | (endedInNewline ? LAST_NEWLINE : 0));
+  }
+
   /** Whether this may be the beginning of a version that is still being written. */
   boolean mayBeUnfinished(ListShape last) {
     ListShape next = shape();

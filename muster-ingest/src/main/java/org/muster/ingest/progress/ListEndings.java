@@ -103,6 +103,10 @@ public final class ListEndings {
     return known;
   }
 
+  public boolean endedInNewline(Path file) {
+    return lastMarks.contains(markOf(file));
+  }
+
   public void noteLostEntries() {
     mayLackEntries = true;
   }

@@ -1,12 +1,14 @@
 package org.muster.ingest.sources;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.lists.ListShape;
 import org.muster.core.lists.RefusedListException;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.NoRoomException;
@@ -24,6 +26,9 @@ import org.muster.store.errors.StoreException;
 /** Keeps the site's blocklist equal to the union of some files. */
 final class BlocklistLoader {
   private static final String SOURCE = "blocklists";
+
+  /** The bookmark of {@link #learnShapes}. The list's own must stay with the list's batch. */
+  private static final String SHAPES = "shapes of blocklists";
 
   private static final Duration UNTIL_THE_NEXT_LIST = Duration.ofDays(3_650);
 
@@ -167,7 +172,11 @@ final class BlocklistLoader {
       endings.note(file, BlocklistFile.survey(file, file.toString(), _ -> {}).wording());
     }
     if (version.equals(versions.of(ofStep))) {
-      marks = endings.marks() + " " + marks;
+      store.append(
+          LogBatch.withoutRows()
+              .withBookmark(new Bookmark(SHAPES, version + endings.marks()))
+              .from(origin()));
+      readBookmark();
     }
   }
 
@@ -176,6 +185,12 @@ final class BlocklistLoader {
     String position = store.position(SOURCE).orElse("");
     loaded = position.substring(0, position.lastIndexOf('\n') + 1);
     marks = position.substring(loaded.length());
+    String learned = marks.contains("=") ? "" : store.position(SHAPES).orElse("");
+    if (!loaded.isEmpty()
+        && learned.lastIndexOf('\n') + 1 == loaded.length()
+        && learned.startsWith(loaded)) {
+      marks = learned.substring(loaded.length()) + " " + marks;
+    }
     lacksBar = store.withdrawals().lacksBarOnList(SOURCE);
     knowsBookmark = true;
     if (isKeptOut()) {
@@ -244,6 +259,18 @@ final class BlocklistLoader {
     return !isKeptOut();
   }
 
+  /** If a file of release 0.4.0 has changed before its shape was learned, its size is known. */
+  private Optional<ListShape> lastShapeOf(Path file, BlocklistFile now, ListEndings endings)
+      throws IOException {
+    Optional<ListShape> shape = endings.lastShapeOf(file);
+    if (marks.contains("=")) {
+      return shape;
+    }
+    double timesAsLong = ListVersions.sizeIn(loaded, file) / Math.max(1.0, Files.size(file));
+    return shape.map(
+        counts -> now.wording().guessFormer(counts, timesAsLong, endings.endedInNewline(file)));
+  }
+
   /** A download that fails tends to leave an error page, or nothing, in a list's place. */
   private BlocklistFile read(Path file, RowList list, ListEndings endings) throws IOException {
     BlocklistFile found;
@@ -258,7 +285,9 @@ final class BlocklistLoader {
     endings.note(file, found.wording());
     // A feed's copy was judged against the last one when it was fetched.
     Optional<String> objection =
-        found.wording().objectionToFile(isOfAFeed ? null : endings.lastShapeOf(file).orElse(null));
+        found
+            .wording()
+            .objectionToFile(isOfAFeed ? null : lastShapeOf(file, found, endings).orElse(null));
     if (objection.isPresent()) {
       throw new RefusedListException(file + " " + objection.get());
     }

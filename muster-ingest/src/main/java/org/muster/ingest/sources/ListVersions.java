@@ -39,6 +39,17 @@ final class ListVersions {
     return version.toString();
   }
 
+  /** Returns the size that a file had in a version; 0 if it was not in it. */
+  static long sizeIn(String version, Path file) {
+    return version
+        .lines()
+        .filter(line -> line.startsWith(file + " ["))
+        .mapToLong(
+            line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1, line.length() - 1)))
+        .findFirst()
+        .orElse(0);
+  }
+
   private String contentOf(Path file, String attributes) throws IOException {
     Digest known = digests.get(file);
     if (known == null || !known.attributes().equals(attributes)) {

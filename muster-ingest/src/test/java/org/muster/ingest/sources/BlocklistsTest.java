@@ -36,7 +36,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
@@ -346,17 +345,20 @@ class BlocklistsTest {
     assertThat(feed.copy()).hasContent("::1\n");
   }
 
-  private BlocklistLoader upgradeFromTheLastRelease() throws Exception {
-    save(TWO.repeat(10), new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
+  private void loadByTheLastRelease(String list) throws Exception {
+    save(list, new BlocklistLoader(List.of(own), store, new SourceStatus("b")));
     String former = store.position("blocklists").orElseThrow().replaceAll("(\\w+)=\\S+", "+$1");
     store.append(LogBatch.withoutRows().withBookmark(new Bookmark("blocklists", former)));
+  }
+
+  private BlocklistLoader upgradeFromTheLastRelease() throws Exception {
+    loadByTheLastRelease(TWO.repeat(10));
     BlocklistLoader upgraded = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
     upgraded.step();
     return upgraded;
   }
 
   @Test
-  @ExpectedFailure(value = "restart-forgets-an-upgraded-blocklists-shape", showing = "entries")
   void aFileThatWasRefusedAfterAnUpgradeStaysOutAfterARestart() throws Exception {
     BlocklistLoader upgraded = upgradeFromTheLastRelease();
     String error = "198.51.100.8,rate limit exceeded\n";
@@ -366,6 +368,26 @@ class BlocklistsTest {
     restarted.step();
     var _ = catchThrowable(restarted::step);
     assertThat(entries()).as("entries").isGreaterThan(1);
+  }
+
+  @Test
+  void soDoesOneThatChangedWhileThePeerWasUpgraded() throws Exception {
+    loadByTheLastRelease(TWO.repeat(10));
+    BlocklistLoader upgraded = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    for (String wrong : List.of("198.51.100.8,rate limit exceeded\n", TWO.repeat(3).strip())) {
+      assertThatThrownBy(() -> save(wrong, upgraded)).hasMessageContaining("stays in force");
+    }
+    save("::1\n", upgraded);
+    assertThat(entries()).isOne();
+  }
+
+  @Test
+  void aClosingLineThatWasLearnedAfterAnUpgradeIsMissedAfterARestart() throws Exception {
+    loadByTheLastRelease(TWO.repeat(10) + "# End\n");
+    new BlocklistLoader(List.of(own), store, new SourceStatus("b")).step();
+
+    BlocklistLoader restarted = new BlocklistLoader(List.of(own), store, new SourceStatus("b"));
+    assertThatThrownBy(() -> save(TWO, restarted)).hasMessageContaining("breaks off");
   }
 
   @Test
