@@ -48,6 +48,12 @@ public interface RecordSink {
   /** Says that the input states a loss, just now or since the record before. */
   default void notCaptured() {}
 
+  /**
+   * Says that the record lacks so many rows, since an earlier one gave them. A reading that does
+   * not remember that one gives them, so no record's number or part may depend on it.
+   */
+  default void reportedAlready(int rows) {}
+
   /** Takes a gap that a sender's sequence numbers show. */
   default void lost(SequenceLoss loss) {
     missing(loss.gap());

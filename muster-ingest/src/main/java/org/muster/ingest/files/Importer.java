@@ -525,6 +525,11 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void reportedAlready(int rows) {
+    present().reportedAlready(rows);
+  }
+
+  @Override
   public void skippedInPlace() {
     endRecord(present());
     copiesOfText++;

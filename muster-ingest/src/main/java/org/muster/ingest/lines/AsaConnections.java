@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** For an ASA's latest connections, whether the side that is listed first began. Thread-safe. */
 final class AsaConnections {
   private static final int MOST = 65_536;
-  private static final int SAVED_BYTES = Long.BYTES + 1;
+  static final int SAVED_BYTES = Long.BYTES + 1;
   private static final int FIRST_BEGAN = 1;
   private static final int CLOSED = 2;
 
@@ -44,12 +44,8 @@ final class AsaConnections {
     return ByteString.copyFrom(saved.flip());
   }
 
-  synchronized void restore(ByteString saved) {
-    for (ByteBuffer bytes = saved.asReadOnlyByteBuffer(); bytes.remaining() >= SAVED_BYTES; ) {
-      long key = bytes.getLong();
-      byte flags = bytes.get();
-      remember((flags & CLOSED) == 0 ? open : closed, key, (flags & FIRST_BEGAN) != 0);
-    }
+  synchronized void restore(long key, byte flags) {
+    remember((flags & CLOSED) == 0 ? open : closed, key, (flags & FIRST_BEGAN) != 0);
   }
 
   private static void remember(

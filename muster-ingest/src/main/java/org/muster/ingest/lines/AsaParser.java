@@ -2,7 +2,9 @@ package org.muster.ingest.lines;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,12 +16,13 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.NamedNumbers;
 import org.muster.ingest.Protocols;
+import org.muster.ingest.lines.RecentReports.Kind;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 import org.muster.store.batches.HoldCause;
 
 /**
- * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM.
+ * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM, and an FTD's own events.
  *
  * <p>A connection gives one flow, when it is torn down. That message lists the less trusted side
  * first, whichever side began. Only the earlier message that the connection was built tells who
@@ -29,7 +32,7 @@ public final class AsaParser extends LineParser {
   private static final NamedNumbers PORTS = new NamedNumbers("port", "asa-ports.txt");
 
   private static final Pattern TAG =
-      Pattern.compile("%(?:ASA|FTD|PIX|FWSM)-(?:[a-z]{1,20}-)?\\d-(\\d{6}):? *");
+      Pattern.compile("%(?:ASA|FTD|NGIPS|PIX|FWSM)-(?:[a-z]{1,20}-)?\\d-(\\d{6}):? *");
 
   /** A word of a message. Its length is bounded, so that no line can make a pattern slow. */
   private static final String WORD = "[^\\s/(]{1,100}+";
@@ -77,7 +80,7 @@ public final class AsaParser extends LineParser {
               .formatted(PROTOCOL, WORD, NOTES));
 
   private static final Pattern HITS =
-      Pattern.compile(" hit-cnt (\\d{1,9}) \\(?\\d++-second interval");
+      Pattern.compile(" hit-cnt (\\d{1,9}) \\(?(\\d{1,9})-second interval");
 
   /** The messages that report a refused packet, by their number. */
   private static final ImmutableMap<String, Pattern> DENIALS =
@@ -125,6 +128,7 @@ public final class AsaParser extends LineParser {
     String number = tag.group(1);
     String text = line.substring(tag.end());
     LongSupplier time = () -> times.millis(line, tag.start(), parsed);
+    boolean isOfFtd = line.startsWith("%FTD", tag.start());
     switch (number) {
       case "302013", "302015" -> {
         Fields built = match(BUILT, number, text, parsed);
@@ -133,6 +137,9 @@ public final class AsaParser extends LineParser {
       }
       case "302014", "302016" -> {
         Flow flow = flow(time, match(TEARDOWN, number, text, parsed));
+        if (isOfFtd && !claim(List.of(flow), Kind.ASA_MESSAGE, parsed)) {
+          return;
+        }
         parsed.row(flow);
         // The message has one count for both directions, and nothing says how to share it out.
         if (flow.bytes() > 0) {
@@ -144,14 +151,19 @@ public final class AsaParser extends LineParser {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
         FirewallEvent event =
             event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
-        parsed.row(event);
-        Matcher interval = HITS.matcher(text);
-        if (interval.find() && Integer.parseInt(interval.group(1)) > 0) {
-          // A flow's first interval counts the first hit again, and no line says which it is.
-          long second = event.timeMillis();
-          parsed.assume(
-              new Gap(Table.FIREWALL, second, second, GapCause.POSSIBLY_REPEATED, null), null);
-          parsed.repeat(Integer.parseInt(interval.group(1)));
+        countHits(event, text, isOfFtd, parsed);
+      }
+      case "430002" ->
+          claim(new FtdEvent(text, time.getAsLong()).verdict(), Kind.START_EVENT, parsed);
+      case "430003" -> {
+        FtdEvent end = new FtdEvent(text, time.getAsLong());
+        if (end.isAllowed()) {
+          List<Flow> flows = end.flows();
+          if (claim(flows, Kind.END_EVENT, parsed)) {
+            flows.forEach(parsed::row);
+          }
+        } else {
+          claim(end.verdict(), Kind.END_EVENT, parsed);
         }
       }
       // It has too many refused flows to keep track of, and logs no further ones.
@@ -164,20 +176,113 @@ public final class AsaParser extends LineParser {
         if (denial == null) {
           parsed.skipped();
         } else {
-          parsed.row(event(time, match(denial, number, text, parsed), "deny"));
+          FirewallEvent event = event(time, match(denial, number, text, parsed), "deny");
+          if (isOfFtd) {
+            claim(event, Kind.ASA_MESSAGE, parsed);
+          } else {
+            parsed.row(event);
+          }
         }
       }
     }
+  }
+
+  /** A flow's first interval counts its first hit again, and the line does not say which it is. */
+  private void countHits(FirewallEvent hit, String text, boolean isOfFtd, ParsedRecord parsed) {
+    RecentReports reports = memory().reports;
+    String flow = nameOf(hit) + hit.rule();
+    long millis = hit.timeMillis();
+    Matcher interval = HITS.matcher(text);
+    int hits = interval.find() ? Integer.parseInt(interval.group(1)) : 0;
+    if (hits == 0) {
+      if (text.contains("first hit")) {
+        reports.noteHits(flow, millis, Kind.FIRST_HIT);
+      }
+      if (!isOfFtd || claim(nameOf(hit), millis, 1, Kind.ASA_MESSAGE, parsed)) {
+        parsed.row(hit);
+      }
+      return;
+    }
+    Optional<Kind> before =
+        reports.beginningOfInterval(flow, millis, Long.parseLong(interval.group(2)));
+    reports.noteHits(flow, millis, Kind.INTERVAL);
+    if (before.isEmpty()) {
+      parsed.assume(
+          new Gap(Table.FIREWALL, millis, millis, GapCause.POSSIBLY_REPEATED, null), null);
+    } else if (before.get() == Kind.FIRST_HIT) {
+      hits--;
+      parsed.reportedAlready(1);
+    }
+    if (hits == 0) {
+      parsed.skipped();
+    } else {
+      parsed.row(hit);
+      parsed.repeat(hits);
+    }
+  }
+
+  /**
+   * An FTD may send an ASA's message and its own events for one connection. Only one counts.
+   *
+   * @param rows how many this one would give
+   */
+  private boolean claim(String flow, long millis, int rows, Kind kind, ParsedRecord parsed) {
+    boolean counts = memory().reports.claim(flow, millis, kind);
+    if (!counts) {
+      parsed.reportedAlready(rows);
+      parsed.skipped();
+    }
+    return counts;
+  }
+
+  private void claim(FirewallEvent event, Kind kind, ParsedRecord parsed) {
+    if (claim(nameOf(event), event.timeMillis(), 1, kind, parsed)) {
+      parsed.row(event);
+    }
+  }
+
+  /** A teardown may list either side first. */
+  private boolean claim(List<Flow> flows, Kind kind, ParsedRecord parsed) {
+    Flow flow = flows.getFirst();
+    String one = flow.source() + " " + flow.sourcePort();
+    String other = flow.destination() + " " + flow.destinationPort();
+    String ends = one.compareTo(other) < 0 ? one + " " + other : other + " " + one;
+    return claim(flow.protocol() + " " + ends, flow.timeMillis(), flows.size(), kind, parsed);
+  }
+
+  private static String nameOf(FirewallEvent event) {
+    return event.action()
+        + " "
+        + event.protocol()
+        + " "
+        + event.source()
+        + " "
+        + event.sourcePort()
+        + " "
+        + event.destination()
+        + " "
+        + event.destinationPort()
+        + " ";
   }
 
   @Override
   @SuppressWarnings("JdkObsolete") // hitEnd() says whether more input could change the match.
   boolean mayBeCut(String line) {
     Matcher tag = TAG.matcher(line);
-    return tag.find()
-        && Stream.concat(Stream.of(TEARDOWN), DENIALS.values().stream())
+    if (!tag.find()) {
+      return false;
+    }
+    return tag.group(1).equals("430002") || tag.group(1).equals("430003")
+        ? FtdEvent.mayBeCut(line)
+        : Stream.concat(Stream.of(TEARDOWN), DENIALS.values().stream())
             .map(form -> form.matcher(line.substring(tag.end())))
             .anyMatch(message -> message.lookingAt() && message.hitEnd());
+  }
+
+  /** An event states a time of its own, which may have the header's form. */
+  @Override
+  boolean isCutBeforeAHeader(String start) {
+    return !start.endsWith(" FirstPacketSecond: ") && mayBeCut(start);
   }
 
   private Flow flow(LongSupplier time, Fields teardown) {

@@ -96,6 +96,11 @@ final class ParsedRecord {
     }
   }
 
+  /** See {@link RecordSink#reportedAlready}. */
+  void reportedAlready(int count) {
+    sink.reportedAlready((int) Math.min(count * times, MOST_REPEATS));
+  }
+
   void notCaptured() {
     sink.notCaptured();
   }

@@ -1,6 +1,7 @@
 package org.muster.ingest.lines;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -20,12 +21,14 @@ public final class SenderMemory {
   final Relays relays = new Relays();
   final CutMessages cuts = new CutMessages();
   final AsaConnections connections;
+  final RecentReports reports;
 
   public SenderMemory() {
-    this(new AsaConnections());
+    this(new AsaConnections(), new RecentReports());
   }
 
-  private SenderMemory(AsaConnections connections) {
+  private SenderMemory(AsaConnections connections, RecentReports reports) {
+    this.reports = reports;
     this.connections = connections;
   }
 
@@ -33,7 +36,7 @@ public final class SenderMemory {
    * Returns a memory that shares only the saved part, for a parser that may read any line again.
    */
   public SenderMemory forAnotherReading() {
-    return new SenderMemory(connections);
+    return new SenderMemory(connections, reports);
   }
 
   void noteLine(Writer writer, boolean isMessage) {
@@ -51,10 +54,17 @@ public final class SenderMemory {
 
   /** Returns the part that later lines cannot show again. */
   public ByteString save() {
-    return connections.save();
+    return connections.save().concat(reports.save());
   }
 
   public void restore(ByteString saved) {
-    connections.restore(saved);
+    ByteBuffer bytes = saved.asReadOnlyByteBuffer();
+    while (bytes.remaining() >= AsaConnections.SAVED_BYTES) {
+      long key = bytes.getLong();
+      byte flags = bytes.get();
+      if (!reports.restore(key, flags)) {
+        connections.restore(key, flags);
+      }
+    }
   }
 }

@@ -24,7 +24,7 @@ public class RecordDraft implements RecordSink {
   private final List<Row> rows = new ArrayList<>();
   private final List<Remark> remarks = new ArrayList<>();
   private @Nullable String text;
-  private boolean malformed;
+  private boolean keepsItsNumber;
   private long number;
   private final List<Gap> missing = new ArrayList<>();
 
@@ -68,8 +68,13 @@ public class RecordDraft implements RecordSink {
   }
 
   @Override
+  public void reportedAlready(int rows) {
+    keepsItsNumber = true;
+  }
+
+  @Override
   public void malformed(String place, MalformedException problem) {
-    malformed = text != null;
+    keepsItsNumber = text != null;
     unread += problem.missingRecords();
   }
 
@@ -146,11 +151,11 @@ public class RecordDraft implements RecordSink {
               List.copyOf(remarks));
       record = withGapsBefore(record);
     }
-    number += record != null || malformed ? 1 : 0;
+    number += record != null || keepsItsNumber ? 1 : 0;
     rows.clear();
     remarks.clear();
     text = null;
-    malformed = false;
+    keepsItsNumber = false;
     return record;
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.Parts;
+import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.Admission.Known;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
@@ -48,6 +49,8 @@ public final class ShippedRecords {
     }
   }
 
+  private record Line(int recordsBefore, int rows) {}
+
   private final long sender;
 
   /** Stands for all senders that differ only in their tokens. */
@@ -56,6 +59,7 @@ public final class ShippedRecords {
   private final long arrivalMillis;
   private final boolean areWrapped;
   private final List<Shipped> records = new ArrayList<>();
+  private final List<Line> lines = new ArrayList<>();
   private boolean hasSerials;
 
   /** If this is a part of a batch, the records of the parts before it. */
@@ -83,16 +87,24 @@ public final class ShippedRecords {
     records.addAll(whole.records.subList(start, end));
   }
 
+  /**
+   * Weighs a line, before any record of it is added. A retry must fall into the same parts, so this
+   * includes {@link RecordSink#reportedAlready} rows.
+   */
+  public void beginLine(int rows) {
+    lines.add(new Line(records.size(), rows));
+  }
+
   /** Returns one part at least. Admit them in order, each in a transaction of its own. */
   public List<ShippedRecords> inParts(int mostRows) {
     List<ShippedRecords> parts = new ArrayList<>();
-    int start = 0;
-    for (List<Shipped> part :
-        Parts.of(records, each -> each.record().possibleRows().size(), mostRows)) {
-      parts.add(new ShippedRecords(this, start, start + part.size()));
-      start += part.size();
+    int end = records.size();
+    for (List<Line> part : Parts.of(lines, Line::rows, mostRows).reversed()) {
+      int start = part.getFirst().recordsBefore();
+      parts.add(new ShippedRecords(this, start, end));
+      end = start;
     }
-    return parts.isEmpty() ? List.of(this) : parts;
+    return parts.isEmpty() ? List.of(this) : parts.reversed();
   }
 
   /** Returns whether the text has anything like a time of day, or a Unix time. */

@@ -43,6 +43,11 @@ class ForwardingSink implements RecordSink {
   }
 
   @Override
+  public void reportedAlready(int rows) {
+    target.get().reportedAlready(rows);
+  }
+
+  @Override
   public void notCaptured() {
     target.get().notCaptured();
   }

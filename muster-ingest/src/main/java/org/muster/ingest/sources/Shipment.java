@@ -94,6 +94,7 @@ public final class Shipment {
   private @Nullable Wrapper wrapper;
 
   private boolean lineLacksTime;
+  private int rowsGivenBefore;
 
   /**
    * @param body lines, or a JSON array of objects
@@ -257,6 +258,7 @@ public final class Shipment {
   private void read(String record, String unit, long number) {
     wrapper = null;
     lineLacksTime = false;
+    rowsGivenBefore = 0;
     String line = record;
     long malformedBefore = malformed;
     try {
@@ -274,9 +276,13 @@ public final class Shipment {
     }
     FileRecord parsed = sink.end(false);
     if (parsed == null) {
+      if (rowsGivenBefore > 0) {
+        rows += rowsGivenBefore;
+        records.beginLine(rowsGivenBefore);
+      }
       return;
     }
-    int count = parsed.possibleRows().size();
+    int count = parsed.possibleRows().size() + rowsGivenBefore;
     // A flow with its reply is two rows.
     if (count > 2 && rows + count > MOST_ROWS) {
       String why = "a batch may give " + MOST_ROWS + " rows of repeated lines";
@@ -287,6 +293,7 @@ public final class Shipment {
       return;
     }
     rows += count;
+    records.beginLine(count);
     if (wrapper != null && wrapper.hasSerial()) {
       records.noteSerial();
     }
@@ -342,8 +349,13 @@ public final class Shipment {
     }
 
     @Override
-    public void skipped() {
+    public void reportedAlready(int count) {
+      super.reportedAlready(count);
+      rowsGivenBefore += count;
+    }
 
+    @Override
+    public void skipped() {
       status.tally().addSkipped();
     }
 

@@ -123,27 +123,6 @@ class LineParsersTest {
   }
 
   @Test
-  @ExpectedFailure(value = "first-hit-counts-twice", showing = "rows of three hits")
-  void aFirstHitIsNotCountedAgainWithItsInterval() {
-    Findings found = new Findings();
-    LineParser parser = LogFormat.ASA.newParser("", Findings.OPTIONS);
-    parser.accept("Jan  4 11:00:00 fw : " + HITS + "1 first hit", () -> "", found);
-    parser.accept("Jan  4 11:05:00 fw : " + HITS + "3 300-second interval", () -> "", found);
-    assertThat(found.rows).as("rows of three hits").hasSize(3);
-  }
-
-  @Test
-  @ExpectedFailure(value = "ftd-events-are-skipped", showing = "rows and gaps")
-  void anFtdsConnectionEventIsARowOrAGap() {
-    Findings found =
-        ofAsa(
-            "%FTD-1-430002: AccessControlRuleAction: Block, SrcIP: ::1, DstIP: ::2, Protocol: tcp");
-    assertThat(found.rows.size() + found.remarks.size() + found.problems.size())
-        .as("rows and gaps")
-        .isPositive();
-  }
-
-  @Test
   @ExpectedFailure(value = "open-connection-is-in-no-answer", showing = "rows and gaps")
   void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
     Findings found =

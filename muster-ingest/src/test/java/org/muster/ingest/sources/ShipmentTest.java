@@ -96,6 +96,19 @@ class ShipmentTest {
   }
 
   @Test
+  void itsPartsAreTheSameWhetherOrNotAFirstHitIsRemembered() throws Exception {
+    String hits = " fw : %ASA-4-106100: access-list in denied tcp a/::1(9) -> b/::2(443) hit-cnt ";
+    ship(yesterday + hits + "1 first hit", LogFormat.ASA, null, at(now));
+    long before = store.head().sequence();
+    String body =
+        (yesterday.plusSeconds(300) + hits + "50001 300-second interval\n")
+            + (yesterday.plusSeconds(600) + hits + "50000 300-second interval\n");
+
+    assertThat(ship(body, LogFormat.ASA, null, at(now)).rows()).isEqualTo(100_000);
+    assertThat(store.head().sequence() - before).as("parts").isEqualTo(2);
+  }
+
+  @Test
   void badLinesAreCountedInAGapOnceThoughTheirBatchIsRetried() throws Exception {
     String good = yesterday.plusMillis(5) + " fw " + PACKET.formatted(1);
     String bad = good.replace("SRC=", "SRC=x");
