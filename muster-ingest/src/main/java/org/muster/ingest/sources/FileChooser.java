@@ -250,7 +250,7 @@ record FileChooser(
    */
   private Optional<Rotated> watchEmpty() throws IOException {
     EmptyFile now = liveAsEmpty();
-    boolean isEmpty = now.getInode() != 0 && live.toFile().length() == 0;
+    boolean isEmpty = now.getInode() != 0 && !WrittenBytes.existIn(live);
     Optional<Rotated> stray =
         history.position().hasEmpty()
             ? findOnceEmpty(history.position().getEmpty(), now)
@@ -266,7 +266,7 @@ record FileChooser(
   private boolean wasEmptiedAgain(EmptyFile empty, EmptyFile now) {
     return empty.getInode() == now.getInode()
         && empty.getSinceMillis() != now.getSinceMillis()
-        && live.toFile().length() == 0;
+        && !WrittenBytes.existIn(live);
   }
 
   private EmptyFile liveAsEmpty() throws IOException {
@@ -398,6 +398,26 @@ record FileChooser(
     return isNew(file)
         && (others.haveTakenOver(its, FileProgress.getDefaultInstance(), opener)
             || !rotations.straysStartingWith(its).isEmpty());
+  }
+
+  /** Counts the rotations that were written since a time, and are of no file that was open then. */
+  long countMadeSince(long millis, @Nullable OpenLog open) throws IOException {
+    Set<FileStart> seen = new HashSet<>();
+    Set<Path> kept = Set.copyOf(left.paths());
+    rotations.unfollowed(kept.stream()).forEach(file -> seen.add(file.start()));
+    long count = 0;
+    for (Rotated file : rotations.list()) {
+      // Some compressors keep only whole seconds, and a file's clock may be a little behind.
+      if (file.modifiedMillis() / 1_000 >= millis / 1_000 - 1
+          && !kept.contains(file.path())
+          && (file.start().bytes().isEmpty()
+              || (isNew(file)
+                  && (open == null || !file.start().matches(open.start().fingerprint()))
+                  && seen.add(file.start())))) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Finds a file that has had the log's name. */

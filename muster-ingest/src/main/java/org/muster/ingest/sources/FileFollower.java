@@ -109,6 +109,12 @@ final class FileFollower implements Closeable {
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
+  private long lookedAtMillis;
+
+  /** So many files have had the log's name between two looks, and are yet to be sought. */
+  private long unseenFiles;
+
+  private long unseenSinceMillis;
 
   /**
    * @param followed the files of all the site's sources
@@ -360,6 +366,7 @@ final class FileFollower implements Closeable {
         history = new FileHistory(committed);
       }
       noteLook();
+      seekUnseenFiles();
       watchWriters();
       if (current == null) {
         try {
@@ -430,7 +437,13 @@ final class FileFollower implements Closeable {
     } else if (current == null && Files.exists(live) && !hasLiveLines()) {
       left.keep(OpenLog.inodeOf(live), live, false);
     }
-    writable.openLive(current == null ? 0 : current.log().inode());
+    long lookMillis = System.currentTimeMillis();
+    long unseen = writable.openLive(current == null ? 0 : current.log().inode());
+    if (unseen > 0) {
+      unseenSinceMillis = unseenFiles == 0 ? lookedAtMillis : unseenSinceMillis;
+      unseenFiles += unseen;
+    }
+    lookedAtMillis = lookMillis;
     rotationsAreDue |= left.haveChanged();
     left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     long now = nanos.getAsLong();
@@ -471,6 +484,18 @@ final class FileFollower implements Closeable {
     rotationsAreDue |= left.haveChanged();
     commitHistory();
     left.closeExcess();
+  }
+
+  private void seekUnseenFiles() throws IOException {
+    FollowedFile file = current;
+    if (unseenFiles > 0
+        && !(file != null && goesOnInLive(file))
+        && unseenFiles
+            > chooser(_ -> {})
+                .countMadeSince(unseenSinceMillis, file == null ? null : file.log())) {
+      commitWith(List.of(unwatchedUntilNow()));
+    }
+    unseenFiles = 0;
   }
 
   /** A file was deleted while it was not open, and nothing shows whether it had a writer. */
@@ -859,8 +884,8 @@ final class FileFollower implements Closeable {
     return strayWaits || hasLiveLines() || hasLaterRotation(log);
   }
 
-  private boolean hasLiveLines() throws IOException {
-    return Files.exists(live) && Files.size(live) > 0;
+  private boolean hasLiveLines() {
+    return WrittenBytes.existIn(live);
   }
 
   /** One of a pattern's names may never get another file. */

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.apache.commons.compress.compressors.CompressorInputStream;
 import org.muster.ingest.files.Compression;
 
 /**
@@ -20,7 +21,17 @@ record FileStart(ByteString bytes) {
   static FileStart of(Path file) throws IOException {
     try (InputStream raw = Files.newInputStream(file);
         InputStream in = Compression.undo(raw)) {
-      return new FileStart(ByteString.copyFrom(in.readNBytes(LENGTH)));
+      byte[] bytes = in.readNBytes(LENGTH);
+      boolean mayEndInRoom =
+          bytes.length > 0
+              && bytes[bytes.length - 1] == 0
+              && !(in instanceof CompressorInputStream);
+      if (mayEndInRoom) {
+        try (InputStream again = Files.newInputStream(file)) {
+          bytes = again.readNBytes(WrittenBytes.lengthUpTo(LENGTH, file));
+        }
+      }
+      return new FileStart(ByteString.copyFrom(bytes));
     }
   }
 

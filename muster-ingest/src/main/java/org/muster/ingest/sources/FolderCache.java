@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderCache {
   /** Two changes within one tick of the kernel's clock may leave a folder with the same time. */
-  private static final Duration TICK = Duration.ofMillis(20);
+  static final Duration TICK = Duration.ofMillis(20);
 
   private static final Duration LISTINGS_LAST = Duration.ofSeconds(2);
   private static final int STARTS_CACHED = 8_192;
@@ -42,7 +42,7 @@ final class FolderCache {
   /** The entries of one folder. */
   static final class Listing {
     private final NavigableMap<String, Path> byName = new TreeMap<>();
-    final Supplier<List<Path>> folders =
+    private final Supplier<List<Path>> folders =
         Suppliers.memoize(() -> startingWith("").filter(Files::isDirectory).toList());
     final Supplier<Map<Long, Path>> byInode = Suppliers.memoize(this::readInodes);
 
@@ -103,6 +103,12 @@ final class FolderCache {
     } catch (IOException notOursToList) {
       return new Listing();
     }
+  }
+
+  /** Returns the folders below one and beside it, and itself. */
+  Stream<Path> near(Path folder) {
+    return Stream.of(folder, folder.resolveSibling("."))
+        .flatMap(each -> listIfAllowed(each.normalize()).folders.get().stream());
   }
 
   FileStart startOf(Version file) throws IOException {

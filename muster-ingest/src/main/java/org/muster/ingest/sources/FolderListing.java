@@ -62,13 +62,7 @@ final class FolderListing {
       if (log.isEmpty() && fits.test(file)) {
         log = Optional.of(file);
       } else if (!fits.test(file) && modifiedMillis(file) > sinceMillis) {
-        log =
-            log.or(
-                () ->
-                    beginnings(file)
-                        .map(folder::resolve)
-                        .filter(name -> fits.test(name) && Rotations.isRotationOf(name, file))
-                        .findFirst());
+        log = log.or(() -> logFitting(file, fits));
       }
       log.ifPresent(
           found -> {
@@ -76,6 +70,23 @@ final class FolderListing {
             filesByLog.put(found, file);
           });
     }
+  }
+
+  /** Returns the name in a pattern that a file would be a rotation of, or else its own. */
+  static Optional<Path> logFitting(Path file, Predicate<Path> fits) {
+    return Stream.concat(
+            beginnings(file)
+                .map(file::resolveSibling)
+                .filter(name -> Rotations.isRotationOf(name, file)),
+            Stream.of(file))
+        .filter(fits)
+        .findFirst();
+  }
+
+  /** Returns whether a name has a file or an archive, or is that of a known log or its rotation. */
+  boolean accountsFor(Path name) {
+    return logOf(name).isPresent()
+        || files.keySet().stream().anyMatch(file -> Rotations.isSameFile(file, name));
   }
 
   /** Those that have a live file or a rotation. */

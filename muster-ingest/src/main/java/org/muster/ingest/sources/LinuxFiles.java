@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -26,6 +27,7 @@ final class LinuxFiles {
   }
 
   private static final int O_RDONLY = 0;
+  private static final int O_NONBLOCK = 0x800;
   private static final int O_CLOEXEC = 0x80000;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
@@ -47,6 +49,14 @@ final class LinuxFiles {
           Option.captureCallState("errno"));
   private static final MethodHandle STATX =
       function("statx", new MemoryLayout[] {JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS});
+  private static final MethodHandle READ =
+      function("read", new MemoryLayout[] {JAVA_INT, ADDRESS, JAVA_LONG});
+  private static final MethodHandle INOTIFY_INIT =
+      function("inotify_init1", new MemoryLayout[] {JAVA_INT});
+  private static final MethodHandle INOTIFY_ADD_WATCH =
+      function("inotify_add_watch", new MemoryLayout[] {JAVA_INT, ADDRESS, JAVA_INT});
+  private static final MethodHandle INOTIFY_RM_WATCH =
+      function("inotify_rm_watch", new MemoryLayout[] {JAVA_INT, JAVA_INT});
 
   private LinuxFiles() {}
 
@@ -96,6 +106,27 @@ final class LinuxFiles {
       }
       return (reply.get(JAVA_INT, 0) & STATX_BTIME) != 0;
     }
+  }
+
+  /** Returns the descriptor of an inotify queue that never blocks, or else -1. */
+  static int newEventQueue() {
+    return call(INOTIFY_INIT, O_NONBLOCK | O_CLOEXEC);
+  }
+
+  /** Returns the number by which the queue names the folder, or else -1. */
+  static int addWatch(int queue, Path folder, int kinds) {
+    try (Arena arena = Arena.ofConfined()) {
+      return call(INOTIFY_ADD_WATCH, queue, arena.allocateFrom(folder.toString()), kinds);
+    }
+  }
+
+  static void removeWatch(int queue, int watch) {
+    call(INOTIFY_RM_WATCH, queue, watch);
+  }
+
+  /** Returns the number of bytes, or -1 if there are none to read. */
+  static int read(int descriptor, MemorySegment buffer) {
+    return call(READ, descriptor, buffer, buffer.byteSize());
   }
 
   private static int call(MethodHandle function, Object... arguments) {

@@ -29,6 +29,7 @@ final class OpenLog implements Closeable {
   private final Optional<FileTime> birth;
   private final FileChannel channel;
   private final InputStream content;
+  private final WrittenBytes written;
   private final boolean compressed;
   private final long sizeAtFirst;
   private final long skipped;
@@ -51,12 +52,12 @@ final class OpenLog implements Closeable {
       InputStream opened =
           Compression.undo(ByteStreams.limit(Channels.newInputStream(channel), sizeAtFirst));
       compressed = opened instanceof CompressorInputStream;
-      BufferedInputStream unpacked = new BufferedInputStream(opened);
-      unpacked.mark(FileStart.LENGTH);
-      start = new FileStart(ByteString.copyFrom(unpacked.readNBytes(FileStart.LENGTH)));
-      unpacked.reset();
-
+      written = new WrittenBytes(channel);
       if (compressed) {
+        BufferedInputStream unpacked = new BufferedInputStream(opened);
+        unpacked.mark(FileStart.LENGTH);
+        start = new FileStart(ByteString.copyFrom(unpacked.readNBytes(FileStart.LENGTH)));
+        unpacked.reset();
         content = unpacked;
         rememberBytesBefore(sizeAtFirst);
         try {
@@ -65,7 +66,9 @@ final class OpenLog implements Closeable {
           throw new BrokenArchiveException(path, e);
         }
       } else {
-        content = Channels.newInputStream(channel.position(offset));
+        channel.position(offset);
+        start = startNow();
+        content = written;
       }
     } catch (IOException e) {
       channel.close();
@@ -187,7 +190,7 @@ final class OpenLog implements Closeable {
     if (compressed) {
       return !bytesAt(lastBytesOffset, lastBytes.size()).equals(lastBytes);
     }
-    FileStart now = new FileStart(bytesAt(0, FileStart.LENGTH));
+    FileStart now = startNow();
     boolean same =
         now.bytes().startsWith(start.bytes())
             && bytesAt(lastBytesOffset, lastBytes.size()).equals(lastBytes);
@@ -204,7 +207,7 @@ final class OpenLog implements Closeable {
   }
 
   boolean hasBeenReadWhole() throws IOException {
-    return compressed ? !hasNewMembers() : channel.size() <= channel.position();
+    return compressed ? !hasNewMembers() : written.areAllRead();
   }
 
   boolean isShorterThanRead() throws IOException {
@@ -214,6 +217,10 @@ final class OpenLog implements Closeable {
   @Override
   public void close() throws IOException {
     content.close();
+  }
+
+  private FileStart startNow() throws IOException {
+    return new FileStart(bytesAt(0, written.lengthUpTo(FileStart.LENGTH)));
   }
 
   private void rememberBytesBefore(long end) throws IOException {

@@ -8,15 +8,22 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.ingest.sources.FolderEvents.Event;
+import org.muster.ingest.sources.FormerFolders.Unseen;
 import org.muster.store.batches.Gap;
+import org.muster.store.batches.GapCause;
 
 /**
  * Follows all the logs whose names fit a pattern. Each is in the pattern's committed list before it
@@ -38,6 +45,17 @@ final class PatternFollower implements Closeable {
 
   /** Those that have yet to take their step in this round, with the latest first. */
   private final Deque<PatternLog> round = new ArrayDeque<>();
+
+  private final FolderEvents events;
+
+  /** Those of the files that no log will read. They are committed with the list. */
+  private final List<Gap> missed = new ArrayList<>();
+
+  /** Null if it is not known where the folder's path led at the last listing. */
+  private @Nullable Path realFolder;
+
+  /** Every file that was in the folder at this time belongs to one of the logs. */
+  private long completeAtMillis;
 
   private final Arrears arrears = new Arrears();
   private long roundBeganNanos;
@@ -62,6 +80,8 @@ final class PatternFollower implements Closeable {
     this.site = site;
     list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
+    Path folder = pattern.folder();
+    events = new FolderEvents(name -> fits.test(folder.resolve(name)));
     sinceMillis = Math.min(System.currentTimeMillis(), site.patternsSinceMillis());
   }
 
@@ -89,7 +109,11 @@ final class PatternFollower implements Closeable {
             ? OptionalLong.of(site.index().nanos.getAsLong())
             : OptionalLong.empty();
     FolderListing found;
+    Path real;
+    var _ = events.watch(pattern.folder());
+    List<Event> changes = events.take();
     try {
+      real = pattern.folder().toRealPath();
       found = new FolderListing(pattern.folder(), fits, site.index().all(), sinceMillis);
     } catch (IOException e) {
       if (Arrears.isAbsence(e, pattern.folder())) {
@@ -97,10 +121,18 @@ final class PatternFollower implements Closeable {
       }
       throw e;
     }
+    boolean wasWatched =
+        !noteShortLived(changes, found, now) && nanos.isPresent() && real.equals(realFolder);
     listing = found;
     for (Path log : found.logs()) {
       mayDrop &= !add(log, 0);
     }
+    if (!wasWatched) {
+      mayDrop &= !addRotatedAway();
+    }
+    isCommitted &= missed.isEmpty() && real.equals(realFolder);
+    realFolder = real;
+    completeAtMillis = now;
     for (PatternLog log : logs.values()) {
       log.update(found, sawAll, nanos);
       if (mayDrop && log.hasEnded()) {
@@ -109,6 +141,48 @@ final class PatternFollower implements Closeable {
     }
     listedAtMillis = now;
     commit();
+  }
+
+  /**
+   * Makes a gap of new names that were deleted unseen, and returns whether any was moved away. A
+   * log that has a follower counts the files of its own name.
+   */
+  private boolean noteShortLived(List<Event> changes, FolderListing found, long nowMillis) {
+    Set<String> unseen = new HashSet<>();
+    boolean isLost = false;
+    for (Event change : changes) {
+      if (!change.isArrival()) {
+        isLost |= unseen.remove(change.name());
+      } else if (!found.accountsFor(pattern.folder().resolve(change.name()))) {
+        unseen.add(change.name());
+      }
+    }
+    if (isLost) {
+      // A writer's clock may be behind.
+      long newest = site.store().head().times().newestMillis();
+      long from = newest > 0 ? Math.min(newest, completeAtMillis) : completeAtMillis;
+      missed.add(Arrears.linesAfter(from, nowMillis, GapCause.UNWATCHED));
+    }
+    return !unseen.isEmpty();
+  }
+
+  /** Returns whether there are logs whose only files have left the folder unseen. */
+  private boolean addRotatedAway() throws IOException {
+    if (realFolder == null) {
+      return false;
+    }
+    boolean hasAdded = false;
+    List<Gap> lost = new ArrayList<>();
+    for (Unseen file :
+        new FormerFolders(pattern, site.index()).search(realFolder, completeAtMillis)) {
+      if (file.isInReach()) {
+        hasAdded |= add(file.log(), 0);
+      } else {
+        lost.add(file.lines());
+      }
+    }
+    lost.stream().reduce(Gap::and).ifPresent(missed::add);
+    return hasAdded;
   }
 
   boolean isAmidRound() {
@@ -176,6 +250,8 @@ final class PatternFollower implements Closeable {
     Optional<PatternFiles> committed = list.committed();
     PatternFiles files = committed.isPresent() ? committed.get() : list.first(sinceMillis);
     sinceMillis = files.getSinceMillis();
+    realFolder = files.getRealFolder().isEmpty() ? null : Path.of(files.getRealFolder());
+    completeAtMillis = files.getListedMillis();
     for (int i = 0; i < files.getNamesCount(); i++) {
       add(pattern.folder().resolve(files.getNames(i)), files.getStamps(i));
     }
@@ -228,16 +304,22 @@ final class PatternFollower implements Closeable {
 
   private void commit() throws IOException {
     if (!isCommitted) {
-      PatternFiles.Builder files = PatternFiles.newBuilder().setSinceMillis(sinceMillis);
+      PatternFiles.Builder files =
+          PatternFiles.newBuilder()
+              .setSinceMillis(sinceMillis)
+              .setRealFolder(Objects.toString(realFolder, ""))
+              .setListedMillis(completeAtMillis);
       logs.forEach(
           (file, log) -> files.addNames(Rotations.nameOf(file)).addStamps(log.stampToCommit()));
-      list.commit(files.build());
+      list.commit(files.build(), missed);
+      missed.clear();
       isCommitted = true;
     }
   }
 
   @Override
   public void close() throws IOException {
+    events.close();
     for (PatternLog log : logs.values()) {
       drop(log);
     }

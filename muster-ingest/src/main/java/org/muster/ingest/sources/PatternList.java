@@ -7,12 +7,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.Bookmark;
+import org.muster.store.batches.Gap;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
 
@@ -50,7 +52,7 @@ record PatternList(FollowedPath pattern, SiteStore store) {
     return list.build();
   }
 
-  void commit(PatternFiles list) throws IOException {
+  void commit(PatternFiles list, List<Gap> gaps) throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream out = new DeflaterOutputStream(packed)) {
       list.writeTo(out);
@@ -59,6 +61,7 @@ record PatternList(FollowedPath pattern, SiteStore store) {
         LogBatch.withoutRows()
             .withBookmark(
                 new Bookmark(name(), Base64.getEncoder().encodeToString(packed.toByteArray())))
+            .withRemarks(List.copyOf(gaps))
             .from(Origin.source(pattern.name())));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -19,11 +20,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,7 +38,8 @@ import org.muster.ingest.sources.LogReading.Opener;
 
 /**
  * The files that a log has been rotated into, such as conn.log.1, conn.1.log and
- * conn.log-20270104.gz. They lie in its own folder, or in dated folders beside that one.
+ * conn.log-20270104.gz. They lie in its own folder, or in dated folders beside that one. A link has
+ * the rotations of its target too.
  */
 final class Rotations {
   /** A file that cannot be unpacked is assumed to be still under compression for this long. */
@@ -50,6 +54,7 @@ final class Rotations {
   private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d[^.]*");
   private static final Pattern PACKED = Pattern.compile("\\.(gz|bz2|xz|zst)$");
   private static final int DATED_FOLDERS_READ = 31;
+  private static final int MOST_LINKS = 40;
   private static final int SUPERSEDED_CACHED = 4_096;
 
   record Rotated(Path path, long modifiedMillis, FileStart start) {}
@@ -141,7 +146,27 @@ final class Rotations {
         inodes.put(file, renamed);
       }
     }
+    Path target = targetOf(live);
+    if (!target.equals(live) && !followed.contains(target)) {
+      Set<Object> own = new HashSet<>(inodes.values());
+      inodes.putAll(
+          Maps.filterValues(new Rotations(target, followed).inodes(), key -> !own.contains(key)));
+    }
     return inodes;
+  }
+
+  /** Returns the name that a chain of links ends in, even if that has no file just now. */
+  static Path targetOf(Path name) {
+    Path target = name;
+    try {
+      for (int links = 0; links < MOST_LINKS && Files.isSymbolicLink(target); links++) {
+        Path folder = target.resolveSibling(".").toRealPath();
+        target = folder.resolve(Files.readSymbolicLink(target)).normalize();
+      }
+    } catch (IOException changedMeanwhile) {
+      return name;
+    }
+    return Files.isSymbolicLink(target) ? name : target;
   }
 
   private List<Rotated> describeAll(Collection<Path> files) throws IOException {
@@ -176,7 +201,8 @@ final class Rotations {
   /** Returns the files with the log's names in the folders below and beside its own. */
   List<Rotated> nearby() {
     return unfollowed(
-        foldersNearby()
+        folders
+            .near(folder)
             .flatMap(this::namedIn)
             .filter(file -> isRotation(file) || nameOf(file).equals(nameOf(live))));
   }
@@ -197,7 +223,8 @@ final class Rotations {
    */
   List<Path> twinsOf(FileStart start, boolean looksInOwnFolder) {
     Stream<Path> namesakes =
-        foldersNearby()
+        folders
+            .near(folder)
             .map(each -> each.resolve(nameOf(live)))
             .filter(file -> !followed.contains(file) && Files.exists(file));
     Stream<Path> neighbours = looksInOwnFolder ? entries(folder, "") : Stream.empty();
@@ -210,11 +237,6 @@ final class Rotations {
                     || (file.start().bytes().isEmpty() && !isInOwnFolder(file)))
         .map(Rotated::path)
         .toList();
-  }
-
-  private Stream<Path> foldersNearby() {
-    return Stream.of(folder, folder.resolveSibling("."))
-        .flatMap(each -> folders.listIfAllowed(each.normalize()).folders.get().stream());
   }
 
   /** None may be read as the log's: see {@link FileChooser#ownStrays}. */
@@ -503,12 +525,14 @@ final class Rotations {
   /** The log's own folder may be a link to today's, where each day's file has the same name. */
   private boolean isOfAnotherDay(Path file) {
     try {
-      return nameOf(file).equals(nameOf(live))
-          && DATED_FOLDER.matcher(nameOf(file.resolveSibling(".").normalize())).matches()
-          && !isLive(file);
+      return nameOf(file).equals(nameOf(live)) && isInDatedFolder(file) && !isLive(file);
     } catch (IOException goneMeanwhile) {
       return false;
     }
+  }
+
+  static boolean isInDatedFolder(Path file) {
+    return DATED_FOLDER.matcher(nameOf(file.resolveSibling(".").normalize())).matches();
   }
 
   /** The log's name may be a link to today's file. */

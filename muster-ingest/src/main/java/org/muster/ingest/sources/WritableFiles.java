@@ -20,6 +20,8 @@ final class WritableFiles implements Closeable {
   private final Path live;
   private final LeftFiles left;
   private final Function<Path, Writers> writersOf;
+  private final Arrivals atName = new Arrivals();
+  private final Arrivals atTarget = new Arrivals();
   private @Nullable FileHandle liveFile;
   private List<Path> earlier = List.of();
 
@@ -34,6 +36,7 @@ final class WritableFiles implements Closeable {
     for (FileHandle file : files) {
       if (liveFile == null && OpenLog.hasInode(live, file.inode())) {
         liveFile = file;
+        var _ = takeUnseen(false);
       } else {
         left.keep(file);
       }
@@ -52,11 +55,17 @@ final class WritableFiles implements Closeable {
    * Opens the file that has the log's name, and keeps the one that had it.
    *
    * @param beingRead the inode of the file that the follower has open itself, or 0
+   * @return how many further files are known to have had the name since the last call
    */
-  void openLive(long beingRead) throws IOException {
+  long openLive(long beingRead) throws IOException {
+    atName.count();
+    atTarget.count();
     FileHandle last = liveFile;
     if (last != null && OpenLog.hasInode(live, last.inode())) {
-      return;
+      // The same file may have been moved back, or have got a new link.
+      atName.forget();
+      atTarget.forget();
+      return 0;
     }
     liveFile = null;
     if (last != null && last.inode() == beingRead) {
@@ -65,6 +74,12 @@ final class WritableFiles implements Closeable {
       left.keep(last);
     }
     liveFile = FileHandle.ifThere(live).orElse(null);
+    return takeUnseen(liveFile != null);
+  }
+
+  private long takeUnseen(boolean isNew) {
+    return Math.max(
+        atName.takeUnseen(live, isNew), atTarget.takeUnseen(Rotations.targetOf(live), isNew));
   }
 
   /** Opens a file that an earlier run had open. Returns false if it is deleted or out of reach. */
@@ -111,14 +126,14 @@ final class WritableFiles implements Closeable {
     return writers == Writers.SOME
         || (writers == Writers.UNKNOWN
             && !hasEnded
-            && live.toFile().length() == 0
+            && !WrittenBytes.existIn(live)
             && !hasLinesAfter(file, others));
   }
 
   private static boolean hasLinesAfter(Path file, List<Path> others) {
     return others.stream()
-        .map(Path::toFile)
-        .anyMatch(each -> each.length() > 0 && each.lastModified() > file.toFile().lastModified());
+        .filter(each -> each.toFile().lastModified() > file.toFile().lastModified())
+        .anyMatch(WrittenBytes::existIn);
   }
 
   private long liveInode() {
@@ -127,6 +142,8 @@ final class WritableFiles implements Closeable {
 
   @Override
   public void close() {
+    atName.close();
+    atTarget.close();
     if (liveFile != null) {
       liveFile.close();
       liveFile = null;

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -47,7 +48,7 @@ import org.muster.store.segments.Period;
 /** Each line of a pattern's files is stored once, and only a deletion leaves a gap. */
 @Timeout(300)
 class PatternFollowerTest {
-  private static final LineOptions OPTIONS = new LineOptions(Clock.systemUTC(), null);
+  private LineOptions options = new LineOptions(Clock.systemUTC(), null);
 
   @TempDir Path top;
   private final List<SourceStatus> shown = new CopyOnWriteArrayList<>();
@@ -216,6 +217,8 @@ class PatternFollowerTest {
 
   @Test
   void aWriterThatKeepsADeletedFileOverARestartIsAGapThoughTheNameHasNoFile() throws Exception {
+    // The gap ends a week after the last line, and the lines' dates are fixed.
+    options = Findings.OPTIONS;
     write("other.log");
     try (var _ = Files.newOutputStream(write("fw.log"), APPEND)) {
       run();
@@ -296,7 +299,8 @@ class PatternFollowerTest {
     "days, stopped",
     "days, stalled"
   })
-  void filesThatCameAndLeftTheFolderUnseenAreAGap(String layout, String peer) throws Exception {
+  void filesThatCameAndLeftTheFolderUnseenAreReadOrAGap(String layout, String peer)
+      throws Exception {
     Path logs = folder;
     Files.createDirectory(logs.resolve("archive"));
     for (int day = 1; day <= 4; day++) {
@@ -318,7 +322,7 @@ class PatternFollowerTest {
         stop();
       }
     }
-    if (peer.equals("running")) {
+    if (peer.equals("running") || layout.equals("days")) {
       stop();
       assertComplete();
     } else {
@@ -442,7 +446,7 @@ class PatternFollowerTest {
     for (Path file : files) {
       try (FileFollower former =
           new FileFollower(
-              file, index, format, OPTIONS, store, new SourceStatus("old"), Duration.ZERO)) {
+              file, index, format, options, store, new SourceStatus("old"), Duration.ZERO)) {
         former.step();
       }
     }
@@ -469,7 +473,7 @@ class PatternFollowerTest {
     Thread.sleep(20);
     try (Sources sources = new Sources(store, new FileDisk(top.resolve("exporters")))) {
       sources.succeedFormerRelease();
-      sources.follow(List.of(new FollowedPath(folder.resolve(pattern), format, OPTIONS, "")));
+      sources.follow(List.of(new FollowedPath(folder.resolve(pattern), format, options, "")));
       sources.started();
       await()
           .atMost(Duration.ofSeconds(30))
@@ -531,7 +535,7 @@ class PatternFollowerTest {
     for (int host = 0; host < 5; host++) {
       write(host + "h.log");
     }
-    FollowedPath source = new FollowedPath(folder.resolve(pattern), format, OPTIONS, "");
+    FollowedPath source = new FollowedPath(folder.resolve(pattern), format, options, "");
     try (Followers followers =
         new Followers(store, shown, memories, new FileDisk(top.resolve("writers")))) {
       followers.follow(List.of(source));
@@ -755,7 +759,7 @@ class PatternFollowerTest {
     if (follower == null) {
       follower =
           new PatternFollower(
-              new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
+              new FollowedPath(folder.resolve(pattern), format, options, ""),
               new FollowedLogs(store, shown, memories, quietTime, System::nanoTime));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {

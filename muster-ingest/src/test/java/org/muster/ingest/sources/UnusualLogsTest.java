@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +50,6 @@ class UnusualLogsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "linked-log-loses-a-rotation", showing = LOST)
   void aLinksTargetIsRotatedTwiceBetweenTwoLooks() throws Exception {
     Path link = Files.createDirectory(top.resolve("links")).resolve("container.log");
     Files.createSymbolicLink(link, write(live));
@@ -57,10 +59,10 @@ class UnusualLogsTest {
       write(live);
       assertNothingIsLost(follower);
     }
+    assertEachIsStoredOnce();
   }
 
   @Test
-  @ExpectedFailure(value = "preallocated-log-loses-lines", showing = LOST)
   void aWriterSetsTheSizeFirstAndFillsTheFileLater() throws Exception {
     try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
       writer.setLength(1 << 16);
@@ -76,7 +78,6 @@ class UnusualLogsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "short-lived-file-leaves-no-gap", showing = LOST)
   void aFileIsMadeAndRemovedBetweenTwoLooks() throws Exception {
     try (FileFollower follower = follow(write(live))) {
       Files.move(live, live.resolveSibling("fw.log.1"));
@@ -87,7 +88,6 @@ class UnusualLogsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "file-rotated-away-under-a-pattern", showing = LOST)
   void aHostsOnlyFileIsLeftInYesterdaysFolderDuringAStop() throws Exception {
     Path yesterday = Files.createDirectory(top.resolve("2027-01-01"));
     Path current = Files.createSymbolicLink(top.resolve("current"), yesterday);
@@ -97,8 +97,148 @@ class UnusualLogsTest {
     Files.delete(current);
     Files.createSymbolicLink(current, Files.createDirectory(top.resolve("2027-01-02")));
     write(current.resolve("busy.log"));
+    followPattern(current.resolve("*.log"));
+
+    assertEachIsStoredOnce();
+  }
+
+  @Test
+  void aFileThatIsAllRoomIsFilledBitByBit() throws Exception {
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      writer.setLength(1 << 20);
+      try (FileFollower follower = follow(dated(live))) {
+        // Pieces end inside lines, and inside the first kilobyte.
+        for (String piece : Splitter.fixedLength(333).split(nextLines() + nextLines())) {
+          writer.write(piece.getBytes(UTF_8));
+          ChangedFilesTest.drain(follower);
+        }
+      }
+      writer.write(nextLines().getBytes(UTF_8));
+      try (FileFollower follower = follow(dated(live))) {
+        writer.seek(1 << 19);
+        writer.write(nextLines().getBytes(UTF_8));
+        Files.move(dated(live), live.resolveSibling("fw.log.1"));
+        write(live);
+        ChangedFilesTest.drain(follower);
+      }
+    }
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
+  }
+
+  @Test
+  void aHoleFollowsAFilesFirstLineAndRoomItsLast() throws Exception {
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      writer.setLength(1 << 20);
+      writer.write(FirewallLog.lines("fw", 0, ++written).getBytes(UTF_8));
+      writer.seek(1 << 19);
+      writer.write(nextLines().getBytes(UTF_8));
+    }
+    follow(dated(live)).close();
+    assertEachIsStoredOnce();
+  }
+
+  @Test
+  void aChainOfLinksIsRotatedTwiceDuringAStop() throws Exception {
+    Path links = Files.createDirectory(top.resolve("links"));
+    Files.createSymbolicLink(links.resolve("pod"), links.relativize(write(live)));
+    Files.createSymbolicLink(links.resolve("container.log"), Path.of("pod"));
+    followPattern(links.resolve("*.log"));
+    Files.move(live, live.resolveSibling("fw.log.20270104-110000"));
+    Files.move(write(live), live.resolveSibling("fw.log.20270104-120000"));
+    write(live);
+    followPattern(links.resolve("*.log"));
+
+    assertEachIsStoredOnce();
+  }
+
+  @Test
+  void filesThatPassUnseenAndAreKeptLeaveNoGap() throws Exception {
+    try (FileFollower follower = follow(write(live))) {
+      Files.move(live, live.resolveSibling("fw.log.3"));
+      Files.move(write(live), live.resolveSibling("fw.log.2"));
+      Files.move(Files.createFile(live), live.resolveSibling("fw.log.1"));
+      write(live);
+      ChangedFilesTest.drain(follower);
+    }
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
+  }
+
+  @Test
+  void aLinksTargetIsMadeAndMovedFarAwayBetweenTwoLooks() throws Exception {
+    Path link = Files.createDirectory(top.resolve("links")).resolve("container.log");
+    Files.createSymbolicLink(link, write(live));
+    try (FileFollower follower = follow(link)) {
+      Files.move(live, live.resolveSibling("fw.log.1"));
+      Files.move(write(live), top.resolve("elsewhere"));
+      write(live);
+      assertNothingIsLost(follower);
+    }
+  }
+
+  @Test
+  void aNewNameComesAndGoesBetweenTwoListings() throws Exception {
+    write(live);
+    assertNothingIsLost(
+        followPattern(
+            live.resolveSibling("*.log"),
+            () -> {
+              Files.delete(write(live.resolveSibling("job.log")));
+              return write(live);
+            }));
+  }
+
+  @Test
+  void aNewNameIsArchivedBetweenTwoListings() throws Exception {
+    write(live);
+    Path old = Files.createDirectory(live.resolveSibling("old"));
+    assertNothingIsLost(
+        followPattern(
+            live.resolveSibling("*.log"),
+            () -> {
+              Files.move(write(live.resolveSibling("job.log")), old.resolve("job.log.1"));
+              return write(live);
+            }));
+  }
+
+  @Test
+  void aHostsOnlyFileIsLeftInAFolderWithoutADate() throws Exception {
+    Path current = Files.createSymbolicLink(top.resolve("current"), live.getParent());
+    write(current.resolve("busy.log"));
+    followPattern(current.resolve("*.log"));
+    write(current.resolve("quiet.log"));
+    Files.delete(current);
+    Files.createSymbolicLink(current, Files.createDirectory(top.resolve("next")));
+    write(current.resolve("busy.log"));
 
     assertNothingIsLost(followPattern(current.resolve("*.log")));
+  }
+
+  @Test
+  void aHostsOnlyFileIsArchivedDuringAStop() throws Exception {
+    write(live);
+    followPattern(live.resolveSibling("*.log"));
+    Path old = Files.createDirectory(live.resolveSibling("old"));
+    Files.move(write(live.resolveSibling("quiet.log")), old.resolve("quiet.log.1"));
+    write(live);
+
+    assertNothingIsLost(followPattern(live.resolveSibling("*.log")));
+  }
+
+  @Test
+  void anotherProgramsLogsBesideAPatternLeaveNoGap() throws Exception {
+    write(live);
+    followPattern(live.resolveSibling("*.log"));
+    Path other = Files.createDirectory(top.resolve("other"));
+    Files.writeString(other.resolve("vpn.log.1"), FirewallLog.lines("vpn", 100, 110));
+    Files.writeString(other.resolve("vpn.log"), FirewallLog.lines("vpn", 110, 120));
+    Files.writeString(other.resolve("apt.log.1"), "Installed 3 packages\n");
+    write(live);
+    followPattern(live.resolveSibling("*.log"));
+
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
   }
 
   @Test
@@ -138,20 +278,35 @@ class UnusualLogsTest {
   }
 
   /** Reads all that there is and stops. Returns the gaps that only the follower knew. */
-  private List<Gap> followPattern(Path pattern) throws IOException {
+  private List<Gap> followPattern(Path pattern) throws Exception {
+    return followPattern(pattern, () -> pattern);
+  }
+
+  private List<Gap> followPattern(Path pattern, Callable<?> meanwhile) throws Exception {
     try (SenderMemories memories = new SenderMemories(new FileDisk(top.resolve("memories")));
         PatternFollower follower =
             new PatternFollower(
                 new FollowedPath(pattern, LogFormat.NETFILTER, Findings.OPTIONS, ""),
                 new FollowedLogs(
                     store, new ArrayList<>(), memories, Duration.ZERO, System::nanoTime))) {
-      for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
-        if (!follower.isAmidRound()) {
-          follower.listFolder();
-        }
-      }
+      drain(follower);
+      meanwhile.call();
+      drain(follower);
       return follower.unstoredGaps();
     }
+  }
+
+  private static void drain(PatternFollower follower) throws IOException {
+    for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
+      if (!follower.isAmidRound()) {
+        follower.listFolder();
+      }
+    }
+  }
+
+  private void assertEachIsStoredOnce() throws Exception {
+    assertThat(FirewallLog.stored(store))
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, written).boxed().toList());
   }
 
   private void assertNothingIsLost(FileFollower follower) throws Exception {
