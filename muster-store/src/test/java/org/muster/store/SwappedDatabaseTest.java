@@ -62,6 +62,35 @@ class SwappedDatabaseTest {
   }
 
   @Test
+  void andIfTheOlderDatabaseHasNoBatchAtAll(@TempDir Path empty) throws Exception {
+    SiteStore.open(empty, "site").close();
+    Files.delete(crashed.resolve(ConfirmedBatches.FILE));
+    Files.delete(crashed.resolve(LogChecksums.FILE));
+
+    try (SiteStore store = openWithTheDatabaseOf(empty)) {
+      assertThat(store.hasLostLogs()).as("logs are known to be lost").isTrue();
+    }
+    assertThat(crashed.resolve(StoreFolder.WRITE_AHEAD_LOG + ".aside-1")).isNotEmptyFile();
+  }
+
+  @Test
+  void aStoreWhoseBatchesAreAllInALogWithoutChecksumsLosesNone(
+      @TempDir Path young, @TempDir Path copy) throws Exception {
+    try (SiteStore store = SiteStore.open(young, "site")) {
+      for (int batch = 0; batch < 3; batch++) {
+        store.append(flows(batch * 10L, 10));
+      }
+      HotCopy.take(young, (name, content) -> Files.copy(content, copy.resolve(name)));
+    }
+    Files.delete(copy.resolve(LogChecksums.FILE));
+
+    try (SiteStore store = SiteStore.open(copy, "site")) {
+      assertThat(store.hasLostLogs()).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(30);
+    }
+  }
+
+  @Test
   void aLogWithoutChecksumsStillCountsForItsOwnDatabase() throws Exception {
     Files.delete(crashed.resolve(LogChecksums.FILE));
 

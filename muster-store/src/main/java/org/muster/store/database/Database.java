@@ -179,11 +179,16 @@ public final class Database {
     TornLog.cutAt(folder.writeAheadLog(), 0);
   }
 
-  /** Whether batches are missing between the last in the file's blocks and the log's first. */
+  /**
+   * Whether batches are missing between the last in the file's blocks and the log's first. If the
+   * blocks have none, each earlier batch must have had a row, though retention may have deleted it.
+   */
   private boolean hasReplayedAcrossAHole() throws SQLException {
     String missing =
         """
-        SELECT min(sequence) FILTER (ledger.rowid >= stored) - max(sequence) FILTER (ledger.rowid < stored) - 1
+        SELECT if(max(stored) > 0,
+          min(sequence) FILTER (ledger.rowid >= stored) - max(sequence) FILTER (ledger.rowid < stored) - 1,
+          arg_min(sequence - ledger.rowid - (row_count IS NOT NULL)::INT, ledger.rowid))
         FROM ledger, (SELECT sum(count) AS stored FROM pragma_storage_info('ledger')
           WHERE persistent AND column_path = '[0]')""";
     return number(writer, missing).orElse(0) > 0;
