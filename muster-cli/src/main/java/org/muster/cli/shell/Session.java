@@ -37,8 +37,13 @@ import org.muster.core.files.DurableFiles;
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
   /** How the PostgreSQL port is given a scope. Here that fails. */
+  /** As the PostgreSQL port takes it, whatever became of the verb, or as a bare command. */
   private static final Pattern SETS_SCOPE =
-      Pattern.compile("(?im)^\\s*set\\s.*\\bmuster\\.(local|site|kind|region)");
+      Pattern.compile(
+          "(?im)^\\s*(?!select\\b)(\\w+\\s+){0,2}\"?muster\\.(local|site|kind|region)|\\A(local|only)\\b");
+
+  /** What other shells' commands begin with. */
+  private static final Pattern OTHER_BACKSLASH = Pattern.compile("^\\s*[/.:!|](?=\\w)");
 
   private final MusterClient client;
   private final KnownTables catalogue;
@@ -79,7 +84,7 @@ final class Session {
             answer.totalRows());
       }
     } catch (PeerException error) {
-      isScopeInDoubt = SETS_SCOPE.matcher(sql).find();
+      noteNotDone(sql);
       out.print(Errors.explain(error, sql));
       error
           .refusal()
@@ -95,7 +100,12 @@ final class Session {
 
   /** Notes a statement or a command that has failed, or was dropped after one that did. */
   void noteNotDone(String typed) {
-    isScopeInDoubt |= Command.LOCAL.isMeantIn(typed) || Command.ONLY.isMeantIn(typed);
+    isScopeInDoubt |=
+        SETS_SCOPE.matcher(typed).find()
+            || typed
+                .lines()
+                .map(line -> OTHER_BACKSLASH.matcher(line).replaceFirst("\\\\"))
+                .anyMatch(line -> Command.LOCAL.isMeantIn(line) || Command.ONLY.isMeantIn(line));
   }
 
   void obey(Command command, String argument) throws IOException {

@@ -128,7 +128,13 @@ class ShellIT {
 
   @Test
   void nothingIsAskedAfterAScopeThatWasGivenAsInPsql() throws Exception {
-    for (String scope : List.of("\\\\x \\\\local", "SET muster.local = on;")) {
+    for (String scope :
+        List.of(
+            "\\\\x \\\\local",
+            "SET muster.local = on;",
+            "SETT muster.local = on;",
+            "/local;",
+            "only hospital;")) {
       assertThat(piped(scope + "\\nSELECT concat(6 * 7, $$ found$$);", "").out())
           .contains("Nothing was asked")
           .doesNotContain("42 found");

@@ -340,6 +340,10 @@ class PostgresServerTest {
         "SET -- ours\n muster.kinds 'hospital'",
         "SET\u00a0muster.kinds 'hospital'",
         "SET kind = hospital",
+        "SETT muster.kinds = hospital",
+        "SETT kinds = hospital",
+        "STE LOCAL \"muster.kinds\" TO hospital",
+        "SELECT 1; muster.kinds = hospital",
         "SET GLOBAL `muster.kinds` = hospital",
         "SELECT set_config($$muster.kinds$$, 'hospital')",
         "SHOW 'it's'; SET muster.kinds = 'hospital'",
@@ -368,6 +372,8 @@ class PostgresServerTest {
       strings = {
         "SHOW /* SET muster.local = on; */ nothing",
         "SHOW -- set coverage later\n nothing",
+        "SHOW muster.kinds again",
+        "SELEC region, kind FROM sites",
         "SHOW 'reset sites', $$set local$$"
       })
   void aCommentOrAStringInAFailedRequestLeavesNoDoubt(String failing) throws IOException {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
+import org.muster.sql.InvalidQueryException;
 
 /** Gives one answer, with a value of every type, to any question but "slow", which never ends. */
 final class ScriptedPact implements Questions {
@@ -50,6 +51,10 @@ final class ScriptedPact implements Questions {
 
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
+    if (question.sql().matches("(?is)\\s*(sett|ste|selec|muster)\\b.*")) {
+      return CompletableFuture.completedFuture(
+          new Verdict.Invalid(new InvalidQueryException("syntax error")));
+    }
     asked.add(question);
     if (question.sql().contains("large")) {
       String large = ANSWER.toStringUtf8().replace("é", "x".repeat(2 << 20));

@@ -16,10 +16,18 @@ import org.muster.sql.syntax.Lexeme;
  * its text, since the statement may be malformed, turned away or skipped.
  */
 final class TermAttempts {
-  private static final Pattern ANY_SET = Pattern.compile("set", Pattern.CASE_INSENSITIVE);
+  private static final Pattern ANY_ATTEMPT =
+      Pattern.compile("set|muster\\.", Pattern.CASE_INSENSITIVE);
+  private static final String BY_SET =
+      "\\b(?:(?:re)?sett?\\s++(?:(?:(?<local>local)|session|global)\\s++(?!=|to\\b|on\\b))?|set_config\\s*+\\(\\s*+)";
+
+  /** A statement that names a term at once, and is none that could only read it. */
+  private static final String BY_ANOTHER_VERB =
+      "(?:^|;)\\s*+(?!(?:(?:re)?set|show|select)\\b)(?:[^\\s;]{1,20}+\\s++){0,2}?[\"`/]?(?=muster\\.)";
+
   private static final Pattern ATTEMPT =
       Pattern.compile(
-          "\\b(?:(?:re)?set\\s++(?:(?:(?<local>local)|session|global)\\s++(?!=|to\\b|on\\b))?|set_config\\s*+\\(\\s*+)(?<name>[\\w.\"'`$-]{1,99})",
+          "(?:" + BY_SET + "|" + BY_ANOTHER_VERB + ")(?<name>[\\w.\"'`$-]{1,99})",
           Pattern.CASE_INSENSITIVE);
   private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'`$");
 
@@ -30,7 +38,7 @@ final class TermAttempts {
 
   /** The same text may be given twice, as it is prepared and bound. */
   void findIn(String text) {
-    if (!ANY_SET.matcher(text).find()) {
+    if (!ANY_ATTEMPT.matcher(text).find()) {
       return;
     }
     Multiset<String> found = HashMultiset.create();
