@@ -1,9 +1,12 @@
 package org.muster.cli.asking;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -83,9 +86,14 @@ public final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     CommandLine command = spec.commandLine();
     MusterClient client = peer.client();
-    Question question = question(client);
+    Answer lacking = earlierAnswer(client);
+    Question question = lacking == null ? ownQuestion() : forThoseMissingFrom(lacking, client);
     try {
       Answer answer = ProgressLine.ask(client, question, command.getErr(), StatusLine.isTerminal());
+      if (lacking != null) {
+        // Only the answer shows which version of a named list the peer has added.
+        checkLists(lacking, hashesOfLists(answer), "It has changed since, so ask all sites again.");
+      }
       AnswerPrinter.printAll(command, client, answer, format, wholeManifest, withContext);
       return ExitCode.OK;
     } catch (PeerException error) {
@@ -93,9 +101,10 @@ public final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  private Question question(MusterClient client) throws IOException {
+  /** Returns null if the question is given as SQL. */
+  private @Nullable Answer earlierAnswer(MusterClient client) throws IOException {
     if (text != null && earlier == null) {
-      return terms.question(sqlOf(text)).withTables(lists.read(spec.commandLine().getErr()));
+      return null;
     }
     Question blank = terms.question("");
     if (text != null
@@ -106,19 +115,45 @@ public final class QueryCommand implements Callable<Integer> {
           spec.commandLine(),
           "Give either SQL, or --missing-from, which also sets the sites and the time.");
     }
-    Answer answer = client.fetch(earlier);
-    Map<String, ListTable> tables = lists.read(spec.commandLine().getErr());
-    for (JsonNode read : new ObjectMapper().readTree(answer.json()).path("lists")) {
+    return client.fetch(earlier);
+  }
+
+  private Question ownQuestion() throws IOException {
+    return terms
+        .question(sqlOf(requireNonNull(text)))
+        .withTables(lists.read(spec.commandLine().getErr()));
+  }
+
+  /** Throws if any of these lists is not the one that the answer read under its name. */
+  private void checkLists(Answer answer, Map<String, String> hashes, String advice)
+      throws IOException {
+    for (JsonNode read : listsOf(answer)) {
       String name = read.path("name").asText();
-      ListTable given = tables.get(name);
-      if (given != null
-          && !ListOptions.identify(name, given).sha256().equals(read.path("sha256").asText())) {
+      if (hashes.containsKey(name) && !read.path("sha256").asText().equals(hashes.get(name))) {
         throw new ParameterException(
             spec.commandLine(),
-            "That answer read another list as %s, of %d rows. Attach the same file."
-                .formatted(name, read.path("rows").asInt()));
+            "That answer read another list as %s, of %d rows. %s"
+                .formatted(name, read.path("rows").asInt(), advice));
       }
     }
+  }
+
+  private static Map<String, String> hashesOfLists(Answer answer) throws IOException {
+    return listsOf(answer)
+        .valueStream()
+        .collect(toMap(list -> list.path("name").asText(), list -> list.path("sha256").asText()));
+  }
+
+  private static JsonNode listsOf(Answer answer) throws IOException {
+    return new ObjectMapper().readTree(answer.json()).path("lists");
+  }
+
+  private Question forThoseMissingFrom(Answer answer, MusterClient client) throws IOException {
+    Map<String, ListTable> tables = lists.read(spec.commandLine().getErr());
+    checkLists(
+        answer,
+        Maps.transformEntries(tables, (name, list) -> ListOptions.identify(name, list).sha256()),
+        "Attach the same file.");
     Set<String> members = client.members().stream().map(MusterClient.Member::site).collect(toSet());
     for (Answer.Missing each : answer.manifest().missing()) {
       if (!members.contains(each.site())) {
@@ -128,7 +163,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
     }
     spec.commandLine().getErr().flush();
-    return blank.forThoseMissingFrom(answer, members).withTables(tables);
+    return terms.question("").forThoseMissingFrom(answer, members).withTables(tables);
   }
 
   /** The SQL that an argument stands for. A dash stands for standard input. */

@@ -90,9 +90,6 @@ class PartialAnswersIT {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "missing-sites-get-another-named-list",
-      showing = "the lists that were read")
   void theMissingAreAskedWithTheSameNamedListOrNotAtAll() throws Exception {
     PactSite home = pact.site(0);
     putList("203.0.113.7\n");

@@ -97,7 +97,15 @@ async function askMissing() {
   const names = answer.manifest.missing.map(({ site }) => site).filter((site) => present.has(site));
   if (!names.length) return showNothingAsked(new Error("The missing sites have left the pact."));
   const require_sites = question.require_sites?.filter((site) => names.includes(site));
-  followUp({ ...question, sites: { names }, require_sites, origin: undefined }, sameInstant());
+  const once = { ...sameInstant(), earlierLists: answer.lists };
+  followUp({ ...question, sites: { names }, require_sites, origin: undefined }, once);
+}
+
+/** Only an answer shows which version of a named list the peer has added. */
+function checkSameLists(answer, earlierLists = []) {
+  const hashes = new Map(answer.lists?.map(({ name, sha256 }) => [name, sha256]));
+  const changed = earlierLists.find(({ name, sha256 }) => hashes.has(name) && hashes.get(name) !== sha256);
+  if (changed) throw new Error(`The list ${changed.name} has changed since that answer, so ask all sites again.`);
 }
 
 /**
@@ -253,13 +261,15 @@ async function askPact(question, once = {}, isDraft = false) {
   };
   let overdue = setTimeout(giveUp, question.deadline_ms + FIRST_REPLY_MILLIS);
   try {
-    const body = bodyOf({ ...question, ...once });
+    const { earlierLists, ...terms } = once;
+    const body = bodyOf({ ...question, ...terms });
     const { members } = await get("/v1/members", signal);
     clearTimeout(overdue);
     overdue = setTimeout(giveUp, question.deadline_ms + PATIENCE_MILLIS);
     learnMembers(members);
     drawMap(sitesAddressed(members, question));
     const answer = await ask(body, signal, onProgress);
+    checkSameLists(answer, earlierLists);
     amendEntry({ answered: question });
     if (!answer.local) {
       enterAnswer(answer.id);
