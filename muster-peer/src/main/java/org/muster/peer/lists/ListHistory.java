@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.ListTable;
@@ -24,19 +26,32 @@ import org.muster.peer.lists.NamedLists.Version;
  * @param grewAtMillis when an entry last came. It is only shown
  * @param addedIn for each row of the present version, the number of the one that brought it
  * @param droppedUpTo some entries that came by this version have left, and could not be kept
+ * @param finer the same history for each watch that matches by more than the address
  */
 record ListHistory(
     Version version,
     long grewAtMillis,
     List<Long> addedIn,
     List<Departed> departed,
-    long droppedUpTo) {
+    long droppedUpTo,
+    List<Finer> finer) {
   record Departed(List<@Nullable String> row, long addedIn, long leftIn) {}
+
+  /** Here an entry is an address together with its values in these columns. */
+  record Finer(List<String> columns, ListHistory history) {}
+
+  /**
+   * What the list's watches need.
+   *
+   * @param readByAll the entries that had left by this version need not be kept
+   * @param matched for each, the positions of the columns that it compares with records
+   */
+  record Watches(long readByAll, List<Set<Integer>> matched) {}
 
   static ListHistory first(ListTable table, long now) {
     Version version = new Version(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), 1);
     return new ListHistory(
-        version, now, Collections.nCopies(table.rows().size(), 1L), List.of(), 0);
+        version, now, Collections.nCopies(table.rows().size(), 1L), List.of(), 0, List.of());
   }
 
   /**
@@ -45,25 +60,74 @@ record ListHistory(
   static ListHistory ofDates(List<Long> addedAtMillis, long fetchedAtMillis) {
     long newest = addedAtMillis.stream().reduce(0L, Math::max);
     Version version = new Version(0, Math.max(newest, fetchedAtMillis));
-    return new ListHistory(version, newest, addedAtMillis, List.of(), 0);
+    return new ListHistory(version, newest, addedAtMillis, List.of(), 0, List.of());
   }
 
   /**
    * The history once {@code next} has replaced {@code last}. Its number rises only if an entry has
    * come or left.
-   *
-   * @param readByAll the entries that had left by this version need not be kept
    */
-  ListHistory after(ListTable last, ListTable next, long readByAll, long now) {
+  ListHistory after(ListTable last, ListTable next, Watches watches, long now) {
+    // After a restart, a watch knows its columns only once it has been planned again.
+    boolean awaitsAWatch = watches.matched.contains(Set.<Integer>of());
+    List<Finer> others =
+        Stream.concat(
+                watches.matched.stream().map(positions -> identifying(last, positions)),
+                finer.stream().filter(_ -> awaitsAWatch).map(Finer::columns))
+            .filter(columns -> !columns.isEmpty())
+            .distinct()
+            .map(
+                columns ->
+                    new Finer(
+                        columns,
+                        by(columns).numberedBy(columns, last, next, watches.readByAll, now)))
+            .toList();
+    ListHistory own = numberedBy(List.of(), last, next, watches.readByAll, now);
+    Version newest =
+        others.stream()
+            .map(each -> each.history.version)
+            .reduce(own.version, BinaryOperator.maxBy(Comparator.comparingLong(Version::number)));
+    return new ListHistory(
+        newest, own.grewAtMillis, own.addedIn, own.departed, own.droppedUpTo, others);
+  }
+
+  /** The history as a watch sees it that compares the columns at these positions with records. */
+  ListHistory by(ListTable table, Set<Integer> matched) {
+    return by(identifying(table, matched));
+  }
+
+  private ListHistory by(List<String> columns) {
+    ListHistory found =
+        finer.stream()
+            .filter(each -> each.columns.equals(columns))
+            .map(Finer::history)
+            .findFirst()
+            .orElse(this);
+    return new ListHistory(
+        version, grewAtMillis, found.addedIn, found.departed, found.droppedUpTo, List.of());
+  }
+
+  /** Feeds keep changing an entry's dates, which make no other entry of it. */
+  private static List<String> identifying(ListTable table, Set<Integer> matched) {
+    return IntStream.range(0, table.columns().size())
+        .filter(matched::contains)
+        .mapToObj(table.columns()::get)
+        .filter(column -> !column.type().matches("inet|date|timestamp.*"))
+        .map(ListTable.Column::name)
+        .toList();
+  }
+
+  private ListHistory numberedBy(
+      List<String> columns, ListTable last, ListTable next, long readByAll, long now) {
     long number = version.number() + 1;
     Map<List<@Nullable String>, Long> known = new HashMap<>();
     for (int row = 0; row < addedIn.size(); row++) {
-      known.put(indicator(last, last.rows().get(row)), addedIn.get(row));
+      known.put(indicator(last, last.rows().get(row), columns), addedIn.get(row));
     }
     Set<List<@Nullable String>> present = new HashSet<>();
     List<Long> added = new ArrayList<>();
     for (List<@Nullable String> row : next.rows()) {
-      List<@Nullable String> indicator = indicator(next, row);
+      List<@Nullable String> indicator = indicator(next, row, columns);
       present.add(indicator);
       added.add(known.getOrDefault(indicator, number));
     }
@@ -72,7 +136,10 @@ record ListHistory(
                 departed.stream(),
                 IntStream.range(0, addedIn.size())
                     .mapToObj(row -> new Departed(last.rows().get(row), addedIn.get(row), number)))
-            .filter(each -> each.leftIn > readByAll && !present.contains(indicator(last, each.row)))
+            .filter(
+                each ->
+                    each.leftIn > readByAll
+                        && !present.contains(indicator(last, each.row, columns)))
             .sorted(Comparator.comparingLong(Departed::addedIn).reversed())
             .toList();
     int room =
@@ -84,7 +151,8 @@ record ListHistory(
         added.contains(number) ? now : grewAtMillis,
         added,
         gone.subList(0, room),
-        room < gone.size() ? Math.max(droppedUpTo, gone.get(room).addedIn) : droppedUpTo);
+        room < gone.size() ? Math.max(droppedUpTo, gone.get(room).addedIn) : droppedUpTo,
+        List.of());
   }
 
   List<List<@Nullable String>> rows(ListTable table, Selection selection) {
@@ -100,17 +168,29 @@ record ListHistory(
 
   /** The version in which the last of the kept entries left, or 0. */
   long lastLeftIn() {
-    return departed.stream().mapToLong(Departed::leftIn).max().orElse(0);
+    return LongStream.concat(
+            departed.stream().mapToLong(Departed::leftIn),
+            finer.stream().mapToLong(each -> each.history.lastLeftIn()))
+        .max()
+        .orElse(0);
   }
 
-  /** Its address, since feeds keep changing the scores and dates beside it. Otherwise the row. */
-  private static List<@Nullable String> indicator(ListTable table, List<@Nullable String> row) {
-    List<@Nullable String> addresses = new ArrayList<>();
-    for (int column = 0; column < row.size(); column++) {
-      if (table.columns().get(column).type().equals("inet") && row.get(column) != null) {
-        addresses.add(row.get(column));
+  /**
+   * Its address and those further columns, since feeds keep changing the scores and dates beside
+   * it. Without an address it is the whole row.
+   */
+  private static List<@Nullable String> indicator(
+      ListTable table, List<@Nullable String> row, List<String> further) {
+    List<@Nullable String> values = new ArrayList<>();
+    boolean hasAddress = false;
+    for (int position = 0; position < row.size(); position++) {
+      ListTable.Column column = table.columns().get(position);
+      boolean isAddress = column.type().equals("inet") && row.get(position) != null;
+      hasAddress |= isAddress;
+      if (isAddress || further.contains(column.name())) {
+        values.add(row.get(position));
       }
     }
-    return addresses.isEmpty() ? row : addresses;
+    return hasAddress ? values : row;
   }
 }

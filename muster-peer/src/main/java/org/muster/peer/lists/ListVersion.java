@@ -67,14 +67,13 @@ record ListVersion(
    *
    * @param inForce its restriction goes on, unless the source or the text gives another label
    * @param last its file, unless that is damaged
-   * @param readByAll see {@link ListHistory#after}
    */
   static ListVersion of(
       ListSource source,
       IndicatorFile file,
       @Nullable NamedList inForce,
       @Nullable ListVersion last,
-      long readByAll,
+      ListHistory.Watches watches,
       long now) {
     return new ListVersion(
         inForce == null ? source : source.replacing(inForce.source(), file.marking()),
@@ -84,7 +83,7 @@ record ListVersion(
             : file.table().marked(inForce.tlp()),
         last == null
             ? ListHistory.first(file.table(), now)
-            : last.history.after(last.table, file.table(), readByAll, now),
+            : last.history.after(last.table, file.table(), watches, now),
         file.survey().shape(),
         file.heading(),
         file.notes());
@@ -132,7 +131,7 @@ record ListVersion(
           source.name(),
           Lists.transform(
               table.columns(), column -> new AttachedList.Column(column.name(), column.type())),
-          history.rows(table, selection));
+          history.by(table, selection.matched()).rows(table, selection));
     } catch (IllegalArgumentException unusable) {
       throw unusable(unusable);
     }

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.IndicatorFile;
@@ -58,9 +59,13 @@ public final class NamedLists implements Closeable {
    */
   public record Version(long lineage, long number) {}
 
-  /** Chooses a list's entries by the numbers of the versions in which they came and left. */
-  public record Selection(long addedAfter, long addedBy, long leftAfter) {
-    static final Selection PRESENT = new Selection(0, Long.MAX_VALUE, Long.MAX_VALUE - 1);
+  /**
+   * Chooses a list's entries by the numbers of the versions in which they came and left.
+   *
+   * @param matched the positions of the columns that tell entries apart, beside their addresses
+   */
+  public record Selection(long addedAfter, long addedBy, long leftAfter, Set<Integer> matched) {
+    static final Selection PRESENT = new Selection(0, Long.MAX_VALUE, Long.MAX_VALUE - 1, Set.of());
 
     boolean takes(long addedIn, long leftIn) {
       return addedIn > addedAfter && addedIn <= addedBy && leftIn > leftAfter;
@@ -84,6 +89,7 @@ public final class NamedLists implements Closeable {
   private final Map<String, Closeable> refreshing = new ConcurrentHashMap<>();
 
   private volatile ToLongFunction<String> readByAll = _ -> Long.MAX_VALUE;
+  private volatile Function<String, List<Set<Integer>>> matchedByWatches = _ -> List.of();
 
   /** Lets one list be added or removed at a time. No refresh takes it. */
   private final Object changing = new Object();
@@ -180,6 +186,11 @@ public final class NamedLists implements Closeable {
     readByAll = oldestRead;
   }
 
+  /** Numbers a list's entries also by each set of columns that the function gives for its name. */
+  public void tellApartBy(Function<String, List<Set<Integer>>> matched) {
+    matchedByWatches = matched;
+  }
+
   public Entries select(String name, Selection selection) throws IOException {
     NamedList list = lists.get(name);
     if (list != null
@@ -192,10 +203,11 @@ public final class NamedLists implements Closeable {
         BYTES_OF_A_BYTE * files.size(name),
         () -> {
           ListVersion saved = files.read(name);
+          ListHistory history = saved.history().by(saved.table(), selection.matched());
           return new Entries(
               saved.encode(selection),
               saved.history().version(),
-              selection.addedAfter() > 0 && saved.history().droppedUpTo() > selection.addedAfter());
+              selection.addedAfter() > 0 && history.droppedUpTo() > selection.addedAfter());
         });
   }
 
@@ -295,7 +307,9 @@ public final class NamedLists implements Closeable {
                       file.get(),
                       lists.get(source.name()),
                       last,
-                      readByAll.applyAsLong(source.name()),
+                      new ListHistory.Watches(
+                          readByAll.applyAsLong(source.name()),
+                          matchedByWatches.apply(source.name())),
                       clock.millis());
               putInForce(next, NamedList.of(next));
             }

@@ -1,5 +1,6 @@
 package org.muster.peer.standing;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,8 @@ record Outline(
       new Outline(
           "",
           List.of(),
-          new WatchShape(true, Optional.empty(), true, false, Set.of(), Set.of()),
+          new WatchShape(
+              true, Optional.empty(), true, false, Set.of(), Set.of(), ImmutableSetMultimap.of()),
           Set.of(),
           Set.of(),
           List.of());

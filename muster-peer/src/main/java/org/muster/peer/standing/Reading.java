@@ -152,7 +152,11 @@ final class Reading {
 
   private Entries select(String list, long addedAfter, long addedBy, long held) throws IOException {
     long leftAfter = addedAfter == 0 ? held : addedAfter;
-    return services.lists().select(list, new Selection(addedAfter, addedBy, leftAfter));
+    return services
+        .lists()
+        .select(
+            list,
+            new Selection(addedAfter, addedBy, leftAfter, outline.shape().matched().get(list)));
   }
 
   private Pact.Result put(Question bare, Map<String, AttachedList> chosen)

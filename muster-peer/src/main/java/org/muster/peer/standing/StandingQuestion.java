@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.NoRoomException;
@@ -225,6 +226,11 @@ final class StandingQuestion {
         : Math.min(
             state.account.oldestNeeded(list, mark),
             mark.swept() == 0 ? Long.MAX_VALUE : mark.swept());
+  }
+
+  /** The positions of the list's columns that it compares with records. */
+  synchronized Set<Integer> matchedIn(String list) {
+    return outline.swept().contains(list) ? outline.shape().matched().get(list) : Set.of();
   }
 
   synchronized long askedAtMillis() {

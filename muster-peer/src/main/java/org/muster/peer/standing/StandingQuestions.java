@@ -107,6 +107,7 @@ public final class StandingQuestions implements Closeable, Dependants {
     }
     nameless = unread.stream().map(file -> "the file " + file + " cannot be read").toList();
     lists.keepDepartedAfter(this::readByAll);
+    lists.tellApartBy(this::matchedIn);
     noteTroubles();
   }
 
@@ -133,6 +134,10 @@ public final class StandingQuestions implements Closeable, Dependants {
     return questions.values().stream()
         .map(each -> each.readUpTo(list))
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private synchronized List<Set<Integer>> matchedIn(String list) {
+    return questions.values().stream().map(each -> each.matchedIn(list)).toList();
   }
 
   private void noteTroubles() {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -300,13 +301,26 @@ class NamedListsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "further-port-is-never-swept", showing = "new entries")
   void aFurtherPortOfAListedAddressIsNew() throws Exception {
-    put("ip,port\n192.0.2.1,443\n", null);
+    Set<Integer> withPort = Set.of(0, 1);
+    put("ip,port,score\n192.0.2.1,443,5\n", null);
     long swept = number();
-    refreshTo("ip,port\n192.0.2.1,443\n192.0.2.1,8080\n");
+    lists.tellApartBy(_ -> List.of(withPort, Set.of(0)));
+    refreshTo("ip,port,score\n192.0.2.1,443,6\n192.0.2.1,8080,6\n");
 
-    assertThat(addedAfter(swept).list().reference().getRows()).as("new entries").isOne();
+    assertThat(addedAfter(swept, withPort).list().reference().getRows()).isOne();
+    assertThat(addedAfter(swept, Set.of(0)).list().reference().getRows()).isZero();
+
+    // The watch has not been planned again yet, and the port leaves before it is swept.
+    restart();
+    lists.tellApartBy(_ -> List.of(Set.of()));
+    lists.keepDepartedAfter(_ -> swept);
+    refreshTo("ip,port,score\n192.0.2.1,443,7\n192.0.2.1,22,7\n");
+    assertThat(addedAfter(swept, withPort).list().reference().getRows()).isEqualTo(2);
+
+    long again = number();
+    refreshTo("ip,port,score\n192.0.2.1,443,8\n192.0.2.1,22,9\n");
+    assertThat(number()).isEqualTo(again);
   }
 
   @Test
@@ -351,7 +365,11 @@ class NamedListsTest {
   }
 
   private NamedLists.Entries addedAfter(long number) throws IOException {
-    return lists.select("intel", new NamedLists.Selection(number, Long.MAX_VALUE, number));
+    return addedAfter(number, Set.of());
+  }
+
+  private NamedLists.Entries addedAfter(long number, Set<Integer> matched) throws IOException {
+    return lists.select("intel", new NamedLists.Selection(number, Long.MAX_VALUE, number, matched));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.muster.sql.rewrite;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.muster.sql.tree.QueryTree;
  * @param isPerRecord whether any window that has a matching record gives that record's row
  * @param sweepable the lists for which a {@link Sweep} is proved to find all
  * @param unsweepable the other lists whose new entries may have matches in the past
+ * @param matched for each list, the positions of the columns that are compared with records
  */
 public record WatchShape(
     boolean isDated,
@@ -24,9 +26,11 @@ public record WatchShape(
     boolean isObscure,
     boolean isPerRecord,
     Set<String> sweepable,
-    Set<String> unsweepable) {
+    Set<String> unsweepable,
+    ImmutableSetMultimap<String, Integer> matched) {
   public static final WatchShape UNDATED =
-      new WatchShape(false, Optional.empty(), false, false, Set.of(), Set.of());
+      new WatchShape(
+          false, Optional.empty(), false, false, Set.of(), Set.of(), ImmutableSetMultimap.of());
 
   /** The binder binds the query with {@code now()} meaning an instant. */
   public static WatchShape of(Instant asOf, Function<Instant, QueryTree> binder) {
@@ -51,6 +55,7 @@ public record WatchShape(
             && !times.isObscure()
             && times.window().filter(Window::endsNow).isPresent(),
         sweepable,
-        times.moves() ? Set.copyOf(Sets.difference(proof.mayFindRows(), sweepable)) : Set.of());
+        times.moves() ? Set.copyOf(Sets.difference(proof.mayFindRows(), sweepable)) : Set.of(),
+        MatchedColumns.in(simple.root()));
   }
 }

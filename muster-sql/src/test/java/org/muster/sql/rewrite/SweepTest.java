@@ -191,6 +191,33 @@ class SweepTest {
     assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN ports ON dst_ip = ip AND dst_port = port WHERE score > 5",
+        "JOIN ports ON dst_ip <<= ip WHERE (dst_port = port OR score > 5)",
+        "WHERE (dst_ip, dst_port) IN (SELECT ip, port FROM ports WHERE score > 5)",
+        "WHERE EXISTS (SELECT 1 FROM ports WHERE ip = dst_ip AND port <= dst_port)",
+        "JOIN (SELECT ip, port + 1 AS next, max(score) FROM ports GROUP BY 1, 2) p ON (dst_ip, dst_port) = (ip, next) WHERE true"
+      })
+  void onlyColumnsThatAreComparedWithRecordsAreMatched(String matching) {
+    AttachedList ports =
+        AttachedList.of(
+            "ports",
+            List.of(
+                new AttachedList.Column("ip", "inet"),
+                new AttachedList.Column("score", "bigint"),
+                new AttachedList.Column("port", "bigint")),
+            List.of(List.of("192.0.2.1", "7", "80")));
+    WatchShape shape =
+        new Planner()
+            .shapeOf(
+                "SELECT * FROM flows " + matching + " AND " + RECENT,
+                new Attachments(List.of(ports), NetworkDirectory.NONE),
+                NOW);
+    assertThat(shape.matched().get("ports")).containsExactlyInAnyOrder(0, 2);
+  }
+
   private static Set<String> swept(String sql) {
     return shape(sql).sweepable();
   }
