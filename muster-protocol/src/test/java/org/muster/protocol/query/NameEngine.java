@@ -51,6 +51,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private long lastIssuedAt;
   private int resultPadding;
   private int results;
+  private int reductions;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
   private Work falsified = Work.MERGE;
@@ -155,6 +156,11 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
     lie = change;
   }
 
+  /** How often it has started a stage that is not the last. */
+  int reductions() {
+    return reductions;
+  }
+
   /** How often it has run a last stage. */
   int results() {
     return results;
@@ -201,6 +207,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
+    reductions++;
     return split(query, bundle(1, 1, told(Work.REDUCE, lettersOf(blocks))), layout, done);
   }
 

@@ -74,7 +74,9 @@ final class RoleMessages {
       case "exhibit" -> {
         Exhibit exhibit = Exhibit.parseFrom(body);
         checkersStores.add(exhibit.getStore());
-        yield "exhibit stage " + exhibit.getStep().getAttestation().getStage();
+        yield (exhibit.getPreview() ? "preview" : "exhibit")
+            + " stage "
+            + exhibit.getStep().getAttestation().getStage();
       }
       case "chunk" -> {
         Chunk chunk = Chunk.parseFrom(body);

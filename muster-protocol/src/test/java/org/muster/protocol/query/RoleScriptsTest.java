@@ -256,6 +256,35 @@ class RoleScriptsTest {
     noAnswerHasRowsThatAMemberAddedDroppedOrChanged(liar, work, lie);
   }
 
+  @ParameterizedTest
+  @MethodSource("lies")
+  void noAnswerHasSuchRowsWhenStagesArePreviewed(String liar, Work work, Lie lie) {
+    peers.values().forEach(peer -> peer.engine().claimRows(20_000));
+    noAnswerHasRowsThatAMemberAddedDroppedOrChanged(liar, work, lie);
+
+    assertThat(transcript).anyMatch(line -> line.endsWith("preview stage 1"));
+  }
+
+  @Test
+  void aCheckerWorksBesideItsReducerAndOnlyOnce() {
+    peers.values().forEach(peer -> peer.engine().claimRows(20_000));
+    play("hold-engine", List.of("e"));
+    ask(KEY, "c", "h", 1);
+    world.runFor(1_000);
+    play("hold-engine", List.of("g"));
+    play("release-engine", List.of("e"));
+    world.runFor(200);
+    NameEngine checker = requireNonNull(peers.get("d")).engine();
+
+    assertThat(checker.reductions()).isOne();
+
+    play("release-engine", List.of("g"));
+    world.runFor(1_000);
+
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+    assertThat(checker.reductions()).isOne();
+  }
+
   /** Two other sites crash, or are paused, at moments that the seed draws. */
   @ParameterizedTest
   @MethodSource("lies")

@@ -231,7 +231,7 @@ final class DeliberateBugs {
                 "a site whose rows were rejected stays in the seal",
                 "complete manifest",
                 give("Aggregator", "Merged.rejected", ImmutableMap.of()),
-                give("StepCheck", "Merged.rejected", ImmutableMap.of())),
+                give("Reruns", "Merged.rejected", ImmutableMap.of())),
             bug(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",

@@ -1,9 +1,12 @@
 package org.muster.protocol.query.checker;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.muster.core.query.Query;
 import org.muster.core.query.Verdict;
 import org.muster.protocol.overlay.Responder;
@@ -27,10 +30,18 @@ final class Checker implements BlockStore.Listener {
   private final SessionResponder<CheckRequest, CheckReport> root;
   private final String holder;
   private final BlockStore store;
+  private final Reruns reruns;
 
   /** By their holder's signature. */
   private final Map<ByteString, StepCheck> checks = new LinkedHashMap<>();
 
+  /**
+   * The stages that the holder has only begun, by their names, and those that have not started
+   * here.
+   */
+  private final Set<Long> previewed = new HashSet<>();
+
+  private final List<ShownStep> previews = new ArrayList<>();
   private int reported;
 
   Checker(
@@ -42,6 +53,7 @@ final class Checker implements BlockStore.Listener {
     this.root = root;
     this.holder = request.getHolder();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
+    this.reruns = new Reruns(job);
   }
 
   Job job() {
@@ -49,7 +61,7 @@ final class Checker implements BlockStore.Listener {
   }
 
   void exhibit(Exhibit exhibit, Responder<ExhibitReply> responder) {
-    if (checks.size() == MOST_STEPS) {
+    if (checks.size() + previewed.size() == MOST_STEPS) {
       job.resign("It has been shown too many steps.");
       return;
     }
@@ -62,12 +74,20 @@ final class Checker implements BlockStore.Listener {
       store.add(holder, enclosed.getBlock(), enclosed.getRows());
     }
     // The store counts the rows, and may spill them, so nothing else must keep them.
-    Exhibit shown = exhibit.toBuilder().clearEnclosed().build();
-    checks
-        .computeIfAbsent(
-            shown.getStep().getAttestation().getSignature(),
-            _ -> new StepCheck(job, holder, store, shown))
-        .replyTo(responder);
+    ShownStep step =
+        new ShownStep(
+            job.context(), job.query(), holder, exhibit.toBuilder().clearEnclosed().build());
+    if (exhibit.getPreview()) {
+      if (step.isPossible() && step.stage() > 0 && !step.isLast() && previewed.add(exhibit.getName())) {
+        previews.add(step);
+      }
+      responder.reply(ExhibitReply.getDefaultInstance());
+    } else {
+      checks
+          .computeIfAbsent(
+              step.attestation().getSignature(), _ -> new StepCheck(job, store, reruns, step))
+          .replyTo(responder);
+    }
     job.reviewSoon();
   }
 
@@ -86,7 +106,22 @@ final class Checker implements BlockStore.Listener {
     job.resign(message);
   }
 
+  /** Starts the stage beside its holder, if its inputs are here. That leads to no verdict. */
+  private boolean tryStart(ShownStep preview) {
+    List<Exhibit.Part> parts = preview.exhibit().getInputsList();
+    if (!preview.hasArrived(parts, store)) {
+      return false;
+    }
+    preview
+        .cut(parts, store)
+        .ifPresent(
+            inputs ->
+                job.digest(inputs, digests -> reruns.redo(preview, inputs, digests, _ -> {})));
+    return true;
+  }
+
   private void review() {
+    previews.removeIf(this::tryStart);
     checks.values().forEach(StepCheck::advance);
     List<Verdict> verdicts =
         checks.values().stream().flatMap(check -> check.verdict().stream()).toList();

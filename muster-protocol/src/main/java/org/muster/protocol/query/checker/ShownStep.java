@@ -52,14 +52,19 @@ record ShownStep(Context context, Query query, String holder, Exhibit exhibit) {
     return Claim.ofEither(Subject.of(query), covered(), attestation());
   }
 
-  /** Whether the holder has signed it, and the plan has such a step. */
+  /** Whether the plan has such a step. */
+  boolean isPossible() {
+    int partitions = exhibit.getLayout().getPartitions();
+    return partitions >= 1
+        && partitions <= Topology.MOST_PARTITIONS
+        && stage() >= 0
+        && stage() < query.getPlan().getStagesCount();
+  }
+
+  /** Whether it is possible, and the holder has signed it. */
   boolean isSigned() {
     Step step = exhibit.getStep();
-    int partitions = exhibit.getLayout().getPartitions();
-    if (partitions < 1
-        || partitions > Topology.MOST_PARTITIONS
-        || stage() < 0
-        || stage() >= query.getPlan().getStagesCount()) {
+    if (!isPossible()) {
       return false;
     }
     if (stage() > 0) {

@@ -2,32 +2,22 @@ package org.muster.protocol.query.checker;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.execution.Computed;
-import org.muster.core.execution.Merged;
-import org.muster.core.execution.Submission;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Finding;
 import org.muster.core.query.Verdict;
-import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
-import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Efforts;
 import org.muster.protocol.query.role.Job;
-import org.muster.protocol.query.role.StepWork;
 import org.muster.protocol.query.trust.Disputes;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.ExhibitReply;
@@ -53,20 +43,22 @@ final class StepCheck {
   private final Job job;
   private final String holder;
   private final BlockStore store;
+  private final Reruns reruns;
   private final Exhibit exhibit;
   private final ShownStep step;
   private State state = State.AWAITING_INPUTS;
   private @Nullable Responder<ExhibitReply> responder;
-  private List<Bundle> inputs = List.of();
+  private long rowsIn;
   private List<Bundle> own = List.of();
   private @Nullable Verdict verdict;
 
-  StepCheck(Job job, String holder, BlockStore store, Exhibit exhibit) {
+  StepCheck(Job job, BlockStore store, Reruns reruns, ShownStep step) {
     this.job = job;
-    this.holder = holder;
+    this.holder = step.holder();
     this.store = store;
-    this.exhibit = exhibit;
-    this.step = new ShownStep(job.context(), job.query(), holder, exhibit);
+    this.reruns = reruns;
+    this.exhibit = step.exhibit();
+    this.step = step;
   }
 
   /** The holder calls again if the reply is lost. */
@@ -116,52 +108,12 @@ final class StepCheck {
                 parts,
                 digests -> {
                   if (step.hasRead(digests)) {
-                    inputs = parts;
-                    redo(this::computed);
+                    rowsIn = Efforts.rowsOf(parts);
+                    reruns.redo(step, parts, digests, orUnconfirmed(this::computed));
                   } else {
                     decide(Finding.UNCONFIRMED);
                   }
                 }));
-  }
-
-  /** Gives the step's blocks. An answer's rows are one block. */
-  private void redo(Consumer<List<Bundle>> done) {
-    StepWork work = new StepWork(job.context(), job.query(), exhibit.getLayout());
-    if (step.isLast()) {
-      this.<ByteString>compute(
-          rows -> work.finish(inputs, rows), rows -> done.accept(List.of(StepWork.blockOf(rows))));
-    } else if (step.stage() > 0) {
-      compute(blocks -> work.reduce(step.stage(), inputs, blocks), done);
-    } else {
-      merge(merged -> compute(blocks -> work.deal(merged, blocks), done));
-    }
-  }
-
-  private void merge(Consumer<Bundle> done) {
-    List<Submission> submissions = new ArrayList<>();
-    for (CoveredSite site : step.covered()) {
-      Optional<Member> member = job.context().overlay().roster().find(site.getSite());
-      if (member.isEmpty()) {
-        decide(Finding.UNCONFIRMED);
-        return;
-      }
-      submissions.add(
-          new Submission(
-              site.getSite(),
-              member.get().kind(),
-              member.get().region(),
-              inputs.get(submissions.size())));
-    }
-    this.<Merged>compute(
-        merged -> job.context().engine().merge(job.query(), submissions, merged),
-        merged -> {
-          if (merged.rejected().isEmpty()) {
-            done.accept(merged.rows());
-          } else {
-            // Screening reads the roster, and the holder's may differ.
-            decide(Finding.UNCONFIRMED);
-          }
-        });
   }
 
   private void computed(List<Bundle> blocks) {
@@ -211,28 +163,18 @@ final class StepCheck {
       List<Bundle> both = ImmutableList.copyOf(Iterables.concat(blocks, others));
       job.read(both, comparison, done);
     } else {
-      compute(same -> job.context().engine().haveSameRows(job.query(), blocks, others, same), done);
+      reruns.<Boolean>attempt(
+          same -> job.context().engine().haveSameRows(job.query(), blocks, others, same),
+          orUnconfirmed(done));
     }
   }
 
   private void withParts(List<Exhibit.Part> parts, Consumer<List<Bundle>> done) {
-    step.cut(parts, store).ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED));
+    orUnconfirmed(done).accept(step.cut(parts, store));
   }
 
-  /**
-   * The holder has signed a result, so a fault here is a disagreement and must not fail the query.
-   */
-  private <T> void compute(Function<Consumer<Computed<T>>, Cancellable> work, Consumer<T> done) {
-    var _ =
-        job.<Optional<T>>compute(
-            result ->
-                work.apply(
-                    computed ->
-                        result.accept(
-                            computed instanceof Computed.QueryFault<T>
-                                ? new Computed.Value<>(Optional.empty())
-                                : computed.map(Optional::of))),
-            value -> value.ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED)));
+  private <T> Consumer<Optional<T>> orUnconfirmed(Consumer<T> done) {
+    return value -> value.ifPresentOrElse(done, () -> decide(Finding.UNCONFIRMED));
   }
 
   /** The audit log has the question under this key. */
@@ -247,7 +189,7 @@ final class StepCheck {
             step.attestation().getPartition(),
             exhibit.getLayout().getPartitions(),
             exhibit.getLayout().getHotKeysCount(),
-            Efforts.rowsOf(inputs),
+            rowsIn,
             wasCompared,
             finding);
   }
@@ -260,7 +202,6 @@ final class StepCheck {
     if (finding != Finding.CONFIRMED) {
       logDispute(finding, wasCompared);
     }
-    inputs = List.of();
     own = List.of();
     context.counters().add(Counter.STEPS_CHECKED, 1);
     context.counters().add(Counter.STEPS_DISPUTED, finding == Finding.CONFIRMED ? 0 : 1);

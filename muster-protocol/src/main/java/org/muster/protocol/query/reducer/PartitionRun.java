@@ -18,13 +18,13 @@ import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.MemoryBudget;
 import org.muster.protocol.query.exchange.BlockStore;
-import org.muster.protocol.query.reducer.SharedStages.Input;
 import org.muster.protocol.query.role.Counters;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Efforts;
 import org.muster.protocol.query.role.Exhibits;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.role.Output;
+import org.muster.protocol.query.role.SharedStages;
 import org.muster.protocol.query.role.StepWork;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.Round;
@@ -45,13 +45,23 @@ final class PartitionRun implements Cancellable {
     FINISHED
   }
 
+  /** Names one block in the reducer's store. */
+  record Input(String sender, long name, int producer) {}
+
+  record Stage(int number, List<Input> inputs) {}
+
+  record Result(List<Bundle> read, List<Bundle> made) {}
+
+  /** A stage with fewer rows takes less time than its check's trip to the root. */
+  private static final long LEAST_PREVIEWED_ROWS = 100_000;
+
   /** An answer's rows beyond this need room, and only one round of a reducer may hold such. */
   private static final int SMALL_RESULT_BYTES = 256 << 10;
 
   private final Job job;
   private final String root;
   private final BlockStore store;
-  private final SharedStages shared;
+  private final SharedStages<Stage, Result> shared;
   private final Exhibits exhibits;
   private final Layout layout;
   private final Topology topology;
@@ -73,7 +83,7 @@ final class PartitionRun implements Cancellable {
       Job job,
       String root,
       BlockStore store,
-      SharedStages shared,
+      SharedStages<Stage, Result> shared,
       Exhibits exhibits,
       Layout layout,
       int partition,
@@ -136,17 +146,34 @@ final class PartitionRun implements Cancellable {
                 done -> stepWork().finish(blocks, done),
                 result -> finished(blocks, result, startedAt))
             : shared.compute(
-                stage,
-                inputs,
+                new Stage(stage, inputs),
                 done -> reduce(stage, blocks, done),
                 result -> computed(result.read(), result.made(), null, startedAt));
   }
 
-  private Cancellable reduce(
-      int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
+  private Cancellable reduce(int number, List<Bundle> blocks, Consumer<Result> result) {
+    if (Efforts.rowsOf(blocks) >= LEAST_PREVIEWED_ROWS) {
+      Step.Builder begun = Step.newBuilder();
+      begun.getAttestationBuilder().setStage(number);
+      exhibits.preview(exhibitOf(begun), inputNames());
+    }
     return job.<List<Bundle>>compute(
         done -> stepWork().reduce(number, blocks, done),
-        made -> job.hold(made, held -> result.accept(new SharedStages.Result(blocks, held))));
+        made -> job.hold(made, held -> result.accept(new Result(blocks, held))));
+  }
+
+  private Exhibit exhibitOf(Step.Builder step) {
+    var exhibit = Exhibit.newBuilder().setStep(step).setLayout(layout).setName(blockName());
+    inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
+    return exhibit.build();
+  }
+
+  private long blockName() {
+    return Topology.blockName(number(), stage, partition);
+  }
+
+  private List<BlockStore.Name> inputNames() {
+    return inputs.stream().map(input -> new BlockStore.Name(input.sender(), input.name())).toList();
   }
 
   private StepWork stepWork() {
@@ -204,8 +231,7 @@ final class PartitionRun implements Cancellable {
           if (state == State.FINISHED) {
             return;
           }
-          long name = Topology.blockName(number(), stage, partition);
-          Output output = new Output(job, root, name, made);
+          Output output = new Output(job, root, blockName(), made);
           List<ByteString> allRead =
               IntStream.range(0, read.size())
                   .mapToObj(
@@ -231,14 +257,10 @@ final class PartitionRun implements Cancellable {
             step.setEffort(Efforts.of(stage, job.context().self(), millis, read, made));
           }
           steps.add(step.build());
-          var exhibit = Exhibit.newBuilder().setStep(step).setLayout(layout).setName(name);
-          inputs.forEach(input -> exhibit.addInputsBuilder().setName(input.name()));
           shown =
               exhibits.add(
-                  exhibit.build(),
-                  inputs.stream()
-                      .map(input -> new BlockStore.Name(input.sender(), input.name()))
-                      .toList(),
+                  exhibitOf(step),
+                  inputNames(),
                   result == null ? made : List.of(StepWork.blockOf(result)));
           if (result != null && !job.payToSend(root, result.size())) {
             return;

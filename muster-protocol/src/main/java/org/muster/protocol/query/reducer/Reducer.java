@@ -14,6 +14,7 @@ import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Exhibits;
 import org.muster.protocol.query.role.HeldRoles;
 import org.muster.protocol.query.role.Job;
+import org.muster.protocol.query.role.SharedStages;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.ReduceReport;
 import org.muster.protocol.query.wire.ReduceRequest;
@@ -36,7 +37,7 @@ public final class Reducer implements BlockStore.Listener {
   private final int partition;
   private final BlockStore store;
   private final Exhibits exhibits;
-  private final SharedStages shared = new SharedStages();
+  private final SharedStages<PartitionRun.Stage, PartitionRun.Result> shared = new SharedStages<>();
   private final List<PartitionRun> runs = new ArrayList<>();
   private @Nullable PartitionRun withLargeRows;
   private long tellAwaitedAt;

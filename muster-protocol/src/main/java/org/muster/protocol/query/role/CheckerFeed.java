@@ -69,6 +69,10 @@ final class CheckerFeed implements Cancellable {
     }
   }
 
+  void preview(Exhibit stage, List<BlockStore.Name> inputs) {
+    call(withInputs(stage, inputs).setPreview(true), _ -> {});
+  }
+
   /**
    * Shows a step, and pushes its outputs too if the checker asks for them. Cancelling the result
    * lets go of the outputs. The exhibit still goes, since later steps may read what it encloses.
@@ -79,16 +83,13 @@ final class CheckerFeed implements Cancellable {
     List<Bundle> kept = new ArrayList<>(outputs);
     Scope showing = new Scope();
     showing.add(kept::clear);
-    exhibit.addAllOutputs(partsOf(ofOutputs, outputs));
-    ReplyListener<ExhibitReply> listener =
+    call(
+        exhibit.addAllOutputs(partsOf(ofOutputs, outputs)),
         reply -> {
           if (reply.getWantsOutputs() && !showing.isCancelled()) {
             showing.add(push(joined(ofOutputs, kept), 1));
           }
-        };
-    long order = Precedence.of(job.query());
-    scope.add(
-        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
+        });
     scope.add(showing);
     return showing;
   }
@@ -96,6 +97,12 @@ final class CheckerFeed implements Cancellable {
   @Override
   public void cancel() {
     scope.cancel();
+  }
+
+  private void call(Exhibit.Builder exhibit, ReplyListener<ExhibitReply> listener) {
+    long order = Precedence.of(job.query());
+    scope.add(
+        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
   }
 
   private List<BlockStore.Name> unsent(List<BlockStore.Name> inputs) {

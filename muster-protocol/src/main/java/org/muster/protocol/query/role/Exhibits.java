@@ -67,6 +67,21 @@ public final class Exhibits {
   }
 
   /**
+   * Has the checkers that are ready start on a stage which this peer is only beginning, so that a
+   * pass does not wait for its slowest reducer and then again for its slowest checker.
+   *
+   * @param exhibit as for {@link #add}, but its step has only the stage
+   */
+  public void preview(Exhibit exhibit, List<BlockStore.Name> inputs) {
+    feeds.forEach(
+        (checker, feed) -> {
+          if (job.mayShowRowsTo(List.of(checker.getSite())) && pool.isNear(checker.getSite())) {
+            feed.preview(exhibit, inputs);
+          }
+        });
+  }
+
+  /**
    * Has a step shown, until the result is cancelled. That lets go of its outputs.
    *
    * @param exhibit has the step, its layout, the name of its blocks, and a part for each input

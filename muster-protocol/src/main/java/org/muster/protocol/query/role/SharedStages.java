@@ -1,4 +1,4 @@
-package org.muster.protocol.query.reducer;
+package org.muster.protocol.query.role;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,28 +7,22 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.query.Bundle;
 import org.muster.core.runtime.Cancellable;
 
 /**
  * Computes a partition's stage once for all the rounds in which it has the same inputs. One
- * replaced reducer would otherwise have all others start again, and they were often suspected only
- * for being busy.
+ * replaced reducer would otherwise have all others and their checkers start again, and they were
+ * often suspected only for being busy.
+ *
+ * @param <K> all that the result depends on
  */
-final class SharedStages {
-  /** Names one block in the reducer's store. */
-  record Input(String sender, long name, int producer) {}
-
-  record Result(List<Bundle> read, List<Bundle> made) {}
-
-  private record Key(int stage, List<Input> inputs) {}
-
-  private static final class Entry {
-    final List<Consumer<Result>> waiting = new ArrayList<>();
+public final class SharedStages<K, R> {
+  private final class Entry {
+    final List<Consumer<R>> waiting = new ArrayList<>();
     Cancellable work = Cancellable.NOTHING;
-    @Nullable Result result;
+    @Nullable R result;
 
-    void finish(Result computed) {
+    void finish(R computed) {
       result = computed;
       while (!waiting.isEmpty()) {
         waiting.removeFirst().accept(computed);
@@ -36,15 +30,10 @@ final class SharedStages {
     }
   }
 
-  private final Map<Key, Entry> entries = new HashMap<>();
+  private final Map<K, Entry> entries = new HashMap<>();
 
-  /** Gives the result, perhaps before this returns. The work stops when no round awaits it. */
-  Cancellable compute(
-      int stage,
-      List<Input> inputs,
-      Function<Consumer<Result>, Cancellable> work,
-      Consumer<Result> done) {
-    Key key = new Key(stage, inputs);
+  /** Gives the result, perhaps before this returns. The work stops when nobody awaits it. */
+  public Cancellable compute(K key, Function<Consumer<R>, Cancellable> work, Consumer<R> done) {
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
     if (entry.result != null) {
       done.accept(entry.result);
