@@ -285,6 +285,23 @@ class RoleScriptsTest {
     assertThat(checker.reductions()).isOne();
   }
 
+  /** The checker of the aggregator a is f, which has no other role. */
+  @Test
+  void aCheckerLetsGoOfASealsInputsWhileThePassGoesOn() {
+    peers.values().forEach(peer -> peer.engine().pad(600));
+    play("hold-engine", List.of("e"));
+    ask(KEY, "c", "h", 1);
+    world.runFor(1_000);
+
+    assertThat(transcript).anyMatch(line -> line.endsWith("f -> h: confirmed"));
+    assertThat(counter(requireNonNull(peers.get("f")), "chunks_held")).isZero();
+
+    play("release-engine", List.of("e"));
+    world.runFor(1_000);
+
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+  }
+
   /** Two other sites crash, or are paused, at moments that the seed draws. */
   @ParameterizedTest
   @MethodSource("lies")

@@ -106,7 +106,7 @@ final class SealedRows {
       var _ =
           job.<List<Bundle>>compute(
               done -> new StepWork(job.context(), job.query(), layout).deal(merged, done),
-              blocks -> job.hold(blocks, held -> sign(layout, held)));
+              blocks -> holdAndSign(layout, merged, blocks));
     }
   }
 
@@ -127,6 +127,13 @@ final class SealedRows {
     return output != null
         && seal.getLayout().equals(assignment.getLayout())
         && output.isDeliveredTo(assignment.getReducersList());
+  }
+
+  private void holdAndSign(Layout layout, Bundle merged, List<Bundle> blocks) {
+    var _ =
+        job.<List<Bundle>>compute(
+            held -> job.context().transfers().holdDealt(job.query(), merged, blocks, held),
+            held -> sign(layout, held));
   }
 
   private void sign(Layout layout, List<Bundle> blocks) {

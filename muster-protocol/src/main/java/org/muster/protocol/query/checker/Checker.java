@@ -30,6 +30,7 @@ final class Checker implements BlockStore.Listener {
   private final SessionResponder<CheckRequest, CheckReport> root;
   private final String holder;
   private final BlockStore store;
+  private final Parcels parcels;
   private final Reruns reruns;
 
   /** By their holder's signature. */
@@ -53,6 +54,7 @@ final class Checker implements BlockStore.Listener {
     this.root = root;
     this.holder = request.getHolder();
     this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
+    this.parcels = new Parcels(store, holder);
     this.reruns = new Reruns(job);
   }
 
@@ -78,14 +80,17 @@ final class Checker implements BlockStore.Listener {
         new ShownStep(
             job.context(), job.query(), holder, exhibit.toBuilder().clearEnclosed().build());
     if (exhibit.getPreview()) {
-      if (step.isPossible() && step.stage() > 0 && !step.isLast() && previewed.add(exhibit.getName())) {
+      if (step.isPossible()
+          && step.stage() > 0
+          && !step.isLast()
+          && previewed.add(exhibit.getName())) {
         previews.add(step);
       }
       responder.reply(ExhibitReply.getDefaultInstance());
     } else {
       checks
           .computeIfAbsent(
-              step.attestation().getSignature(), _ -> new StepCheck(job, store, reruns, step))
+              step.attestation().getSignature(), _ -> new StepCheck(job, parcels, reruns, step))
           .replyTo(responder);
     }
     job.reviewSoon();
@@ -109,11 +114,11 @@ final class Checker implements BlockStore.Listener {
   /** Starts the stage beside its holder, if its inputs are here. That leads to no verdict. */
   private boolean tryStart(ShownStep preview) {
     List<Exhibit.Part> parts = preview.exhibit().getInputsList();
-    if (!preview.hasArrived(parts, store)) {
+    if (!parcels.have(parts)) {
       return false;
     }
-    preview
-        .cut(parts, store)
+    parcels
+        .cut(parts)
         .ifPresent(
             inputs ->
                 job.digest(inputs, digests -> reruns.redo(preview, inputs, digests, _ -> {})));

@@ -2,24 +2,16 @@ package org.muster.protocol.query.checker;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.query.Attestation;
-import org.muster.core.query.Batch;
-import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
-import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.wire.Exhibit;
 import org.muster.protocol.query.wire.Seal;
@@ -111,32 +103,6 @@ record ShownStep(Context context, Query query, String holder, Exhibit exhibit) {
   /** The same, for the rows of the last stage. */
   boolean hasWritten(ByteString rows) {
     return List.of(Digests.ofResult(rows)).equals(exhibit.getStep().getOutputsList());
-  }
-
-  /** Whether the store has all the blocks that hold these parts. */
-  boolean hasArrived(List<Exhibit.Part> parts, BlockStore store) {
-    return parts.stream().allMatch(part -> store.has(holder, part.getBlock()));
-  }
-
-  /** Cuts parts out of their blocks. Empty if one is not there, or a batch is named twice. */
-  Optional<List<Bundle>> cut(List<Exhibit.Part> parts, BlockStore store) {
-    Map<Long, List<Batch>> blocks = new HashMap<>();
-    Map<Long, BitSet> taken = new HashMap<>();
-    List<Bundle> bundles = new ArrayList<>();
-    for (Exhibit.Part part : parts) {
-      List<Batch> batches =
-          blocks.computeIfAbsent(
-              part.getBlock(), block -> store.get(holder, block).getBatchesList());
-      BitSet used = taken.computeIfAbsent(part.getBlock(), _ -> new BitSet());
-      int from = part.getFirstBatch();
-      int to = from + part.getBatches();
-      if (from < 0 || to < from || to > batches.size() || !used.get(from, to).isEmpty()) {
-        return Optional.empty();
-      }
-      used.set(from, to);
-      bundles.add(Bundle.newBuilder().addAllBatches(batches.subList(from, to)).build());
-    }
-    return Optional.of(bundles);
   }
 
   private List<Receipt> receipts() {

@@ -13,7 +13,6 @@ import org.muster.core.query.Finding;
 import org.muster.core.query.Verdict;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Responder;
-import org.muster.protocol.query.exchange.BlockStore;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Efforts;
@@ -42,7 +41,7 @@ final class StepCheck {
 
   private final Job job;
   private final String holder;
-  private final BlockStore store;
+  private final Parcels parcels;
   private final Reruns reruns;
   private final Exhibit exhibit;
   private final ShownStep step;
@@ -52,10 +51,10 @@ final class StepCheck {
   private List<Bundle> own = List.of();
   private @Nullable Verdict verdict;
 
-  StepCheck(Job job, BlockStore store, Reruns reruns, ShownStep step) {
+  StepCheck(Job job, Parcels parcels, Reruns reruns, ShownStep step) {
     this.job = job;
     this.holder = step.holder();
-    this.store = store;
+    this.parcels = parcels;
     this.reruns = reruns;
     this.exhibit = step.exhibit();
     this.step = step;
@@ -71,15 +70,14 @@ final class StepCheck {
   }
 
   void advance() {
-    if (state == State.AWAITING_INPUTS && step.hasArrived(exhibit.getInputsList(), store)) {
+    if (state == State.AWAITING_INPUTS && parcels.have(exhibit.getInputsList())) {
       state = State.COMPUTING;
       if (knowsAllSigners()) {
         verifyInputs();
       } else {
         job.learnFrom(holder, _ -> verifyInputs());
       }
-    } else if (state == State.AWAITING_OUTPUTS
-        && step.hasArrived(exhibit.getOutputsList(), store)) {
+    } else if (state == State.AWAITING_OUTPUTS && parcels.have(exhibit.getOutputsList())) {
       state = State.COMPARING;
       withParts(exhibit.getOutputsList(), this::compare);
     }
@@ -170,7 +168,7 @@ final class StepCheck {
   }
 
   private void withParts(List<Exhibit.Part> parts, Consumer<List<Bundle>> done) {
-    orUnconfirmed(done).accept(step.cut(parts, store));
+    orUnconfirmed(done).accept(parcels.cut(parts));
   }
 
   private <T> Consumer<Optional<T>> orUnconfirmed(Consumer<T> done) {
@@ -201,6 +199,9 @@ final class StepCheck {
     verdict = context.attestations().verdict(holder, step.claim(), finding);
     if (finding != Finding.CONFIRMED) {
       logDispute(finding, wasCompared);
+    }
+    if (step.stage() == 0) {
+      parcels.release(exhibit.getInputsList());
     }
     own = List.of();
     context.counters().add(Counter.STEPS_CHECKED, 1);

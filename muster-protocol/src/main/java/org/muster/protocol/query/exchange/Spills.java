@@ -86,7 +86,7 @@ final class Spills {
     Consumer<Computed<Bundle>> written =
         result -> {
           waiting.cancel();
-          done.accept(result.map(spilled -> replaced(blocks, batches, spilled)));
+          done.accept(result.map(spilled -> replaced(blocks, batches, markedAsSpilled(spilled))));
         };
     waiting.add(codec.spill(query, Bundle.newBuilder().addAllBatches(batches).build(), written));
     return waiting;
@@ -118,7 +118,7 @@ final class Spills {
   }
 
   /** Each batch once, though one that is broadcast is in every block. */
-  private static List<Batch> onHeap(List<Bundle> blocks) {
+  static List<Batch> onHeap(List<Bundle> blocks) {
     Set<Batch> seen = Sets.newIdentityHashSet();
     List<Batch> batches = new ArrayList<>();
     for (Bundle block : blocks) {
@@ -131,15 +131,19 @@ final class Spills {
     return batches;
   }
 
-  private static List<Bundle> replaced(List<Bundle> blocks, List<Batch> batches, Bundle spilled) {
-    IdentityHashMap<Batch, Batch> onDisk = new IdentityHashMap<>();
+  /** The blocks, with the bundle's batches in the places of those. */
+  static List<Bundle> replaced(List<Bundle> blocks, List<Batch> batches, Bundle others) {
+    IdentityHashMap<Batch, Batch> replacements = new IdentityHashMap<>();
     for (int place = 0; place < batches.size(); place++) {
-      onDisk.put(
-          batches.get(place), spilled.getBatches(place).toBuilder().setSpilled(true).build());
+      replacements.put(batches.get(place), others.getBatches(place));
     }
     return blocks.stream()
-        .map(block -> withEach(block, batch -> onDisk.getOrDefault(batch, batch)))
+        .map(block -> withEach(block, batch -> replacements.getOrDefault(batch, batch)))
         .toList();
+  }
+
+  private static Bundle markedAsSpilled(Bundle rows) {
+    return withEach(rows, batch -> batch.toBuilder().setSpilled(true).build());
   }
 
   private static Bundle withEach(Bundle rows, UnaryOperator<Batch> change) {

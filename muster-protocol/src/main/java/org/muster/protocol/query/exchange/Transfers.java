@@ -1,7 +1,10 @@
 package org.muster.protocol.query.exchange;
 
+import static java.util.function.Predicate.not;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.ArrayList;
@@ -207,6 +210,21 @@ public final class Transfers {
     Cancellable counted = countOutgoing(blocks);
     held.accept(new Computed.Value<>(blocks));
     return counted;
+  }
+
+  /**
+   * As {@link #hold}, for blocks that have been dealt from rows in a store. The batches that they
+   * share with those are neither counted nor spilled again.
+   */
+  public Cancellable holdDealt(
+      Query query, Bundle stored, List<Bundle> blocks, Consumer<Computed<List<Bundle>>> held) {
+    Set<Batch> shared = Sets.newIdentityHashSet();
+    shared.addAll(stored.getBatchesList());
+    List<Batch> own = Spills.onHeap(blocks).stream().filter(not(shared::contains)).toList();
+    return hold(
+        query,
+        List.of(Bundle.newBuilder().addAllBatches(own).build()),
+        result -> held.accept(result.map(kept -> Spills.replaced(blocks, own, kept.getFirst()))));
   }
 
   /**

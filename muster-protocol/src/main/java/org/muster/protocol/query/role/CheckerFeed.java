@@ -1,12 +1,15 @@
 package org.muster.protocol.query.role;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
@@ -23,8 +26,9 @@ import org.muster.protocol.query.wire.Procedures;
 /**
  * What one holder has sent to one of its checkers. Inputs go in <em>parcels</em>, which are blocks
  * that join many of them, so that a cell's small contributions take one frame and not one each. A
- * small parcel is enclosed in its step's exhibit. No input is sent twice, even if several steps
- * read it.
+ * small parcel is enclosed in its step's exhibit. A block is sent once, even if several stages read
+ * it. A contribution is sent for one step alone, so that the checker need not keep it until the
+ * pass ends. Only a change of the layout has it sent again.
  */
 final class CheckerFeed implements Cancellable {
   /** Parcels that are sent ahead can be under way together, so each has half a window. */
@@ -44,6 +48,9 @@ final class CheckerFeed implements Cancellable {
   /** Where the checker will find each input that has been sent. */
   private final Map<BlockStore.Name, Exhibit.Part> sent = new HashMap<>();
 
+  /** The contributions of the seals that have been shown. */
+  private final Set<BlockStore.Name> spent = new HashSet<>();
+
   private long parcels;
   private long bytesAhead;
 
@@ -61,7 +68,7 @@ final class CheckerFeed implements Cancellable {
    */
   void sendAhead(List<BlockStore.Name> inputs) {
     Limits limits = job.context().transfers().limits();
-    List<BlockStore.Name> unsent = unsent(inputs);
+    List<BlockStore.Name> unsent = unsent(inputs.stream().filter(not(spent::contains)).toList());
     long bytes = unsent.stream().mapToLong(name -> rowsOf(name).getSerializedSize()).sum();
     if (bytes >= limits.chunkBytes() && bytesAhead + bytes <= limits.groupBytes()) {
       bytesAhead += bytes;
@@ -79,6 +86,10 @@ final class CheckerFeed implements Cancellable {
    */
   Cancellable show(Exhibit step, List<BlockStore.Name> inputs, List<Bundle> outputs) {
     Exhibit.Builder exhibit = withInputs(step, inputs);
+    if (step.getStep().getAttestation().getStage() == 0) {
+      inputs.forEach(sent::remove);
+      spent.addAll(inputs);
+    }
     long ofOutputs = parcels++;
     List<Bundle> kept = new ArrayList<>(outputs);
     Scope showing = new Scope();
