@@ -2,7 +2,10 @@ package org.muster.engine.rows.packing;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.SpilledBytes;
 
@@ -13,15 +16,24 @@ final class PackedInput {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final byte @Nullable [] all;
+  private final @Nullable ByteBuffer all;
   private final CodedInputStream stream;
 
   PackedInput(ByteString data) {
-    all = data.size() <= LARGEST_COPY_BYTES ? SpilledBytes.toArray(data) : null;
+    ByteString whole =
+        isOneArray(data) || data.size() > LARGEST_COPY_BYTES
+            ? data
+            : UnsafeByteOperations.unsafeWrap(SpilledBytes.toArray(data));
+    all = isOneArray(whole) ? whole.asReadOnlyByteBuffer() : null;
     stream =
         all == null
             ? CodedInputStream.newInstance(SpilledBytes.open(data), BUFFER_BYTES)
-            : CodedInputStream.newInstance(all);
+            : whole.newCodedInput();
+  }
+
+  private static boolean isOneArray(ByteString data) {
+    List<ByteBuffer> buffers = data.asReadOnlyByteBufferList();
+    return buffers.size() == 1 && !buffers.getFirst().isDirect();
   }
 
   CodedInputStream stream() {
@@ -34,7 +46,7 @@ final class PackedInput {
       System.arraycopy(stream.readRawBytes(length), 0, target, 0, length);
     } else {
       stream.skipRawBytes(length);
-      System.arraycopy(all, stream.getTotalBytesRead() - length, target, 0, length);
+      all.get(stream.getTotalBytesRead() - length, target, 0, length);
     }
   }
 }
