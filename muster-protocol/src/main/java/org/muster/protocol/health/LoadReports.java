@@ -34,6 +34,11 @@ final class LoadReports {
     return heard != null && isFresh(heard) ? heard.report() : LoadReport.getDefaultInstance();
   }
 
+  boolean hasHeardSince(String site, long moment) {
+    Heard heard = bySite.get(site);
+    return heard != null && heard.at() >= moment;
+  }
+
   /** How many peers have at least this much work waiting. */
   long countBehindBy(long millis) {
     return bySite.values().stream()
@@ -55,6 +60,17 @@ final class LoadReports {
             .sorted()
             .toArray();
     return Math.max(0, values[(values.length - 1) / 2]);
+  }
+
+  /** The lower median of the rows that others contribute, or 0 while none has contributed any. */
+  long medianRows() {
+    long[] rows =
+        kept().stream()
+            .mapToLong(heard -> heard.report().getContributionRows())
+            .filter(count -> count > 0)
+            .sorted()
+            .toArray();
+    return rows.length == 0 ? 0 : rows[(rows.length - 1) / 2];
   }
 
   private Collection<Heard> kept() {

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.BatchCodec;
-import org.muster.core.execution.EngineLoad;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -79,7 +78,6 @@ public final class Contributor {
   }
 
   private final Context context;
-  private final EngineLoad engineLoad;
   private final Witnesses witnesses;
   private final BooleanSupplier holdsRoles;
 
@@ -91,6 +89,7 @@ public final class Contributor {
 
   private final SiteQueue queue;
   private final Trains trains;
+  private final Pace pace;
   private final UnreadRequests unread;
   private final DeltaQueue forLink;
 
@@ -99,15 +98,10 @@ public final class Contributor {
   private int underWay;
 
   public Contributor(
-      Context context,
-      Witnesses witnesses,
-      BatchCodec codec,
-      EngineLoad engineLoad,
-      BooleanSupplier holdsRoles) {
+      Context context, Witnesses witnesses, BatchCodec codec, BooleanSupplier holdsRoles) {
     this.holdsRoles = holdsRoles;
     this.witnesses = witnesses;
     this.context = context;
-    this.engineLoad = engineLoad;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     this.pushed = new SoftTable<>(context.loop(), _ -> {});
     HeapAccounts heap = context.transfers().limits().accounts();
@@ -116,6 +110,8 @@ public final class Contributor {
     this.queue = new SiteQueue(context.loop());
     this.trains = new Trains(context.loop());
     this.unread = new UnreadRequests(queue, trains);
+    this.pace = new Pace(context.loop(), () -> queue.waiting() + underWay);
+    context.loads().watchPace(pace::keepsUp);
     context.loads().watch(queue::backlogMillis);
     context.loads().watch(forLink::backlogMillis);
   }
@@ -135,12 +131,7 @@ public final class Contributor {
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    if (request.getTrial()) {
-      Cancellable emptyJob =
-          engineLoad.probe(() -> responder.reply(ContributeReply.getDefaultInstance()));
-      responder.onAbandoned(emptyJob::cancel);
-      return;
-    }
+    pace.requested();
     long arrivedAt = context.loop().now();
     if (entries.size() + queue.waiting() >= MANY_QUERIES) {
       context
@@ -276,6 +267,7 @@ public final class Contributor {
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
     counter.accept(bytes);
+    pace.finished();
     entry.waiting.forEach(waiter -> waiter.deliver.accept(result));
     entry.waiting.clear();
     entry.work.cancel();
