@@ -131,6 +131,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
             // At the first of these it is optimised, if the recording did so.
             "-XX:Tier2InvokeNotifyFreqLog=19",
             "-XX:Tier2BackedgeNotifyFreqLog=23",
+            // The recording optimises kernels early. Unless so short a profile counts, none of
+            // their calls is inlined. See journal/inlining-in-the-kernels.md.
+            "-XX:ProfileMaturityPercentage=1",
             // What the recording never saw, or got wrong, is profiled first.
             "-XX:Tier3InvocationThreshold=500",
             // A quarter less work for the quick compiler, whose code is not for the busiest
