@@ -29,6 +29,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:+UnlockDiagnosticVMOptions",
           // Otherwise loading classes sets off full collections.
           "-XX:MetaspaceSize=128m",
+          // Nor should compiling. And code that has not run lately is kept for the next attack.
+          "-XX:SweeperThreshold=60",
+          "-XX:NmethodSweepActivity=0",
           "-XX:TrimNativeHeapInterval=10000");
 
   /** This leaves a quarter of the optimising compiler's work, and most of its gain. */
@@ -128,6 +131,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
             // At the first of these it is optimised, if the recording did so.
             "-XX:Tier2InvokeNotifyFreqLog=19",
             "-XX:Tier2BackedgeNotifyFreqLog=23",
+            // The recording optimises kernels early. Unless so short a profile counts, none of
+            // their calls is inlined. See journal/inlining-in-the-kernels.md.
+            "-XX:ProfileMaturityPercentage=1",
             // What the recording never saw, or got wrong, is profiled first.
             "-XX:Tier3InvocationThreshold=500",
             // A quarter less work for the quick compiler, whose code is not for the busiest

@@ -106,7 +106,7 @@ final class SealedRows {
       var _ =
           job.<List<Bundle>>compute(
               done -> new StepWork(job.context(), job.query(), layout).deal(merged, done),
-              blocks -> job.hold(blocks, held -> sign(layout, held)));
+              blocks -> holdAndSign(layout, merged, blocks));
     }
   }
 
@@ -127,6 +127,13 @@ final class SealedRows {
     return output != null
         && seal.getLayout().equals(assignment.getLayout())
         && output.isDeliveredTo(assignment.getReducersList());
+  }
+
+  private void holdAndSign(Layout layout, Bundle merged, List<Bundle> blocks) {
+    var _ =
+        job.<List<Bundle>>compute(
+            held -> job.context().transfers().holdDealt(job.query(), merged, blocks, held),
+            held -> sign(layout, held));
   }
 
   private void sign(Layout layout, List<Bundle> blocks) {
@@ -161,7 +168,9 @@ final class SealedRows {
       Batch.Builder size =
           sizes.computeIfAbsent(
               batch.getExchange(), number -> Batch.newBuilder().setExchange(number));
-      size.setRows(size.getRows() + batch.getRows()).addAllHeavyKeys(batch.getHeavyKeysList());
+      size.setRows(size.getRows() + batch.getRows())
+          .setDataBytes(size.getDataBytes() + batch.getData().size())
+          .addAllHeavyKeys(batch.getHeavyKeysList());
     }
     Bundle.Builder bundle = Bundle.newBuilder();
     sizes.values().forEach(bundle::addBatches);
