@@ -67,8 +67,8 @@ public final class Patience {
   }
 
   /**
-   * How long a question waits for room before its trial. Until then a cold pact cannot be told
-   * from a slow one.
+   * How long a question waits for room before its trial. Until then a cold pact cannot be told from
+   * a slow one.
    */
   public static long beforeTrialMillis(long allowedMillis) {
     return Math.max(0, allowedMillis * 2 / 5);

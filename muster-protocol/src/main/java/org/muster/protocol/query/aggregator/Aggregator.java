@@ -117,7 +117,9 @@ public final class Aggregator implements BlockStore.Listener {
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
-    this.lastCall = new LastCall(job, sites, appointedAt + Timetable.longestWork(query) - request.getSpentMillis());
+    this.lastCall =
+        new LastCall(
+            job, sites, appointedAt + Timetable.longestWork(query) - request.getSpentMillis());
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -261,7 +263,8 @@ public final class Aggregator implements BlockStore.Listener {
     }
     // In a queue the sites come one by one, and processors are too short for a seal at each pause.
     return hasPaused
-        && (!context.admission().wasQueueLongSince(startedAt) || (isBulk && lastCall.areLast(awaited)));
+        && (!context.admission().wasQueueLongSince(startedAt)
+            || (isBulk && lastCall.areLast(awaited)));
   }
 
   /**

@@ -1,10 +1,10 @@
 package org.muster.protocol.query.contributor;
 
-import org.muster.core.transport.LoadReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntSupplier;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.LoadReport;
 
 /**
  * Whether this site contributes quickly enough for a loaded pact to wait for it. It does unless it

@@ -307,7 +307,8 @@ final class Root implements Cancellable {
         && GroupTracker.countLate(context, choice.manifest().getMissingList())
             > FEW_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
-    } else if (objection.isPresent() && groups.stream().allMatch(group -> group.overdue().orElse(0) == 0)) {
+    } else if (objection.isPresent()
+        && groups.stream().allMatch(group -> group.overdue().orElse(0) == 0)) {
       afterCollecting = Awaited.ONLY_ABSENT_SITES;
     }
     if (objection.isPresent()) {

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.root;
 
-import org.muster.protocol.health.PeerLoads;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import org.muster.core.query.Query;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
+import org.muster.protocol.health.PeerLoads;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
@@ -179,7 +179,8 @@ final class RootContext {
   boolean isWorking(String site) {
     PeerLoads loads = job.context().loads();
     boolean isBusy = job.context().admission().wasQueueLongSince(startedAt);
-    return (loads.isWorking(site) || (isBusy && loads.hasLatelyReported(site) && !loads.isMute(site)))
+    return (loads.isWorking(site)
+            || (isBusy && loads.hasLatelyReported(site) && !loads.isMute(site)))
         && !job.context().health().isStarved(site)
         && !stuck.contains(site);
   }

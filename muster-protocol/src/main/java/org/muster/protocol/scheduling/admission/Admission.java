@@ -65,7 +65,8 @@ public final class Admission {
 
   /** Puts a question in the line. The listener is never called before this returns. */
   public Ticket queueUp(Terms terms, long deadline, Ticket.Listener listener) {
-    Ticket ticket = new Ticket(loop, deadline, listener, () -> fullUntil = loop.now() + FULL_MILLIS);
+    Ticket ticket =
+        new Ticket(loop, deadline, listener, () -> fullUntil = loop.now() + FULL_MILLIS);
     Cells cells = Cells.of(overlay.roster());
     ticket.putAt(
         dht.confinedTo(Query.newBuilder().setTerms(terms).build()),

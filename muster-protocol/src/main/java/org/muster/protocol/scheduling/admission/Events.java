@@ -1,9 +1,9 @@
 package org.muster.protocol.scheduling.admission;
 
-import java.util.NavigableSet;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import java.util.NavigableSet;
 
 /** The moments at which something has lately happened. */
 final class Events {

@@ -42,8 +42,7 @@ final class Keeper {
   void take(SeatRequest request, SessionResponder<SeatRequest, SeatReport> session) {
     String member = session.caller();
     if (!FairShare.hasRoom(MOST_TICKETS, size(), () -> ticketsByMember.count(member))) {
-      session.reply(
-          SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).build());
+      session.reply(SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).build());
       return;
     }
     Seat seat = new Seat(member, loop, session.ageMillis(), request, cellBits.getAsInt());
@@ -96,10 +95,7 @@ final class Keeper {
         told = seat.verdict;
         toldAt = loop.now();
         session.report(
-            SeatReport.newBuilder()
-                .setVerdict(told)
-                .setAhead(isWaiting ? seat.ahead : 0)
-                .build());
+            SeatReport.newBuilder().setVerdict(told).setAhead(isWaiting ? seat.ahead : 0).build());
       }
     }
   }

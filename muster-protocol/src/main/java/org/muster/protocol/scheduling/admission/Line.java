@@ -2,8 +2,6 @@ package org.muster.protocol.scheduling.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import org.muster.protocol.scheduling.admission.Throughput.Work;
-import java.util.function.Predicate;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -12,10 +10,12 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Standing.Awaited;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.scheduling.admission.SeatReport.Verdict;
+import org.muster.protocol.scheduling.admission.Throughput.Work;
 
 /**
  * The pact's open questions, in the order in which the sites serve them, with a verdict on each.
@@ -202,8 +202,8 @@ final class Line {
     }
 
     /**
-     * Whether the sites finish that work in time for it, at so many times their rate. A few that lag
-     * cost no question its turn, unless some must miss anyway.
+     * Whether the sites finish that work in time for it, at so many times their rate. A few that
+     * lag cost no question its turn, unless some must miss anyway.
      */
     private boolean fits(Seat seat, Work work, double factor) {
       return (seat.isWaiting() && work.ofAll() < FEW)

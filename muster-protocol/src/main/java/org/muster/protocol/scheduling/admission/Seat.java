@@ -1,10 +1,10 @@
 package org.muster.protocol.scheduling.admission;
 
-import org.muster.protocol.scheduling.Patience;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Standing.Awaited;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.scheduling.AskerTimetable;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
 import org.muster.protocol.scheduling.admission.SeatReport.Verdict;
 

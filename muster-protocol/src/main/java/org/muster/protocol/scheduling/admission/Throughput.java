@@ -75,7 +75,8 @@ final class Throughput {
   /**
    * Whether the window has room beside that work.
    *
-   * @param isTrusted whether the pact is taken to manage {@link #LEAST_STARTS}, whatever it has shown
+   * @param isTrusted whether the pact is taken to manage {@link #LEAST_STARTS}, whatever it has
+   *     shown
    */
   boolean hasRoomBeside(Work work, boolean isTrusted) {
     long window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
