@@ -15,6 +15,9 @@ final class Pace {
   private static final long MILLIS_PER_QUERY = 100;
   private static final long MEASURED_MILLIS = 4_000;
 
+  /** A site that has kept the rate over this long is only held up for a moment. */
+  private static final long REMEMBERED_MILLIS = 8_000;
+
   /** With fewer to do, a site is late for a heavy question and not for being slow. */
   private static final int BACKLOG = 8;
 
@@ -37,22 +40,27 @@ final class Pace {
 
   void finished() {
     finishedAt.add(loop.now());
-    forgetBefore(loop.now() - MEASURED_MILLIS);
+    forgetOld();
   }
 
   LoadReport.Pace now() {
-    long from = Math.max(busySince, loop.now() - MEASURED_MILLIS);
-    forgetBefore(from);
     if (unfinished.getAsInt() < BACKLOG) {
       return LoadReport.Pace.KEEPS_UP;
     }
-    return (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from
+    forgetOld();
+    return hasKeptRateSince(Math.max(busySince, loop.now() - MEASURED_MILLIS))
+            || hasKeptRateSince(loop.now() - REMEMBERED_MILLIS)
         ? LoadReport.Pace.QUEUES
         : LoadReport.Pace.FALLS_BEHIND;
   }
 
-  private void forgetBefore(long moment) {
-    while (!finishedAt.isEmpty() && finishedAt.element() < moment) {
+  private boolean hasKeptRateSince(long from) {
+    long finished = finishedAt.stream().filter(moment -> moment >= from).count();
+    return (finished + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from;
+  }
+
+  private void forgetOld() {
+    while (!finishedAt.isEmpty() && finishedAt.element() < loop.now() - REMEMBERED_MILLIS) {
       finishedAt.remove();
     }
   }

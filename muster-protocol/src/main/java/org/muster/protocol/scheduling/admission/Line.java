@@ -45,9 +45,6 @@ final class Line {
   /** A pact that is warming up may yet reach this many times its rate. */
   private static final double HOPE = 1.5;
 
-  /** At its last chance a question may use up the time that is meant for its last steps. */
-  private static final double LAST_CHANCE = 1.3;
-
   /** While some questions must miss anyway, the others may as well have time to spare. */
   private static final double RESERVE = 0.8;
 
@@ -156,7 +153,7 @@ final class Line {
         queue.get(index).ahead = index;
       }
       for (Seat seat : queue) {
-        seat.wasInLongLine |= seat.isOnTrial(now) && queue.size() > Throughput.LEAST_WINDOW;
+        seat.wasInLongLine |= queue.size() > Throughput.LEAST_WINDOW;
         if (seat.isWaiting() && mayStart(seat)) {
           start(seat);
         } else if (seat.verdict != Verdict.TURNED_AWAY && isHopeless(seat)) {
@@ -181,7 +178,7 @@ final class Line {
         return fits(seat, workBefore(seat, end, Seat::isRunning), RESERVE);
       }
       Work work = workBefore(seat, end, other -> other.isRunning() || other.ahead < seat.ahead);
-      return fits(seat, work, now >= seat.lastChanceAt ? LAST_CHANCE : ERROR);
+      return fits(seat, work, ERROR);
     }
 
     private boolean isHopeless(Seat seat) {
@@ -206,15 +203,17 @@ final class Line {
      * lag cost no question its turn, unless some must miss anyway.
      */
     private boolean fits(Seat seat, Work work, double factor) {
-      return (seat.isWaiting() && work.ofAll() < FEW)
+      // At its last chance a question may count on terms that make its root wait for every site.
+      long ceiling = seat.isWaiting() && now >= seat.lastChanceAt ? seat.lastAt : seat.dueAt;
+      return work.ofAll() == 0
           || throughput.millisFor(isOverloaded ? work : new Work(work.ofMost(), 0))
-              <= factor * (throughput.dueAt(seat) - now);
+              <= factor * (throughput.dueAt(seat, ceiling) - now);
     }
 
     private boolean hasTimeForAll() {
       Seat last = queue.getLast();
       return throughput.millisFor(workBefore(last, last.ahead, _ -> true))
-          <= ERROR * ERROR * (throughput.dueAt(last) - last.askedAt);
+          <= ERROR * ERROR * (throughput.dueAt(last, last.dueAt) - last.askedAt);
     }
 
     private Work workBefore(Seat seat, int end, Predicate<Seat> isOfInterest) {

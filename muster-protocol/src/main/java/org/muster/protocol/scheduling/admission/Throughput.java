@@ -35,13 +35,14 @@ final class Throughput {
   /** One question that hangs must not set the average. */
   private static final long LONGEST_LAST_STEPS_MILLIS = 6_000;
 
-  private static final int AVERAGED_LAST_STEPS = 16;
+  private static final int AVERAGED_LAST_STEPS = 32;
 
   private final Loop loop;
   private final Events starts = new Events();
   private final Events byMost = new Events();
   private final Events byAll = new Events();
   private double lastStepsMillis;
+  private int averaged;
 
   Throughput(Loop loop) {
     this.loop = loop;
@@ -62,7 +63,8 @@ final class Throughput {
   void ended(Seat seat) {
     if (seat.isFinishedByAll && seat.awaits(Awaited.NO_SITES)) {
       long millis = Math.min(loop.now() - seat.finishedByAllAt, LONGEST_LAST_STEPS_MILLIS);
-      lastStepsMillis += (millis - lastStepsMillis) / AVERAGED_LAST_STEPS;
+      averaged = Math.min(averaged + 1, AVERAGED_LAST_STEPS);
+      lastStepsMillis += (millis - lastStepsMillis) / averaged;
     }
     countFinished(seat, true);
   }
@@ -96,10 +98,13 @@ final class Throughput {
         work.ofAll / Math.max(PRESUMED_RATE, rateOfAll));
   }
 
-  /** When the sites must have finished it. A wide question's last steps take twice the mean. */
-  long dueAt(Seat seat) {
-    long reserve = Math.min((long) (2 * lastStepsMillis), seat.allowedMillis / 3);
-    return Math.min(seat.dueAt, seat.refusedAt - reserve);
+  /**
+   * When the sites must have finished it, if that is before the ceiling. The last steps of a wide
+   * question take three times the mean.
+   */
+  long dueAt(Seat seat, long ceiling) {
+    long reserve = Math.min((long) (3 * lastStepsMillis), seat.allowedMillis / 3);
+    return Math.min(ceiling, seat.refusedAt - reserve);
   }
 
   private void countFinished(Seat seat, boolean isByAll) {
