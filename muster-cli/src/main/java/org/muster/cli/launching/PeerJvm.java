@@ -32,6 +32,8 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           // Nor should compiling. And code that has not run lately is kept for the next attack.
           "-XX:SweeperThreshold=60",
           "-XX:NmethodSweepActivity=0",
+          // Compiling ahead leaves a third of all live objects behind, which are held only softly.
+          "-XX:SoftRefLRUPolicyMSPerMB=50",
           "-XX:TrimNativeHeapInterval=10000");
 
   /** This leaves a quarter of the optimising compiler's work, and most of its gain. */

@@ -74,7 +74,7 @@ public final class Precompiler {
     }
   }
 
-  /** Follows the rest of the script. Before each method it runs {@code pause}, which may wait. */
+  /** Follows the rest of the script. Before each step it runs {@code pause}, which may wait. */
   public void compile(Runnable pause) {
     while (!script.isEmpty()) {
       followNextLine(pause);
@@ -85,6 +85,7 @@ public final class Precompiler {
   private void followNextLine(Runnable pause) {
     List<String> words = Splitter.on(' ').splitToList(script.remove());
     try {
+      pause.run();
       Class<?> type = Class.forName(words.getFirst());
       if (words.size() > 1) {
         compileMethods(type, Integer.parseInt(words.get(1)), words.subList(2, words.size()), pause);
