@@ -45,12 +45,17 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   private final String site;
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
+
+  /** An empty job, which belongs to no query. */
+  private Runnable lastProbe = () -> {};
+
   private boolean isHolding;
   private boolean isStarting;
   private int padding;
   private long lastIssuedAt;
   private int resultPadding;
   private int results;
+  private int reductions;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
   private Work falsified = Work.MERGE;
@@ -121,7 +126,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
 
   /** How many jobs are being held, and have not been cancelled. */
   int unfinishedJobs() {
-    return held.size();
+    return held.size() - (held.contains(lastProbe) ? 1 : 0);
   }
 
   void release() {
@@ -153,6 +158,11 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
   void falsify(Work work, UnaryOperator<String> change) {
     falsified = work;
     lie = change;
+  }
+
+  /** How often it has started a stage that is not the last. */
+  int reductions() {
+    return reductions;
   }
 
   /** How often it has run a last stage. */
@@ -201,6 +211,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
       List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
+    reductions++;
     return split(query, bundle(1, 1, told(Work.REDUCE, lettersOf(blocks))), layout, done);
   }
 
@@ -248,6 +259,7 @@ final class NameEngine implements Engine, BatchCodec, EngineLoad {
 
   @Override
   public Cancellable probe(Runnable done) {
+    lastProbe = done;
     return run(done);
   }
 

@@ -182,7 +182,7 @@ final class DeliberateBugs {
         bug(
                 "a long queue does not wait for its slowest sites",
                 "slowest site",
-                give("Aggregator.shouldStopWaitingFor", "wasQueueLongSince", false))
+                give("Aggregator.shouldStopWaiting", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
         bug("no question is taken on trust", "slowest site", give("Line", "hasBeenLate", true))
             .under(Scenario.SLOWEST_SITE));
@@ -231,7 +231,7 @@ final class DeliberateBugs {
                 "a site whose rows were rejected stays in the seal",
                 "complete manifest",
                 give("Aggregator", "Merged.rejected", ImmutableMap.of()),
-                give("StepCheck", "Merged.rejected", ImmutableMap.of())),
+                give("Reruns", "Merged.rejected", ImmutableMap.of())),
             bug(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",

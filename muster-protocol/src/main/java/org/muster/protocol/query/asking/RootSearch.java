@@ -30,7 +30,6 @@ import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.SignedQuery;
 import org.muster.protocol.scheduling.AskerTimetable;
 import org.muster.protocol.scheduling.Patience;
-import org.muster.protocol.scheduling.Timetable;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {
@@ -196,14 +195,12 @@ final class RootSearch {
       context.counters().add(Counter.ROOT_FAILOVERS, put.appointed() > 1 ? 1 : 0);
       oneHasResigned |= isLastResort(root);
       long remainingMillis = Math.max(0, timetable.rootsReplyBy() - job.now());
-      long collectingMillis = Timetable.of(0, remainingMillis, query.getCellBits()).sealBy();
       return RunRequest.newBuilder()
           .setQuery(signed)
           .setChecker(firstCheckerOf(root))
           .setRemainingMillis(remainingMillis)
           .addAllRosterSummary(roster.summary())
           .setMayResign(!oneHasResigned)
-          .putAllMuteForMillis(context.health().stragglers().muteForMillis(collectingMillis))
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }

@@ -7,9 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.muster.core.execution.Computed;
 import org.muster.core.execution.Engine;
+import org.muster.core.execution.EngineLoad;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
@@ -25,19 +27,30 @@ import org.muster.core.runtime.Scope;
 public final class WatchedEngine implements Engine {
   private static final int AVERAGED_CONTRIBUTIONS = 64;
 
+  /** An empty job that has not ended in this time is tried afresh. */
+  private static final long PROBE_MILLIS = 15_000;
+
   private final Engine engine;
+  private final EngineLoad load;
   private final Loop loop;
   private int stepsOfRoles;
   private long movedAt;
+  private long ended;
   private int contributions;
   private double contributionMillis;
+  private double contributionRows;
+  private boolean isInDoubt;
 
-  public WatchedEngine(Engine engine, Loop loop) {
+  public WatchedEngine(Engine engine, EngineLoad load, Loop loop) {
+    this.load = load;
     this.engine = engine;
     this.loop = loop;
   }
 
-  /** For how long some role has waited for the engine, while no work of any kind was finished. */
+  /**
+   * For how long a role or a probe has waited for the engine, while no work of any kind was
+   * finished.
+   */
   public long standstillMillis() {
     return stepsOfRoles == 0 ? 0 : loop.now() - movedAt;
   }
@@ -45,6 +58,11 @@ public final class WatchedEngine implements Engine {
   /** A moving average of how long a contribution takes, with its waits for a processor. */
   public long contributionMillis() {
     return (long) Math.ceil(contributionMillis);
+  }
+
+  /** The same average of its rows. */
+  public long contributionRows() {
+    return (long) contributionRows;
   }
 
   @Override
@@ -56,26 +74,77 @@ public final class WatchedEngine implements Engine {
   public Cancellable contribute(
       Query query, long leastSequence, Attempts attempts, Consumer<Contribution> done) {
     AtomicLong since = new AtomicLong(loop.now());
-    return engine.contribute(
-        query,
-        leastSequence,
-        new Attempts() {
-          @Override
-          public void started() {
-            since.set(loop.now());
-            attempts.started();
-          }
+    long endedBefore = ended;
+    Cancellable running =
+        engine.contribute(
+            query,
+            leastSequence,
+            new Attempts() {
+              @Override
+              public void started() {
+                since.set(loop.now());
+                attempts.started();
+              }
 
-          @Override
-          public void stopped() {
-            attempts.stopped();
-          }
-        },
-        moving(
-            contribution -> {
-              count(loop.now() - since.get());
-              done.accept(contribution);
-            }));
+              @Override
+              public void stopped() {
+                attempts.stopped();
+              }
+            },
+            moving(
+                contribution -> {
+                  count(loop.now() - since.get());
+                  contributionRows += (rowsOf(contribution) - contributionRows) / contributions;
+                  done.accept(contribution);
+                }));
+    return () -> {
+      running.cancel();
+      if (ended == endedBefore && !isInDoubt) {
+        probe();
+      }
+    };
+  }
+
+  private static long rowsOf(Contribution contribution) {
+    long rows = 0;
+    for (Batch batch : contribution.getRows().getBundle().getBatchesList()) {
+      rows += batch.getRows();
+    }
+    return rows;
+  }
+
+  /**
+   * Nothing was finished in a contribution's whole time. An empty job shows whether that question
+   * was heavy, or the engine hangs.
+   */
+  private void probe() {
+    isInDoubt = true;
+    Scope doubt = new Scope();
+    doubt.add(() -> isInDoubt = false);
+    doubt.add(
+        this.<Boolean>step(_ -> doubt.cancel(), done -> new Probing(() -> done.accept(true))));
+  }
+
+  private final class Probing implements Cancellable {
+    private final Runnable done;
+    private Scope attempt = new Scope();
+
+    Probing(Runnable done) {
+      this.done = done;
+      tryAfresh();
+    }
+
+    private void tryAfresh() {
+      attempt.cancel();
+      attempt = new Scope();
+      attempt.add(load.probe(done));
+      attempt.add(loop.schedule(PROBE_MILLIS, this::tryAfresh));
+    }
+
+    @Override
+    public void cancel() {
+      attempt.cancel();
+    }
   }
 
   @Override
@@ -143,6 +212,7 @@ public final class WatchedEngine implements Engine {
   private <T> Consumer<T> moving(Consumer<T> done) {
     return result -> {
       movedAt = loop.now();
+      ended++;
       done.accept(result);
     };
   }
