@@ -116,7 +116,7 @@ public record AuditEntry(
       @Nullable List<String> columns,
       @JsonProperty("hinted_plan") byte @Nullable [] plan) {}
 
-  public Instant time() {
+  Instant time() {
     return Instant.parse(at);
   }
 
