@@ -4,12 +4,6 @@ import java.util.Arrays;
 
 /** Loops that keep a dictionary of addresses up to date. */
 public final class Dictionaries {
-  /** Calls are counted towards compiling a loop far more often than its turns are. */
-  private static final int CODES_AT_A_TIME = 4096;
-
-  /** With fewer, many blocks have several places. With more, their table misses the cache. */
-  private static final int BLOCKS_PER_PLACE = 4;
-
   private Dictionaries() {}
 
   /** Sets a bit, from the first on, for each of some ones and zeros. */
@@ -53,60 +47,8 @@ public final class Dictionaries {
     return places;
   }
 
-  /**
-   * The codes, once a new one has gone before each of some ascending places, and then the new ones.
-   * Unlike making the {@link #inverse} again, this reads and writes in order.
-   */
-  public static int[] shifted(int[] codes, int[] places) {
-    int bits =
-        31 - Integer.numberOfLeadingZeros(1 | codes.length / places.length / BLOCKS_PER_PLACE);
-    int[] blocks = shiftsOfBlocks(places, bits, (codes.length >>> bits) + 1);
-    int[] moved = new int[codes.length + places.length];
-    for (int from = 0; from < codes.length; from += CODES_AT_A_TIME) {
-      int to = Math.min(codes.length, from + CODES_AT_A_TIME);
-      shift(codes, from, to, bits, blocks, places, moved);
-    }
-    for (int i = 0; i < places.length; i++) {
-      moved[codes.length + i] = places[i] + i;
-    }
-    return moved;
-  }
-
-  /**
-   * For each block of codes, the number of places up to its first code, above so many bits. Adding
-   * a code's own low bits carries into that just if the block's place is not after the code. The
-   * few blocks with several places have the inverse of the number.
-   */
-  private static int[] shiftsOfBlocks(int[] places, int bits, int count) {
-    int[] blocks = new int[count];
-    int before = 0;
-    for (int block = 0; block < count; block++) {
-      int end = (block + 1) << bits;
-      while (before < places.length && places[before] <= block << bits) {
-        before++;
-      }
-      if (before == places.length || places[before] >= end) {
-        blocks[block] = before << bits;
-      } else if (before + 1 == places.length || places[before + 1] >= end) {
-        blocks[block] = (before << bits) + end - places[before];
-      } else {
-        blocks[block] = ~before;
-      }
-    }
-    return blocks;
-  }
-
-  private static void shift(
-      int[] codes, int from, int to, int bits, int[] blocks, int[] places, int[] moved) {
-    int low = (1 << bits) - 1;
-    for (int i = from; i < to; i++) {
-      int code = codes[i];
-      int block = blocks[code >>> bits];
-      moved[i] = code + (block >= 0 ? (block + (code & low)) >>> bits : upTo(code, places, ~block));
-    }
-  }
-
-  private static int upTo(int code, int[] places, int least) {
+  /** How many of some ascending places are at most the code, given that so many are. */
+  static int upTo(int code, int[] places, int least) {
     int count = least;
     while (count < places.length && places[count] <= code) {
       count++;

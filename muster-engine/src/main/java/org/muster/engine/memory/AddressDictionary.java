@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.CodeShift;
+import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,6 +48,13 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
+  /**
+   * Names a dictionary without holding on to it.
+   *
+   * @param lineage the same for those that have grown out of one another
+   */
+  record Version(Object lineage, int size) {}
+
   private record Hint(Expression buckets, Expression listed, int ipv4Bits, int ipv6Bits) {}
 
   private record Hinted(Hint hint, CodeSet codes) {}
@@ -64,6 +73,8 @@ final class AddressDictionary {
 
   /** New addresses are decoded, to be tested, so many at a time. */
   private static final int MOST_DECODED = 1 << 16;
+
+  private final Object lineage;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -95,6 +106,7 @@ final class AddressDictionary {
   private AddressDictionary(
       int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, long[] recurs) {
     this(
+        new Object(),
         ipv4,
         highs,
         lows,
@@ -104,12 +116,14 @@ final class AddressDictionary {
   }
 
   private AddressDictionary(
+      Object lineage,
       int[] ipv4,
       long[] highs,
       long[] lows,
       SerialsByCode serialOfCode,
       int[] codeOfSerial,
       long[] recurs) {
+    this.lineage = lineage;
     this.recurs = recurs;
     this.ipv4 = ipv4;
     this.highs = highs;
@@ -128,6 +142,23 @@ final class AddressDictionary {
 
   int size() {
     return codeOfSerial.length;
+  }
+
+  Version version() {
+    return new Version(lineage, size());
+  }
+
+  /** What turns an earlier dictionary's codes into these, if this one has grown out of that. */
+  Optional<CodeShift> shiftSince(Version earlier) {
+    if (!earlier.lineage.equals(lineage) || earlier.size > size()) {
+      return Optional.empty();
+    }
+    int[] places = Arrays.copyOfRange(codeOfSerial, earlier.size, size());
+    Arrays.sort(places);
+    for (int i = 0; i < places.length; i++) {
+      places[i] -= i;
+    }
+    return Optional.of(new CodeShift(earlier.size, places));
   }
 
   /** The code after the last one whose address is in the same subnet as this code's. */
@@ -299,7 +330,7 @@ final class AddressDictionary {
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
     int[] same = Rows.numbers(0, narrow.length + wide[0].length);
     return new AddressDictionary(
-        narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
+        new Object(), narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
@@ -430,11 +461,13 @@ final class AddressDictionary {
     }
     AddressDictionary larger =
         new AddressDictionary(
+            // All copies begin with the one that is empty.
+            size() == 0 ? new Object() : lineage,
             moreIpv4,
             moreHighs,
             moreLows,
             serialOfCode.inserting(codes),
-            Dictionaries.shifted(codeOfSerial, codes),
+            new CodeShift(size(), codes).withNew(codeOfSerial),
             Arrays.copyOf(recurs, Math.ceilDiv(size() + codes.length, Long.SIZE)));
     larger.inherited.putAll(inherited.asMap());
     marks

@@ -208,12 +208,21 @@ final class Aggregation {
   /** Only the first groups are made now, and the rest as they are read. */
   Pipeline result() {
     Grouped grouped = new Grouped(this, resources);
-    grouped.keep(Page.MOST_ROWS);
+    resources.handover().ifPresentOrElse(grouped::begin, () -> grouped.keep(Page.MOST_ROWS));
     Pipeline.Source made =
         dictionaries.isEmpty()
             ? grouped.heldIfWhole()
             : Pipeline.Encoded.of(types, grouped, dictionaries);
     return new Pipeline(made, List.of(), outputs);
+  }
+
+  Optional<GroupsName> name() {
+    return GroupsName.of(input, aggregate, new GroupsName.Form(types, outputs, hasRanges()));
+  }
+
+  /** By the column of the groups. */
+  Map<Integer, AddressDictionary> dictionaries() {
+    return dictionaries;
   }
 
   List<Type> heldTypes() {

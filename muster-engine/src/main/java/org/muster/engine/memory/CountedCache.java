@@ -45,6 +45,19 @@ public final class CountedCache {
     return Optional.ofNullable(entries.getIfPresent(key)).map(entry -> type.cast(entry.value));
   }
 
+  void forget(Record key) {
+    entries.invalidate(key);
+  }
+
+  long limit() {
+    return account.limit();
+  }
+
+  /** How much more it can keep without dropping anything. */
+  long spareRoom() {
+    return account.spareRoom() - OVERHEAD_BYTES;
+  }
+
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
     entries.cleanUp();

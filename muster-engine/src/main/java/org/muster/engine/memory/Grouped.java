@@ -5,6 +5,7 @@ import static org.muster.core.plan.Call.Operator.GREATER_OR_EQUAL;
 import static org.muster.core.plan.Call.Operator.LESS;
 import static org.muster.core.plan.Call.Operator.LESS_OR_EQUAL;
 
+import org.muster.engine.memory.expressions.Page;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -60,6 +61,36 @@ final class Grouped implements Pipeline.Computed {
     types = aggregation.heldTypes();
   }
 
+  /** Takes all the groups from an earlier pass, or makes them and leaves them to a later one. */
+  void begin(Handover passes) {
+    Optional<GroupsName> name = aggregation.name();
+    name.flatMap(known -> passes.find(known, KeptGroups.class)).ifPresent(this::take);
+    if (isCounted()) {
+      return;
+    }
+    keep(Page.MOST_ROWS);
+    if (name.isEmpty() || areMany() || !passes.wants(expectedCount() * Long.BYTES * types.size())) {
+      return;
+    }
+    keepAll();
+    long bytes = keptBytes + name.get().bytes();
+    if (isCounted()
+        && !aggregation.hasSplitRanges()
+        && passes.wants(bytes)
+        && heap.reserveSpareHeap(keptBytes, keptBytes)) {
+      passes.leave(name.get(), KeptGroups.of(kept, aggregation.dictionaries()), bytes);
+    }
+  }
+
+  private void take(KeptGroups earlier) {
+    Optional<HeldRows> groups = earlier.recodedFor(aggregation);
+    if (groups.isPresent() && heap.reserveSpareHeap(earlier.bytes(), 0)) {
+      kept = groups.get();
+      keptBytes = earlier.bytes();
+      keptUntil = aggregation.end();
+    }
+  }
+
   /** For groups that several will read. But of very many sources, each may want only a few. */
   void keepMore() {
     if (keyCount() == 1 && aggregation.isLedByStoredAddress() && areMany()) {
@@ -89,10 +120,13 @@ final class Grouped implements Pipeline.Computed {
     keep(Long.MAX_VALUE);
   }
 
-  /** Judged by the ranges that are kept. */
   private boolean areMany() {
-    return !isCounted()
-        && kept.count() * aggregation.end() / Math.max(1, keptUntil) > MOST_QUICK_GROUPS;
+    return !isCounted() && expectedCount() > MOST_QUICK_GROUPS;
+  }
+
+  /** Judged by the ranges that are kept. */
+  private long expectedCount() {
+    return kept.count() * aggregation.end() / Math.max(1, keptUntil);
   }
 
   /**

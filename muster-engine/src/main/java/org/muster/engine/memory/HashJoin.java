@@ -106,6 +106,9 @@ public final class HashJoin {
   }
 
   public Pipeline run(Pipeline left, Pipeline right, Resources resources) {
+    if (kind == Join.Kind.ANTI && right.isEmpty()) {
+      return left;
+    }
     if (kind == Join.Kind.INNER && keys.isEmpty()) {
       Optional<Pipeline> widened =
           withOnlyRow(left, right, false, resources)

@@ -16,6 +16,9 @@ public final class Memory {
 
   private static final Duration MOST_IDLE = Duration.ofMinutes(10);
 
+  /** As long as the store gives a question's passes one snapshot. */
+  private static final Duration MOST_BETWEEN_PASSES = Duration.ofSeconds(20);
+
   private static final long REUSE_NANOS = 1_000_000_000;
 
   private record TableKey(SiteStore store, Table table) {}
@@ -28,6 +31,7 @@ public final class Memory {
   private final Cache<TableKey, TableCopy> tables =
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
+  private final CountedCache betweenPasses;
   private final ResortedSegments resorted;
 
   /** Every scan asks, and the cache took a hundredth of a site's work. */
@@ -35,7 +39,7 @@ public final class Memory {
 
   /**
    * The account's limit is divided between the copies and the cache. Resorted segments borrow what
-   * the copies leave of their part.
+   * the copies leave of their part, and what waits between passes borrows spare room on the heap.
    */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;
@@ -44,6 +48,7 @@ public final class Memory {
     passing = account.sibling(Long.MAX_VALUE);
     resorted = new ResortedSegments(account.sibling(copies.limit() / 2), this::unusedRoom, ticker);
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
+    betweenPasses = new CountedCache(account.sibling(account.limit() / 6), MOST_BETWEEN_PASSES);
   }
 
   /**
@@ -86,6 +91,12 @@ public final class Memory {
     return derived.find(key, type);
   }
 
+  /** For one pass of a question. The snapshot must name all that the site's rows depend on. */
+  public Handover handover(Record question, Record snapshot, boolean isScout) {
+    betweenPasses.tidy();
+    return new Handover(betweenPasses, question, snapshot, isScout);
+  }
+
   ResortedSegments resorted() {
     return resorted;
   }
@@ -100,6 +111,7 @@ public final class Memory {
     latest.clear();
     tables.cleanUp();
     derived.tidy();
+    betweenPasses.tidy();
     resorted.tidy();
 
     countCopies();

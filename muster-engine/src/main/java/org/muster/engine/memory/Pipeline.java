@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.memory.expressions.KnownTruths;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -81,7 +82,11 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       Optional<Integer> time = time();
       TimeWindow window = TimeWindow.ALL;
       for (int i = 0; time.isPresent() && i < conditions.size(); i++) {
-        window = window.and(TimeWindow.of(conditions.get(i), time.get()).orElse(TimeWindow.ALL));
+        window =
+            window.and(
+                KnownTruths.is(false, conditions.get(i))
+                    ? TimeWindow.NEVER
+                    : TimeWindow.of(conditions.get(i), time.get()).orElse(TimeWindow.ALL));
       }
       return window;
     }
@@ -217,6 +222,13 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   public boolean readsLogs() {
     return source instanceof Stored;
+  }
+
+  /** Whether it is known to have no rows, without reading any. */
+  boolean isEmpty() {
+    return (source instanceof Encoded encoded ? encoded.codes : source) instanceof Computed rows
+        && rows.isCounted()
+        && rows.count() == 0;
   }
 
   /** The most rows if an operator gave them with codes for addresses and all pass, or zero. */

@@ -18,6 +18,11 @@ public interface Resources extends Heap {
     return Optional.empty();
   }
 
+  /** Present at a site, if the question has several passes. */
+  default Optional<Handover> handover() {
+    return Optional.empty();
+  }
+
   /** As {@link TableCopy#covering}, for the step's snapshot. */
   default Optional<RecentRows> recentRows(Table table, long fromMicros) {
     return Optional.empty();

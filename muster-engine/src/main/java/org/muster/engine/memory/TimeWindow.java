@@ -11,6 +11,7 @@ public record TimeWindow(long from, long until) {
   public static final long ALWAYS = Long.MIN_VALUE;
 
   static final TimeWindow ALL = new TimeWindow(ALWAYS, Long.MAX_VALUE);
+  static final TimeWindow NEVER = before(ALWAYS);
 
   /** The window that a condition on the logs asks for, if it compares their time to a constant. */
   static Optional<TimeWindow> of(Expression condition, int timeColumn) {

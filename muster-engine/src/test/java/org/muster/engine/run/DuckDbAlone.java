@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import java.util.Optional;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ public final class DuckDbAlone implements AutoCloseable {
               false);
       List<Target> targets = outputs(plan, 0, rows);
       if (!targets.isEmpty()) {
-        new AtSite(plan, site, workspace, QueryLists.NONE)
+        new AtSite(plan, site, workspace, QueryLists.NONE, Optional.empty())
             .execute(new Inputs(), plan.getStages(0).getSharedList(), targets);
       }
     }

@@ -149,11 +149,14 @@ public final class Expressions {
     return Optional.of(call(type, Call.Operator.CASE, arguments));
   }
 
-  /** The expression with the site's name written out. */
+  /** The expression with the site's name written out, and the tests of that name decided. */
+  @SuppressWarnings("ReferenceEquality") // Few expressions have the name.
   public static Expression atSite(Expression expression, String site) {
-    return mapLeaves(
-        expression,
-        leaf -> leaf.getCall().getOperator() == Call.Operator.SITE_NAME ? text(site) : leaf);
+    Expression named =
+        mapLeaves(
+            expression,
+            leaf -> leaf.getCall().getOperator() == Call.Operator.SITE_NAME ? text(site) : leaf);
+    return named == expression ? expression : KnownTruths.fold(named);
   }
 
   /** Whether every column that it reads is among the first so many. */

@@ -43,6 +43,7 @@ public final class NetworkSet implements RowSink {
   private SortedNetworks sorted = NONE;
   private Rows pending = Rows.empty(FIELDS);
 
+  private final Object identity = new Object();
   private final LongConsumer heap;
   private long claimedBytes;
 
@@ -189,6 +190,11 @@ public final class NetworkSet implements RowSink {
   /** For a caller that has its addresses in arrays. */
   public SortedNetworks sorted() {
     return sorted;
+  }
+
+  /** Names this very set, without holding on to its networks. */
+  public Object identity() {
+    return identity;
   }
 
   public long bytes() {
