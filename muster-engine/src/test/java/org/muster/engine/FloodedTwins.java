@@ -3,6 +3,7 @@ package org.muster.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,15 +32,23 @@ final class FloodedTwins implements AutoCloseable {
   }
 
   void assertAgreed(String sql, long nowMillis) {
-    Query query =
-        Query.newBuilder()
-            .setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis)))
-            .build();
-    Contribution expected = inDuckDb.contribute(0, query);
+    assertAgreed(sql, nowMillis, Query.newBuilder());
+  }
+
+  /** The query lacks only its plan. The passes of a series all read the first one's snapshot. */
+  void assertAgreed(String sql, long nowMillis, Query.Builder terms) {
+    Query query = terms.setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis))).build();
+    Contribution expected = contribute(inDuckDb, query);
     assertThat(expected.hasRows()).as(sql).isTrue();
-    assertThat(inMemory.contribute(0, query).equals(expected)).as(sql).isTrue();
+    assertThat(contribute(inMemory, query).equals(expected)).as(sql).isTrue();
     assertThat(Fallback.Reason.values())
         .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
+  }
+
+  private static Contribution contribute(LocalPact pact, Query query) {
+    CompletableFuture<Contribution> done = new CompletableFuture<>();
+    var _ = pact.engine(0).contribute(query, pact.store(0).head().sequence(), () -> {}, done::complete);
+    return done.join();
   }
 
   @Override

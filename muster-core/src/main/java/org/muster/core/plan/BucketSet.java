@@ -1,5 +1,6 @@
 package org.muster.core.plan;
 
+import java.util.function.IntConsumer;
 import com.google.common.math.IntMath;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -57,6 +58,12 @@ public final class BucketSet {
 
   public static String text(IntStream members) {
     return members.sorted().distinct().mapToObj(Integer::toString).collect(Collectors.joining(","));
+  }
+
+  public void forEach(IntConsumer action) {
+    for (int member : members) {
+      action.accept(member);
+    }
   }
 
   public boolean contains(int bucket) {

@@ -10,68 +10,76 @@ public final class Bucketing {
   /** In place of a subnet's length: the key is the address itself. */
   public static final int ADDRESS = -1;
 
-  private static final int ADDRESSES_AT_A_TIME = 1024;
+  private static final int LEADS = 1 << Character.SIZE;
 
   private final int buckets;
   private final BucketSet listed;
+  private final int ipv4Bits;
+  private final int ipv6Bits;
 
-  /** Takes them from the first two arguments of an IN_BUCKETS. */
-  public Bucketing(Call test) {
+  /** Takes the buckets from the first two arguments of an IN_BUCKETS. */
+  public Bucketing(Call test, int ipv4Bits, int ipv6Bits) {
     buckets = (int) test.getArguments(0).getLiteral().getInteger();
     listed = BucketSet.parse(test.getArguments(1).getLiteral().getText());
+    this.ipv4Bits = ipv4Bits;
+    this.ipv6Bits = ipv6Bits;
   }
 
-  /** Sets the place of each IPv4 address whose subnet is listed. */
-  public void markIpv4(int[] addresses, int bits, BitSet places) {
-    long mask = bits == ADDRESS ? -1 : Netmasks.leadingOnes(Integer.SIZE + bits);
-    long start = Dealing.include(Dealing.include(0, 4), 0);
-    // In loops of their own, the hashes are computed with vector instructions.
-    long[] hashes = new long[Math.min(ADDRESSES_AT_A_TIME, addresses.length)];
-    long[] lengths = new long[bits == ADDRESS ? 0 : hashes.length];
-    Arrays.fill(lengths, bits);
-    for (int from = 0; from < addresses.length; from += hashes.length) {
-      int count = Math.min(hashes.length, addresses.length - from);
-      begin(addresses, from, count, mask, start, hashes);
-      Dealing.include(hashes, lengths, Math.min(count, lengths.length));
-      Dealing.mix(hashes, count);
-      Dealing.buckets(hashes, count, buckets, hashes);
-      markListed(hashes, count, from, places);
-    }
+  public int ipv4Bits() {
+    return ipv4Bits;
   }
 
-  private static void begin(
-      int[] addresses, int from, int count, long mask, long start, long[] hashes) {
+  public int ipv6Bits() {
+    return ipv6Bits;
+  }
+
+  /** Writes the hashes of some codes of a dictionary, whose IPv4 addresses come first. */
+  public void hash(int[] ipv4, long[] highs, long[] lows, int[] codes, int count, long[] hashes) {
+    boolean isWhole = ipv4Bits == ADDRESS;
+    long mask = isWhole ? -1 : Netmasks.leadingOnes(Integer.SIZE + ipv4Bits);
+    long highMask = isWhole ? -1 : Netmasks.leadingOnes(ipv6Bits);
+    long lowMask = isWhole ? -1 : Netmasks.leadingOnes(ipv6Bits - Long.SIZE);
+    long ofIpv4 = Dealing.include(Dealing.include(0, 4), 0);
+    long ofIpv6 = Dealing.include(0, 6);
     for (int i = 0; i < count; i++) {
-      hashes[i] = Dealing.include(start, addresses[from + i] & 0xffff_ffffL & mask);
+      int code = codes[i];
+      int wide = code - ipv4.length;
+      long hash =
+          wide < 0
+              ? Dealing.include(ofIpv4, ipv4[code] & 0xffff_ffffL & mask)
+              : Dealing.include(Dealing.include(ofIpv6, highs[wide] & highMask), lows[wide] & lowMask);
+      hashes[i] = isWhole ? hash : Dealing.include(hash, wide < 0 ? ipv4Bits : ipv6Bits);
     }
+    // In a loop of its own, this is done with vector instructions.
+    Dealing.mix(hashes, count);
   }
 
-  private void markListed(long[] ofEach, int count, int first, BitSet places) {
+  /** Sets each code whose hash is in a listed bucket. */
+  public void markListed(long[] hashes, int[] codes, int count, BitSet marks) {
     for (int i = 0; i < count; i++) {
-      if (listed.contains((int) ofEach[i])) {
-        places.set(first + i);
+      if (listed.contains(Dealing.partition(hashes[i], buckets))) {
+        marks.set(codes[i]);
       }
     }
   }
 
-  /** The same for IPv6 addresses, whose places begin at {@code first}. */
-  public void markIpv6(long[] highs, long[] lows, int bits, int first, BitSet places) {
-    long highMask = bits == ADDRESS ? -1 : Netmasks.leadingOnes(bits);
-    long lowMask = bits == ADDRESS ? -1 : Netmasks.leadingOnes(bits - Long.SIZE);
-    long start = Dealing.include(0, 6);
-    for (int place = 0; place < highs.length; place++) {
-      long ofHigh = Dealing.include(start, highs[place] & highMask);
-      if (lists(Dealing.include(ofHigh, lows[place] & lowMask), bits)) {
-        places.set(first + place);
-      }
+  /** Writes each hash's <em>lead</em>, which is its first 16 bits, from a place on. */
+  public static void takeLeads(long[] hashes, int count, char[] leads, int first) {
+    for (int i = 0; i < count; i++) {
+      leads[first + i] = (char) (hashes[i] >>> (Long.SIZE - Character.SIZE));
     }
   }
 
-  private boolean lists(long ofAddress, int bits) {
-    return lists(bits == ADDRESS ? ofAddress : Dealing.include(ofAddress, bits));
-  }
-
-  private boolean lists(long included) {
-    return listed.contains(Dealing.partition(Dealing.mix(included), buckets));
+  /** A one for each lead that a hash in a listed bucket can have. A bucket is a range of hashes. */
+  public byte[] possibleLeads() {
+    byte[] possible = new byte[LEADS];
+    listed.forEach(
+        bucket -> {
+          if (bucket >= 0 && bucket < buckets) {
+            int end = (int) Math.ceilDiv((bucket + 1L) * LEADS, buckets);
+            Arrays.fill(possible, (int) ((long) bucket * LEADS / buckets), end, (byte) 1);
+          }
+        });
+    return possible;
   }
 }

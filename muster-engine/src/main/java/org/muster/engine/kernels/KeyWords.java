@@ -7,6 +7,9 @@ import java.util.Arrays;
  * its excess over a base. A NULL's value is zero.
  */
 public final class KeyWords {
+  /** Beginning and ending a walk costs about as much as so many of its steps. */
+  private static final int STEPS_PER_PLACE = 4;
+
   private KeyWords() {}
 
   /**
@@ -115,6 +118,25 @@ public final class KeyWords {
       firsts[place - from] = first;
       before = masked;
     }
+  }
+
+  /**
+   * The same for the values at some places, by walking back from each. A place beyond the values is
+   * left as it is. Gives how many of so many steps are left, which is negative if it gave up.
+   */
+  public static int firstsOfRuns(
+      int[] values, int mask, long[] places, int count, int mostSteps, long[] firsts) {
+    int left = mostSteps;
+    for (int row = 0; row < count && left >= 0; row++) {
+      int place = (int) places[row];
+      int first = place;
+      while (place < values.length && first > 0 && ((values[first - 1] ^ values[place]) & mask) == 0) {
+        first--;
+      }
+      firsts[row] = first;
+      left -= STEPS_PER_PLACE + place - first;
+    }
+    return left;
   }
 
   public static void lookUp(long[] codes, int rows, int firstCode, int[] table, long[] values) {

@@ -71,6 +71,9 @@ final class AddressDictionary {
   /** Testing an address out of its order costs about as much as testing so many in it. */
   private static final int ADDRESSES_PER_NEW_ONE = 8;
 
+  /** Searching for a subnet's start costs about as much as walking past so many addresses. */
+  private static final int STEPS_PER_SEARCH = 64;
+
   /** New addresses are decoded, to be tested, so many at a time. */
   private static final int MOST_DECODED = 1 << 16;
 
@@ -206,6 +209,22 @@ final class AddressDictionary {
     }
   }
 
+  /** As {@link KeyWords#firstsOfRuns(int[], int, long[], int, int, long[])}, for a few codes. */
+  int firstsOfSubnets(Vector codes, int ipv4Bits, int ipv6Bits, int mostSteps, long[] firsts) {
+    int mask = (int) ~hostBits(Integer.SIZE + ipv4Bits);
+    int count = codes.size();
+    int left = KeyWords.firstsOfRuns(ipv4, mask, codes.values(), count, mostSteps, firsts);
+    if (left >= 0 && !Decoding.allBelow(firsts, count, ipv4.length)) {
+      for (int row = 0; row < count && left >= 0; row++) {
+        if (firsts[row] >= ipv4.length) {
+          firsts[row] = startOfSubnet((int) firsts[row], ipv4Bits, ipv6Bits);
+          left -= STEPS_PER_SEARCH;
+        }
+      }
+    }
+    return left;
+  }
+
   private static long hostBits(int networkBits) {
     return networkBits <= 0 ? -1 : networkBits >= Long.SIZE ? 0 : -1L >>> networkBits;
   }
@@ -274,22 +293,21 @@ final class AddressDictionary {
     return new CodeSet(bits, codeOfSerial, serialOfCode);
   }
 
-  /** In the order of the codes, this is several times quicker than testing the rows' addresses. */
-  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits) {
+  /** The cache is for {@link AddressHashes}. */
+  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits, CountedCache hashes) {
     Hint hint = new Hint(inBuckets.getArguments(0), inBuckets.getArguments(1), ipv4Bits, ipv6Bits);
     Hinted last = lastHinted;
     if (last == null || !last.hint.equals(hint)) {
-      last = new Hinted(hint, mark(new Bucketing(inBuckets), ipv4Bits, ipv6Bits));
+      BitSet codes = AddressHashes.codesIn(new Bucketing(inBuckets, ipv4Bits, ipv6Bits), this, hashes);
+      last = new Hinted(hint, new CodeSet(codes, serialOfCode));
       lastHinted = last;
     }
     return last.codes;
   }
 
-  private CodeSet mark(Bucketing listed, int ipv4Bits, int ipv6Bits) {
-    BitSet codes = new BitSet();
-    listed.markIpv4(ipv4, ipv4Bits, codes);
-    listed.markIpv6(highs, lows, ipv6Bits, ipv4.length, codes);
-    return new CodeSet(codes, serialOfCode);
+  /** Writes the hashes that a hint gives the addresses of some codes. */
+  void hash(Bucketing hint, int[] codes, int count, long[] hashes) {
+    hint.hash(ipv4, highs, lows, codes, count, hashes);
   }
 
   /** At least the addresses that are in more than one row. */

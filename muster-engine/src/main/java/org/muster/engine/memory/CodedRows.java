@@ -18,7 +18,6 @@ import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -32,7 +31,7 @@ final class CodedRows {
   private final IntFunction<List<String>> texts;
   private final Vector textCodes = new Vector(Field.INTEGER);
   private final IdentityHashMap<CodedSource.Search, long[]> marks = new IdentityHashMap<>(1);
-  private final Heap heap;
+  private final Resources resources;
   private final Interpreter interpreter;
   private final CodedLayout layout;
   private final List<Origin> fields;
@@ -49,7 +48,7 @@ final class CodedRows {
       IntFunction<List<String>> texts,
       Resources resources) {
     this.texts = texts;
-    heap = resources;
+    this.resources = resources;
     this.source = source;
     this.dictionaries = dictionaries;
     layout = source.layout();
@@ -80,7 +79,12 @@ final class CodedRows {
    * Counts what a condition keeps. A plan may have thousands, and a dictionary millions of codes.
    */
   void reserve(long bytes) {
-    heap.requireHeap(bytes, 1);
+    resources.requireHeap(bytes, 1);
+  }
+
+  /** Only a site has rows with codes. */
+  Memory memory() {
+    return resources.memory().orElseThrow();
   }
 
   Interpreter interpreter() {

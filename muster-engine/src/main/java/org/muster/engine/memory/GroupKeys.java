@@ -387,7 +387,11 @@ final class GroupKeys {
     return pages.coded().orElseThrow().dictionaryOf(column);
   }
 
-  /** Looks each row's code up in a table, which is of the range at hand if there is one. */
+  /**
+   * Looks each row's code up in a table, which is of the range at hand if there is one. Until that
+   * would have cost less, it finds the start of each row's subnet by itself: of a flood's sources,
+   * few are on a blocklist.
+   */
   private final class FirstCodes implements Scalar {
     private final Subnets subnets;
     private final AddressDictionary dictionary;
@@ -397,6 +401,7 @@ final class GroupKeys {
     private int[] table = {};
     private int tableFrom;
     private int tableTo;
+    private int stepsLeft;
 
     FirstCodes(Subnets subnets) {
       this.subnets = subnets;
@@ -409,20 +414,30 @@ final class GroupKeys {
     public List<Vector> evaluate(Page page) {
       int from = leads ? fromCode : 0;
       int to = leads ? toCode : dictionary.size();
-      if (from != tableFrom || to != tableTo) {
+      Vector ofRows = codes.evaluate(page).getFirst();
+      result.clear();
+      result.grow(page.size());
+      boolean isNewRange = from != tableFrom || to != tableTo;
+      tableFrom = from;
+      tableTo = to;
+      if (table.length == 0) {
+        int mostSteps = isNewRange ? (to - from) / 2 : stepsLeft;
+        stepsLeft =
+            dictionary.firstsOfSubnets(
+                ofRows, subnets.ipv4Bits(), subnets.ipv6Bits(), mostSteps, result.values());
+        if (stepsLeft >= 0) {
+          return List.of(result);
+        }
+      }
+      if (isNewRange || table.length == 0) {
         if (table.length < to - from) {
           int length = (to - from) * 9 / 8;
           heap.requireHeap(length - table.length, Integer.BYTES);
           table = new int[length];
         }
         dictionary.firstsOfSubnets(from, to, subnets.ipv4Bits(), subnets.ipv6Bits(), table);
-        tableFrom = from;
-        tableTo = to;
       }
-      result.clear();
-      result.grow(page.size());
-      KeyWords.lookUp(
-          codes.evaluate(page).getFirst().values(), page.size(), from, table, result.values());
+      KeyWords.lookUp(ofRows.values(), page.size(), from, table, result.values());
       return List.of(result);
     }
   }

@@ -35,6 +35,8 @@ final class Grouped implements Pipeline.Computed {
   /** More would have left the processor's cache when they are read, which costs what they save. */
   private static final long MOST_QUICK_GROUPS = 1 << 18;
 
+  private static final int FIRST_CODES = 1 << 14;
+
   /** The groups of an ordinary range take less. */
   private static final long UNCOUNTED_BYTES = 4 << 20;
 
@@ -196,6 +198,10 @@ final class Grouped implements Pipeline.Computed {
     List<Field> fields = Field.of(types);
     while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);
+      if (groups < Long.MAX_VALUE && aggregation.end() > MOST_QUICK_GROUPS) {
+        // A reader may want only a few of so many, and then has no use for these.
+        to = Math.min(to, aggregation.endOfRange(keptUntil, Math.max(FIRST_CODES, 3 * keptUntil), Long.MAX_VALUE));
+      }
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
       for (Iterator<Rows> runs =

@@ -19,6 +19,9 @@ public final class Memory {
   /** As long as the store gives a question's passes one snapshot. */
   private static final Duration MOST_BETWEEN_PASSES = Duration.ofSeconds(20);
 
+  /** Those of a dictionary that has been compacted must soon make room for the new one's. */
+  private static final Duration HASHES_IDLE = Duration.ofSeconds(30);
+
   private static final long REUSE_NANOS = 1_000_000_000;
 
   private record TableKey(SiteStore store, Table table) {}
@@ -32,6 +35,7 @@ public final class Memory {
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
   private final CountedCache betweenPasses;
+  private final CountedCache hashes;
   private final ResortedSegments resorted;
 
   /** Every scan asks, and the cache took a hundredth of a site's work. */
@@ -39,7 +43,7 @@ public final class Memory {
 
   /**
    * The account's limit is divided between the copies and the cache. Resorted segments borrow what
-   * the copies leave of their part, and what waits between passes borrows spare room on the heap.
+   * the copies leave of their part, and hashes and what waits between passes borrow spare room on the heap.
    */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;
@@ -49,6 +53,7 @@ public final class Memory {
     resorted = new ResortedSegments(account.sibling(copies.limit() / 2), this::unusedRoom, ticker);
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
     betweenPasses = new CountedCache(account.sibling(account.limit() / 6), MOST_BETWEEN_PASSES);
+    hashes = new CountedCache(account.sibling(account.limit() / 10), HASHES_IDLE);
   }
 
   /**
@@ -97,6 +102,12 @@ public final class Memory {
     return new Handover(betweenPasses, question, snapshot, isScout);
   }
 
+  /** For {@link AddressHashes}. */
+  CountedCache hashes() {
+    hashes.tidy();
+    return hashes;
+  }
+
   ResortedSegments resorted() {
     return resorted;
   }
@@ -111,6 +122,7 @@ public final class Memory {
     latest.clear();
     tables.cleanUp();
     derived.tidy();
+    hashes.tidy();
     betweenPasses.tidy();
     resorted.tidy();
 

@@ -111,6 +111,7 @@ final class SegmentScan {
     picks.clear();
     while (picks.count() == 0
         && !first.passesNone()
+        && !prepared.isKnownToPassNone()
         && findRows()
         && !prepared.test().passesNone()) {
       Interruption.check();
@@ -184,6 +185,10 @@ final class SegmentScan {
       this.filter = filter;
       this.condition = condition;
       block = filter.blockOf(segment);
+    }
+
+    boolean isKnownToPassNone() {
+      return test != null && test.passesNone();
     }
 
     Picks.Test test() {

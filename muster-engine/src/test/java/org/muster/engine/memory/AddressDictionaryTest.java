@@ -1,7 +1,14 @@
 package org.muster.engine.memory;
 
+import static org.muster.engine.kernels.Bucketing.ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.muster.engine.kernels.Bucketing;
+import org.muster.core.plan.BucketSet;
+import org.muster.core.memory.MemoryAccount;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.time.Duration;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
@@ -25,14 +32,68 @@ class AddressDictionaryTest {
     AddressDictionary used = dictionary();
     List<Function<AddressDictionary, CodeSet>> hints =
         List.of(
-            all -> all.codesIn(inBuckets(4, "1"), 32, 128),
-            all -> all.codesIn(inBuckets(4, "2"), 32, 128),
-            all -> all.codesIn(inBuckets(3, "2"), 32, 128),
-            all -> all.codesIn(inBuckets(3, "2"), 30, 128),
-            all -> all.codesIn(inBuckets(3, "2"), 30, 126));
+            all -> all.codesIn(inBuckets(4, "1"), 32, 128, cacheOf(0)),
+            all -> all.codesIn(inBuckets(4, "2"), 32, 128, cacheOf(0)),
+            all -> all.codesIn(inBuckets(3, "2"), 32, 128, cacheOf(0)),
+            all -> all.codesIn(inBuckets(3, "2"), 30, 128, cacheOf(0)),
+            all -> all.codesIn(inBuckets(3, "2"), 30, 126, cacheOf(0)));
     for (Function<AddressDictionary, CodeSet> hint : hints) {
       assertThat(hint.apply(used).bits()).isEqualTo(hint.apply(dictionary()).bits());
     }
+  }
+
+  @Test
+  void keptHashesFindWhatHashingEveryAddressDoesWhileTheDictionaryGrows() {
+    Random random = new Random(1);
+    CountedCache cache = cacheOf(1 << 20);
+    for (int lineage = 0; lineage < 2; lineage++) {
+      AddressDictionary dictionary = AddressDictionary.EMPTY;
+      for (int count : new int[] {20_000, 10, 5_000}) {
+        dictionary = dictionary.encode(anyAddresses(random, count), _ -> {}).dictionary();
+        for (int buckets : new int[] {7, 1 << 16, 100_003, 1 << 18}) {
+          Call test = inBuckets(buckets, BucketSet.text(random.ints(buckets / 5, 0, buckets)));
+          for (Bucketing hint :
+              List.of(new Bucketing(test, ADDRESS, ADDRESS), new Bucketing(test, 24, 48))) {
+            BitSet expected = AddressHashes.codesIn(hint, dictionary, cacheOf(0));
+            assertThat(expected.isEmpty()).isFalse();
+            assertThat(AddressHashes.codesIn(hint, dictionary, cache)).isEqualTo(expected);
+          }
+        }
+      }
+    }
+    assertThat(cache.spareRoom()).isLessThan(cache.limit() - 200_000);
+  }
+
+  @Test
+  void earlierCodesAreShiftedOnlyWithinALineage() {
+    Random random = new Random(1);
+    Rows first = anyAddresses(random, 3_000);
+    AddressDictionary earlier = AddressDictionary.EMPTY.encode(first, _ -> {}).dictionary();
+    AddressDictionary later = earlier;
+    for (int count : new int[] {1, 40, 9_000}) {
+      later = later.encode(anyAddresses(random, count), _ -> {}).dictionary();
+      long[] codes = LongStream.range(0, earlier.size()).toArray();
+      later.shiftSince(earlier.version()).orElseThrow().apply(codes, codes.length);
+      assertThat(codes).isEqualTo(IntStream.of(later.codesOf(earlier)).asLongStream().toArray());
+    }
+    AddressDictionary again = AddressDictionary.EMPTY.encode(first, _ -> {}).dictionary();
+    assertThat(later.shiftSince(again.version())).isEmpty();
+    assertThat(earlier.shiftSince(later.version())).isEmpty();
+  }
+
+  private static Rows anyAddresses(Random random, int count) {
+    Rows addresses = Rows.empty(AddressDictionary.FIELDS);
+    for (int row = 0; row < count; row++) {
+      boolean isWide = random.nextInt(10) == 0;
+      addresses.vector(0).repeat(isWide ? 6 : 4, 1);
+      addresses.vector(1).repeat(isWide ? random.nextLong() : 0, 1);
+      addresses.vector(2).repeat(isWide ? random.nextLong() : random.nextLong(1L << 32), 1);
+    }
+    return addresses;
+  }
+
+  private static CountedCache cacheOf(long bytes) {
+    return new CountedCache(MemoryAccount.alone(bytes), Duration.ofHours(1));
   }
 
   @Test
