@@ -111,7 +111,9 @@ class BetweenPassesTest {
           "%s,%s,%s,%d,6,1,%d,%s\n"
               .formatted(
                   Instant.ofEpochMilli(NOW - 150_000 + 150_000L * row / count),
-                  source % 9 == 0 ? IpAddress.ipv6((long) source << 44, 1) : IpAddress.ipv4(source * 800_011),
+                  source % 9 == 0
+                      ? IpAddress.ipv6((long) source << 44, 1)
+                      : IpAddress.ipv4(source * 800_011),
                   IpAddress.ipv4(0x2d00_0000 + random.nextInt(1 << random.nextInt(1, 16))),
                   random.nextInt(5),
                   random.nextInt(1000),

@@ -3,12 +3,12 @@ package org.muster.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
@@ -47,7 +47,8 @@ final class FloodedTwins implements AutoCloseable {
 
   private static Contribution contribute(LocalPact pact, Query query) {
     CompletableFuture<Contribution> done = new CompletableFuture<>();
-    var _ = pact.engine(0).contribute(query, pact.store(0).head().sequence(), () -> {}, done::complete);
+    var _ =
+        pact.engine(0).contribute(query, pact.store(0).head().sequence(), () -> {}, done::complete);
     return done.join();
   }
 

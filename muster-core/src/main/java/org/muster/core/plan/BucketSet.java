@@ -1,8 +1,8 @@
 package org.muster.core.plan;
 
-import java.util.function.IntConsumer;
 import com.google.common.math.IntMath;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

@@ -47,7 +47,8 @@ public final class Bucketing {
       long hash =
           wide < 0
               ? Dealing.include(ofIpv4, ipv4[code] & 0xffff_ffffL & mask)
-              : Dealing.include(Dealing.include(ofIpv6, highs[wide] & highMask), lows[wide] & lowMask);
+              : Dealing.include(
+                  Dealing.include(ofIpv6, highs[wide] & highMask), lows[wide] & lowMask);
       hashes[i] = isWhole ? hash : Dealing.include(hash, wide < 0 ? ipv4Bits : ipv6Bits);
     }
     // In a loop of its own, this is done with vector instructions.

@@ -50,7 +50,10 @@ public final class CodeShift {
 
   private int moved(int code) {
     int block = blocks[code >>> bits];
-    return code + (block >= 0 ? (block + (code & ((1 << bits) - 1))) >>> bits : Dictionaries.upTo(code, places, ~block));
+    return code
+        + (block >= 0
+            ? (block + (code & ((1 << bits) - 1))) >>> bits
+            : Dictionaries.upTo(code, places, ~block));
   }
 
   /**

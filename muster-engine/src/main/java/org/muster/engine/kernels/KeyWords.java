@@ -130,7 +130,9 @@ public final class KeyWords {
     for (int row = 0; row < count && left >= 0; row++) {
       int place = (int) places[row];
       int first = place;
-      while (place < values.length && first > 0 && ((values[first - 1] ^ values[place]) & mask) == 0) {
+      while (place < values.length
+          && first > 0
+          && ((values[first - 1] ^ values[place]) & mask) == 0) {
         first--;
       }
       firsts[row] = first;

@@ -98,7 +98,10 @@ public final class Matching {
         to[i] = search(subjects, lasts, i, last, from[i], to[i], true);
         continue;
       }
-      if (known < 0 || from[i] != knownFrom || to[i] != knownTo || !haveSameLead(firsts, i, firsts, known)) {
+      if (known < 0
+          || from[i] != knownFrom
+          || to[i] != knownTo
+          || !haveSameLead(firsts, i, firsts, known)) {
         known = i;
         knownFrom = from[i];
         knownTo = to[i];
@@ -109,7 +112,10 @@ public final class Matching {
       int place = search(ends, low, high - low, firsts[last][i], 0);
       from[i] = place;
       // Most networks hold no address.
-      to[i] = place == high || ends[place] > lasts[last][i] ? place : search(ends, place, high - place, lasts[last][i], -1);
+      to[i] =
+          place == high || ends[place] > lasts[last][i]
+              ? place
+              : search(ends, place, high - place, lasts[last][i], -1);
     }
   }
 
@@ -121,7 +127,9 @@ public final class Matching {
     return differences == 0;
   }
 
-  /** By the fields up to one, the first place whose subject is not less or, past equals, greater. */
+  /**
+   * By the fields up to one, the first place whose subject is not less or, past equals, greater.
+   */
   private static int search(
       long[][] subjects, long[][] bounds, int row, int last, int from, int to, boolean pastEquals) {
     int low = from;

@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.CodeShift;
-import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,11 +7,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.engine.kernels.Bucketing;
+import org.muster.engine.kernels.CodeShift;
 import org.muster.engine.kernels.Decoding;
 import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.kernels.KeyWords;
@@ -298,7 +298,8 @@ final class AddressDictionary {
     Hint hint = new Hint(inBuckets.getArguments(0), inBuckets.getArguments(1), ipv4Bits, ipv6Bits);
     Hinted last = lastHinted;
     if (last == null || !last.hint.equals(hint)) {
-      BitSet codes = AddressHashes.codesIn(new Bucketing(inBuckets, ipv4Bits, ipv6Bits), this, hashes);
+      BitSet codes =
+          AddressHashes.codesIn(new Bucketing(inBuckets, ipv4Bits, ipv6Bits), this, hashes);
       last = new Hinted(hint, new CodeSet(codes, serialOfCode));
       lastHinted = last;
     }

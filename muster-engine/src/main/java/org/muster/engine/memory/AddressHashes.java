@@ -1,11 +1,11 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Matching;
-import org.muster.engine.kernels.Filters;
-import org.muster.engine.kernels.KeyWords;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.muster.engine.kernels.Bucketing;
+import org.muster.engine.kernels.Filters;
+import org.muster.engine.kernels.KeyWords;
+import org.muster.engine.kernels.Matching;
 
 /**
  * The leading bits of each address's hash, by its serial number, so that a hint need hash only the

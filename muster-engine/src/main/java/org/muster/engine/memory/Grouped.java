@@ -5,7 +5,6 @@ import static org.muster.core.plan.Call.Operator.GREATER_OR_EQUAL;
 import static org.muster.core.plan.Call.Operator.LESS;
 import static org.muster.core.plan.Call.Operator.LESS_OR_EQUAL;
 
-import org.muster.engine.memory.expressions.Page;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
@@ -200,7 +200,11 @@ final class Grouped implements Pipeline.Computed {
       int to = aggregation.endOfRange(keptUntil);
       if (groups < Long.MAX_VALUE && aggregation.end() > MOST_QUICK_GROUPS) {
         // A reader may want only a few of so many, and then has no use for these.
-        to = Math.min(to, aggregation.endOfRange(keptUntil, Math.max(FIRST_CODES, 3 * keptUntil), Long.MAX_VALUE));
+        to =
+            Math.min(
+                to,
+                aggregation.endOfRange(
+                    keptUntil, Math.max(FIRST_CODES, 3 * keptUntil), Long.MAX_VALUE));
       }
       List<Rows> made = new ArrayList<>();
       long bytes = 0;

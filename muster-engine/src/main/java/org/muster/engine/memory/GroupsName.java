@@ -34,9 +34,14 @@ record GroupsName(
       return Optional.empty();
     }
     List<Search> searches = new ArrayList<>();
-    source.searches().forEach(each -> searches.add(new Search(each.column(), each.networks().identity())));
+    source
+        .searches()
+        .forEach(each -> searches.add(new Search(each.column(), each.networks().identity())));
     return originOf(source)
-        .map(origin -> new GroupsName(origin, searches, input.conditions(), input.outputs(), aggregate, form));
+        .map(
+            origin ->
+                new GroupsName(
+                    origin, searches, input.conditions(), input.outputs(), aggregate, form));
   }
 
   private static Optional<? extends Record> originOf(CodedSource source) {

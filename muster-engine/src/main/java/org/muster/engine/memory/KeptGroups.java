@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.CodeShift;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.engine.kernels.CodeShift;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;

@@ -43,7 +43,8 @@ public final class Memory {
 
   /**
    * The account's limit is divided between the copies and the cache. Resorted segments borrow what
-   * the copies leave of their part, and hashes and what waits between passes borrow spare room on the heap.
+   * the copies leave of their part, and hashes and what waits between passes borrow spare room on
+   * the heap.
    */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.expressions.KnownTruths;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -16,6 +15,7 @@ import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.KnownTruths;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;

@@ -338,7 +338,8 @@ record StoredConditions(CodedRows rows) {
             .codesIn(
                 test,
                 ofSubnet ? (int) bits.getFirst().getInteger() : Bucketing.ADDRESS,
-                ofSubnet ? (int) bits.getLast().getInteger() : Bucketing.ADDRESS, rows.memory().hashes());
+                ofSubnet ? (int) bits.getLast().getInteger() : Bucketing.ADDRESS,
+                rows.memory().hashes());
     return Optional.of(new HasAddress(address.getColumn(), codes));
   }
 

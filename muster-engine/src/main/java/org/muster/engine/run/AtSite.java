@@ -1,6 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.engine.memory.Handover;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.duckdb.sql.StoredLogs;
 import org.muster.engine.lanes.Lanes;
+import org.muster.engine.memory.Handover;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.TableCopy;
@@ -35,7 +35,9 @@ import org.muster.store.segments.Period;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(Plan plan, SiteData site, Workspace workspace, QueryLists lists, Optional<Handover> handover) implements Place {
+record AtSite(
+    Plan plan, SiteData site, Workspace workspace, QueryLists lists, Optional<Handover> handover)
+    implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override

@@ -38,7 +38,10 @@ final class KeptBatches {
   Optional<Batch> find(Exchange exchange) {
     return place
         .kept(exchange, Batch.class)
-        .or(() -> handover.flatMap(left -> nameOf(exchange).flatMap(name -> left.find(name, Batch.class))));
+        .or(
+            () ->
+                handover.flatMap(
+                    left -> nameOf(exchange).flatMap(name -> left.find(name, Batch.class))));
   }
 
   void keep(Exchange exchange, Batch batch) {
@@ -73,7 +76,9 @@ final class KeptBatches {
       inputs.add(whole.get());
     }
     Relation whole =
-        inputs.equals(RelationTrees.inputs(relation)) ? relation : RelationTrees.withInputs(relation, inputs);
+        inputs.equals(RelationTrees.inputs(relation))
+            ? relation
+            : RelationTrees.withInputs(relation, inputs);
     return Optional.of(whole)
         .filter(_ -> !relation.hasList() && whole.getSerializedSize() <= MOST_NAME_BYTES);
   }

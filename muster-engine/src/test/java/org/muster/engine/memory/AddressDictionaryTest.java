@@ -1,17 +1,12 @@
 package org.muster.engine.memory;
 
-import static org.muster.engine.kernels.Bucketing.ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.engine.kernels.Bucketing.ADDRESS;
 
-import org.muster.engine.kernels.Bucketing;
-import org.muster.core.plan.BucketSet;
-import org.muster.core.memory.MemoryAccount;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +14,15 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.muster.core.memory.MemoryAccount;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Bucketing;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Rows;
 

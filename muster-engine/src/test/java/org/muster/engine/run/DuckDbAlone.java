@@ -1,12 +1,12 @@
 package org.muster.engine.run;
 
-import java.util.Optional;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
