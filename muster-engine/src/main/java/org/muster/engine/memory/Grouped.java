@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
@@ -33,6 +34,8 @@ final class Grouped implements Pipeline.Computed {
 
   /** More would have left the processor's cache when they are read, which costs what they save. */
   private static final long MOST_QUICK_GROUPS = 1 << 18;
+
+  private static final int FIRST_CODES = 1 << 14;
 
   /** The groups of an ordinary range take less. */
   private static final long UNCOUNTED_BYTES = 4 << 20;
@@ -58,6 +61,36 @@ final class Grouped implements Pipeline.Computed {
     this.input = input;
     this.heap = heap;
     types = aggregation.heldTypes();
+  }
+
+  /** Takes all the groups from an earlier pass, or makes them and leaves them to a later one. */
+  void begin(Handover passes) {
+    Optional<GroupsName> name = aggregation.name();
+    name.flatMap(known -> passes.find(known, KeptGroups.class)).ifPresent(this::take);
+    if (isCounted()) {
+      return;
+    }
+    keep(Page.MOST_ROWS);
+    if (name.isEmpty() || areMany() || !passes.wants(expectedCount() * Long.BYTES * types.size())) {
+      return;
+    }
+    keepAll();
+    long bytes = keptBytes + name.get().bytes();
+    if (isCounted()
+        && !aggregation.hasSplitRanges()
+        && passes.wants(bytes)
+        && heap.reserveSpareHeap(keptBytes, keptBytes)) {
+      passes.leave(name.get(), KeptGroups.of(kept, aggregation.dictionaries()), bytes);
+    }
+  }
+
+  private void take(KeptGroups earlier) {
+    Optional<HeldRows> groups = earlier.recodedFor(aggregation);
+    if (groups.isPresent() && heap.reserveSpareHeap(earlier.bytes(), 0)) {
+      kept = groups.get();
+      keptBytes = earlier.bytes();
+      keptUntil = aggregation.end();
+    }
   }
 
   /** For groups that several will read. But of very many sources, each may want only a few. */
@@ -89,10 +122,13 @@ final class Grouped implements Pipeline.Computed {
     keep(Long.MAX_VALUE);
   }
 
-  /** Judged by the ranges that are kept. */
   private boolean areMany() {
-    return !isCounted()
-        && kept.count() * aggregation.end() / Math.max(1, keptUntil) > MOST_QUICK_GROUPS;
+    return !isCounted() && expectedCount() > MOST_QUICK_GROUPS;
+  }
+
+  /** Judged by the ranges that are kept. */
+  private long expectedCount() {
+    return kept.count() * aggregation.end() / Math.max(1, keptUntil);
   }
 
   /**
@@ -162,6 +198,14 @@ final class Grouped implements Pipeline.Computed {
     List<Field> fields = Field.of(types);
     while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);
+      if (groups < Long.MAX_VALUE && aggregation.end() > MOST_QUICK_GROUPS) {
+        // A reader may want only a few of so many, and then has no use for these.
+        to =
+            Math.min(
+                to,
+                aggregation.endOfRange(
+                    keptUntil, Math.max(FIRST_CODES, 3 * keptUntil), Long.MAX_VALUE));
+      }
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
       for (Iterator<Rows> runs =
