@@ -7,11 +7,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.engine.kernels.Bucketing;
+import org.muster.engine.kernels.CodeShift;
 import org.muster.engine.kernels.Decoding;
 import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.kernels.KeyWords;
@@ -46,6 +48,13 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
+  /**
+   * Names a dictionary without holding on to it.
+   *
+   * @param lineage the same for those that have grown out of one another
+   */
+  record Version(Object lineage, int size) {}
+
   private record Hint(Expression buckets, Expression listed, int ipv4Bits, int ipv6Bits) {}
 
   private record Hinted(Hint hint, CodeSet codes) {}
@@ -62,8 +71,13 @@ final class AddressDictionary {
   /** Testing an address out of its order costs about as much as testing so many in it. */
   private static final int ADDRESSES_PER_NEW_ONE = 8;
 
+  /** Searching for a subnet's start costs about as much as walking past so many addresses. */
+  private static final int STEPS_PER_SEARCH = 64;
+
   /** New addresses are decoded, to be tested, so many at a time. */
   private static final int MOST_DECODED = 1 << 16;
+
+  private final Object lineage;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -95,6 +109,7 @@ final class AddressDictionary {
   private AddressDictionary(
       int[] ipv4, long[] highs, long[] lows, int[] serialOfCode, long[] recurs) {
     this(
+        new Object(),
         ipv4,
         highs,
         lows,
@@ -104,12 +119,14 @@ final class AddressDictionary {
   }
 
   private AddressDictionary(
+      Object lineage,
       int[] ipv4,
       long[] highs,
       long[] lows,
       SerialsByCode serialOfCode,
       int[] codeOfSerial,
       long[] recurs) {
+    this.lineage = lineage;
     this.recurs = recurs;
     this.ipv4 = ipv4;
     this.highs = highs;
@@ -128,6 +145,23 @@ final class AddressDictionary {
 
   int size() {
     return codeOfSerial.length;
+  }
+
+  Version version() {
+    return new Version(lineage, size());
+  }
+
+  /** What turns an earlier dictionary's codes into these, if this one has grown out of that. */
+  Optional<CodeShift> shiftSince(Version earlier) {
+    if (!earlier.lineage.equals(lineage) || earlier.size > size()) {
+      return Optional.empty();
+    }
+    int[] places = Arrays.copyOfRange(codeOfSerial, earlier.size, size());
+    Arrays.sort(places);
+    for (int i = 0; i < places.length; i++) {
+      places[i] -= i;
+    }
+    return Optional.of(new CodeShift(earlier.size, places));
   }
 
   /** The code after the last one whose address is in the same subnet as this code's. */
@@ -173,6 +207,22 @@ final class AddressDictionary {
       first = difference == 0 ? first : wide;
       firsts[ipv4.length + wide - from] = ipv4.length + first;
     }
+  }
+
+  /** As {@link KeyWords#firstsOfRuns(int[], int, long[], int, int, long[])}, for a few codes. */
+  int firstsOfSubnets(Vector codes, int ipv4Bits, int ipv6Bits, int mostSteps, long[] firsts) {
+    int mask = (int) ~hostBits(Integer.SIZE + ipv4Bits);
+    int count = codes.size();
+    int left = KeyWords.firstsOfRuns(ipv4, mask, codes.values(), count, mostSteps, firsts);
+    if (left >= 0 && !Decoding.allBelow(firsts, count, ipv4.length)) {
+      for (int row = 0; row < count && left >= 0; row++) {
+        if (firsts[row] >= ipv4.length) {
+          firsts[row] = startOfSubnet((int) firsts[row], ipv4Bits, ipv6Bits);
+          left -= STEPS_PER_SEARCH;
+        }
+      }
+    }
+    return left;
   }
 
   private static long hostBits(int networkBits) {
@@ -243,22 +293,22 @@ final class AddressDictionary {
     return new CodeSet(bits, codeOfSerial, serialOfCode);
   }
 
-  /** In the order of the codes, this is several times quicker than testing the rows' addresses. */
-  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits) {
+  /** The cache is for {@link AddressHashes}. */
+  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits, CountedCache hashes) {
     Hint hint = new Hint(inBuckets.getArguments(0), inBuckets.getArguments(1), ipv4Bits, ipv6Bits);
     Hinted last = lastHinted;
     if (last == null || !last.hint.equals(hint)) {
-      last = new Hinted(hint, mark(new Bucketing(inBuckets), ipv4Bits, ipv6Bits));
+      BitSet codes =
+          AddressHashes.codesIn(new Bucketing(inBuckets, ipv4Bits, ipv6Bits), this, hashes);
+      last = new Hinted(hint, new CodeSet(codes, serialOfCode));
       lastHinted = last;
     }
     return last.codes;
   }
 
-  private CodeSet mark(Bucketing listed, int ipv4Bits, int ipv6Bits) {
-    BitSet codes = new BitSet();
-    listed.markIpv4(ipv4, ipv4Bits, codes);
-    listed.markIpv6(highs, lows, ipv6Bits, ipv4.length, codes);
-    return new CodeSet(codes, serialOfCode);
+  /** Writes the hashes that a hint gives the addresses of some codes. */
+  void hash(Bucketing hint, int[] codes, int count, long[] hashes) {
+    hint.hash(ipv4, highs, lows, codes, count, hashes);
   }
 
   /** At least the addresses that are in more than one row. */
@@ -299,7 +349,7 @@ final class AddressDictionary {
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
     int[] same = Rows.numbers(0, narrow.length + wide[0].length);
     return new AddressDictionary(
-        narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
+        new Object(), narrow, wide[0], wide[1], new SerialsByCode(same), same, new long[0]);
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
@@ -430,11 +480,13 @@ final class AddressDictionary {
     }
     AddressDictionary larger =
         new AddressDictionary(
+            // All copies begin with the one that is empty.
+            size() == 0 ? new Object() : lineage,
             moreIpv4,
             moreHighs,
             moreLows,
             serialOfCode.inserting(codes),
-            Dictionaries.shifted(codeOfSerial, codes),
+            new CodeShift(size(), codes).withNew(codeOfSerial),
             Arrays.copyOf(recurs, Math.ceilDiv(size() + codes.length, Long.SIZE)));
     larger.inherited.putAll(inherited.asMap());
     marks
