@@ -31,6 +31,9 @@ public final class PeerLoads {
   /** The largest site without a flood sends about half of this many times the median's rows. */
   private static final int FLOOD = 5;
 
+  /** Engines wait for a processor about as long as they run at 60% use, and 5 times at 90%. */
+  private static final int FULL_SLOWDOWN_PERCENT = 400;
+
   private static final long REVIEW_GAP_MILLIS = 500;
 
   /** Many frames carry a report, so one is used for this long. */
@@ -49,6 +52,8 @@ public final class PeerLoads {
   private LoadReport report = LoadReport.getDefaultInstance();
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
+  private long judgedAt = NEVER;
+  private boolean areProcessorsFull;
 
   /**
    * @param ofEngine gives the engine's part of this peer's report
@@ -93,6 +98,16 @@ public final class PeerLoads {
 
   private static boolean hangs(LoadReport said) {
     return said.getStandstillMillis() >= HANG_MILLIS;
+  }
+
+  /** Whether most of the peers that this one hears from mostly wait for a processor. */
+  public boolean areProcessorsFull() {
+    if (loop.now() - judgedAt >= REVIEW_GAP_MILLIS) {
+      judgedAt = loop.now();
+      areProcessorsFull =
+          others.median(report(), LoadReport::getSlowdownPercent) >= FULL_SLOWDOWN_PERCENT;
+    }
+    return areProcessorsFull;
   }
 
   /** See {@link SteppingDown}. */

@@ -110,7 +110,7 @@ public final class Dataflow {
             new FailureReports(overlay),
             new DisputeReports(overlay, dht),
             rosterSync,
-            new Admission(overlay),
+            new Admission(overlay, loads::areProcessorsFull),
             loads,
             health,
             new Counters());

@@ -126,6 +126,12 @@ public final class Patience {
     return Math.min(heldMillis / 2 - LEAST_LAG_MILLIS, leftMillis / 4);
   }
 
+  /** The same where processors are full, so that collecting garbage stops a peer for seconds. */
+  public static long forStallOnFullMachineMillis(long heldMillis, long leftMillis) {
+    return Math.max(
+        forStallMillis(heldMillis, leftMillis), Math.min(2 * LEAST_LAG_MILLIS, leftMillis / 4));
+  }
+
   /** How long an engine may finish nothing. One large merge also finishes nothing for a while. */
   public static long forStandstillMillis(Query query, long leftMillis) {
     return Math.max(leastLagMillis(query), leftMillis / 3);

@@ -362,7 +362,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   @Override
   public boolean mayAwaitSites() {
-    return progress() == 0 && workers().stream().anyMatch(rootContext::isWorking);
+    // On full machines, a backup would only take processors from the holder that it is to help.
+    return (progress() == 0 || job.context().loads().areProcessorsFull())
+        && workers().stream().anyMatch(rootContext::isWorking);
   }
 
   @Override

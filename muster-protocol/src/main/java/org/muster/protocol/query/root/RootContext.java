@@ -169,7 +169,10 @@ final class RootContext {
   }
 
   long patienceWithAStallOf(Holder holder) {
-    return Patience.forStallMillis(job.now() - holder.since(), timetable.replyBy() - job.now());
+    long left = timetable.replyBy() - job.now();
+    return job.context().loads().areProcessorsFull()
+        ? Patience.forStallOnFullMachineMillis(job.now() - holder.since(), left)
+        : Patience.forStallMillis(job.now() - holder.since(), left);
   }
 
   /**

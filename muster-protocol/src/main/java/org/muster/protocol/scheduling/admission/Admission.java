@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
@@ -35,11 +36,11 @@ public final class Admission {
   private long fullUntil = Long.MIN_VALUE;
   private int plannedAhead;
 
-  public Admission(Overlay overlay) {
+  public Admission(Overlay overlay, BooleanSupplier areProcessorsFull) {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.dht = Dht.byRankAlone(overlay);
-    this.keeper = new Keeper(loop, () -> Cells.of(overlay.roster()).bits());
+    this.keeper = new Keeper(loop, () -> Cells.of(overlay.roster()).bits(), areProcessorsFull);
     dht.subscribe(Ticket.SEAT, keeper::take);
   }
 

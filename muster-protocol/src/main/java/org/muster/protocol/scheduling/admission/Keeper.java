@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.FairShare;
@@ -29,10 +30,10 @@ final class Keeper {
   private final Multiset<String> ticketsByMember = HashMultiset.create();
   private boolean isReviewDue;
 
-  Keeper(Loop loop, IntSupplier cellBits) {
+  Keeper(Loop loop, IntSupplier cellBits, BooleanSupplier areProcessorsFull) {
     this.loop = loop;
     this.cellBits = cellBits;
-    this.line = new Line(loop);
+    this.line = new Line(loop, areProcessorsFull);
   }
 
   int size() {

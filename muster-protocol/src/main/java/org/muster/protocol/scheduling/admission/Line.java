@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Standing.Awaited;
@@ -61,9 +62,9 @@ final class Line {
   private final Set<Seat> seats = new LinkedHashSet<>();
   private long overloadedUntil = Long.MIN_VALUE;
 
-  Line(Loop loop) {
+  Line(Loop loop, BooleanSupplier areProcessorsFull) {
     this.loop = loop;
-    this.throughput = new Throughput(loop);
+    this.throughput = new Throughput(loop, areProcessorsFull);
   }
 
   void join(Seat seat) {
@@ -186,7 +187,7 @@ final class Line {
         return now >= seat.trialAt
             && (isOverloaded
                 || now >= seat.lastChanceAt
-                || !fits(seat, workBefore(seat, seat.ahead, _ -> true), HOPE));
+                || !fits(seat, workBefore(seat, seat.ahead, Seat::needsManySites), HOPE));
       }
       // Giving up a question that most sites have served would save nothing.
       return seat.isOnTrial(now)
@@ -206,7 +207,8 @@ final class Line {
       // At its last chance a question may count on terms that make its root wait for every site.
       long ceiling = seat.isWaiting() && now >= seat.lastChanceAt ? seat.lastAt : seat.dueAt;
       return work.ofAll() == 0
-          || throughput.millisFor(isOverloaded ? work : new Work(work.ofMost(), 0))
+          || throughput.millisFor(
+                  isOverloaded || !throughput.mayOutrunAFew() ? work : new Work(work.ofMost(), 0))
               <= factor * (throughput.dueAt(seat, ceiling) - now);
     }
 

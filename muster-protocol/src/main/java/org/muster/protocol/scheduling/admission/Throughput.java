@@ -1,5 +1,6 @@
 package org.muster.protocol.scheduling.admission;
 
+import java.util.function.BooleanSupplier;
 import org.muster.core.query.Standing.Awaited;
 import org.muster.core.runtime.Loop;
 
@@ -38,13 +39,15 @@ final class Throughput {
   private static final int AVERAGED_LAST_STEPS = 32;
 
   private final Loop loop;
+  private final BooleanSupplier areProcessorsFull;
   private final Events starts = new Events();
   private final Events byMost = new Events();
   private final Events byAll = new Events();
   private double lastStepsMillis;
   private int averaged;
 
-  Throughput(Loop loop) {
+  Throughput(Loop loop, BooleanSupplier areProcessorsFull) {
+    this.areProcessorsFull = areProcessorsFull;
     this.loop = loop;
   }
 
@@ -82,20 +85,32 @@ final class Throughput {
    */
   boolean hasRoomBeside(Work work, boolean isTrusted) {
     long window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
-    if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS) {
+    if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS || !mayOutrunAFew()) {
       return work.ofMost < window && work.ofAll < LEAST_WINDOW + latelyFinished();
     }
     return work.ofMost < window
         || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000);
   }
 
+  /**
+   * Whether a few sites that lag do so for reasons of their own. On full machines the small sites
+   * still finish at once, and the whole backlog is at the largest ones.
+   */
+  boolean mayOutrunAFew() {
+    return !areProcessorsFull.getAsBoolean();
+  }
+
   /** How long the sites need for that work. */
   double millisFor(Work work) {
     double rateOfMost = byMost.rateInLast(RATE_MILLIS, loop.now());
+    if (rateOfMost == 0) {
+      return Math.max(work.ofMost, work.ofAll) / PRESUMED_RATE;
+    }
     double rateOfAll = byAll.rateInLast(RATE_MILLIS, loop.now());
-    return Math.max(
-        work.ofMost / (rateOfMost == 0 ? PRESUMED_RATE : rateOfMost),
-        work.ofAll / Math.max(PRESUMED_RATE, rateOfAll));
+    // The two rates differ only while a backlog grows, as at the start of a burst.
+    double rate =
+        mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : (rateOfMost + rateOfAll) / 2;
+    return Math.max(work.ofMost / rateOfMost, work.ofAll / rate);
   }
 
   /**

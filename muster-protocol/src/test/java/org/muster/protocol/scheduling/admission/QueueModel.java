@@ -25,7 +25,7 @@ final class QueueModel {
 
   private final World world = new World(1);
   private final Loop loop = world.addHost("site").loop();
-  private final Line line = new Line(loop);
+  private final Line line = new Line(loop, () -> false);
   private final List<Seat> waiting = new ArrayList<>();
   private final List<Seat> queue = new ArrayList<>();
 
