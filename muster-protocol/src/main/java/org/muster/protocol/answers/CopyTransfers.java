@@ -45,7 +45,7 @@ final class CopyTransfers {
 
   /**
    * The same for a root's draft, whose manifest is not yet in columns. That of 3,000 sites alone
-   * can take over 256 kB, and fetching it would cost two round trips.
+   * can take 250 kB, and fetching the draft would cost two more round trips.
    */
   static final int MOST_PUSHED_DRAFT_BYTES = 2 * MOST_PUSHED_BYTES;
 

@@ -22,6 +22,39 @@ class AnswerSizeTest {
 
   @Test
   void aCopyOfAnAnswerOverThreeThousandSitesTakesWhatTheDocumentsSay() {
+    ByteString text = textOf(manifestWithSeals(CELLS));
+
+    var packed =
+        AnswerCodec.repack(AnswerCodec.pack(text, 0, 0), 1, 2, (_, rest) -> rest).orElseThrow();
+
+    assertThat(CopyFiles.bytesOnDisk(Copies.of(packed))).isBetween(75_000L, 84_000L);
+    assertThat(AnswerCodec.open(packed).endsWith(text.substring(1))).isTrue();
+  }
+
+  /** In a surge a cell makes three seals, and a question may rehash its rows twice. */
+  @Test
+  void aBusyPactsManifestLeavesHalfOfAPushedDraftForItsRows() {
+    Manifest.Builder manifest = manifestWithSeals(3 * CELLS);
+    manifest.getSealsBuilderList().forEach(this::addCheck);
+    for (int step = 0; step <= 2 * CELLS; step++) {
+      addCheck(
+          manifest.addStepsBuilder().mergeFrom(attestation(step).setInputs(bytes(16)).build()));
+    }
+
+    assertThat(AnswerCodec.pack(textOf(manifest), 0, 0).getCiphertext().size())
+        .isBetween(250_000, CopyTransfers.MOST_PUSHED_DRAFT_BYTES / 2);
+  }
+
+  private void addCheck(Attestation.Builder step) {
+    step.setOutputs(bytes(16)).setBasis(bytes(16)).addChecks(attestation(random.nextInt(SITES)));
+  }
+
+  private static ByteString textOf(Manifest.Builder manifest) {
+    return AnswerJson.write(
+        Query.getDefaultInstance(), manifest.build(), ByteString.copyFromUtf8("[[1]]"));
+  }
+
+  private Manifest.Builder manifestWithSeals(int seals) {
     Manifest.Builder manifest = Manifest.newBuilder().setRoot(attestation(0));
     for (int site = 0; site < SITES; site++) {
       long retainedFrom = NOW_MILLIS - WEEK_MILLIS - random.nextInt(3_600_000);
@@ -34,26 +67,19 @@ class AnswerSizeTest {
               .setRetainedFromMillis(retainedFrom)
               .setOldestRecordMillis(retainedFrom + random.nextInt(1_000)));
     }
-    int[] cellBySite = random.ints(SITES, 0, CELLS).toArray();
-    IntStream.range(0, CELLS)
+    int[] sealBySite = random.ints(SITES, 0, seals).toArray();
+    IntStream.range(0, seals)
         .forEach(
-            cell ->
+            seal ->
                 manifest.addSeals(
-                    attestation(cell)
+                    attestation(seal)
                         .setEvidence(bytes(16))
                         .addAllCovers(
                             IntStream.range(0, SITES)
-                                .filter(site -> cellBySite[site] == cell)
+                                .filter(site -> sealBySite[site] == seal)
                                 .boxed()
                                 .toList())));
-    ByteString text =
-        AnswerJson.write(
-            Query.getDefaultInstance(), manifest.build(), ByteString.copyFromUtf8("[[1]]"));
-
-    var packed =
-        AnswerCodec.repack(AnswerCodec.pack(text, 0, 0), 1, 2, (_, rest) -> rest).orElseThrow();
-    assertThat(CopyFiles.bytesOnDisk(Copies.of(packed))).isBetween(75_000L, 84_000L);
-    assertThat(AnswerCodec.open(packed).endsWith(text.substring(1))).isTrue();
+    return manifest;
   }
 
   @Test

@@ -193,7 +193,8 @@ public final class Aggregator implements BlockStore.Listener {
     collect();
     if (state != State.SPLITTING) {
       seals.forEach(seal -> seal.advance(assignment));
-      exhibits.advance(Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
+      exhibits.advance(
+          () -> Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
       report();
     }
   }

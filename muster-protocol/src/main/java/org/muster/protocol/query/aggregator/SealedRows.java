@@ -91,15 +91,16 @@ final class SealedRows {
 
   /** Partitions the rows and pushes them, as far as the assignment allows and that is not done. */
   void advance(Assignment assignment) {
-    if (!hasReceipts) {
+    Layout layout = assignment.getLayout();
+    Output dealt = seal.getLayout().equals(layout) ? output : null;
+    if (!hasReceipts || (dealt != null && dealt.hasGoneTo(assignment.getReducersList()))) {
       return;
     }
-    Layout layout = assignment.getLayout();
     if (!assignment.hasLayout() || !accepts(assignment)) {
       // The root needs the sizes in order to choose the layout.
       published = true;
-    } else if (output != null && seal.getLayout().equals(layout)) {
-      output.pushTo(assignment.getReducersList());
+    } else if (dealt != null) {
+      dealt.pushTo(assignment.getReducersList());
     } else if (!Objects.equals(layout, wanted) && store.has(job.context().self(), seal.getId())) {
       wanted = layout;
       Bundle merged = store.get(job.context().self(), seal.getId());

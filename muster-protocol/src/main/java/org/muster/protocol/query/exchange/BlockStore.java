@@ -62,6 +62,7 @@ public final class BlockStore implements Cancellable {
   private final Listener listener;
   private final Consumer<BlockStore> onClose;
   private final Map<Name, Block> blocks = new LinkedHashMap<>();
+  private long bytesAdded;
 
   BlockStore(Transfers transfers, Query query, Listener listener, Consumer<BlockStore> onClose) {
     this.transfers = transfers;
@@ -83,6 +84,11 @@ public final class BlockStore implements Cancellable {
   /** The blocks that it has, in the order in which they began to arrive. */
   public List<Name> names() {
     return List.copyOf(Maps.filterValues(blocks, block -> block.rows != null).keySet());
+  }
+
+  /** The size of all the blocks that it has ever had. */
+  public long bytesAdded() {
+    return bytesAdded;
   }
 
   /** Only for a block that it {@link #has}. */
@@ -136,6 +142,7 @@ public final class BlockStore implements Cancellable {
                   index, Chunk.newBuilder().setContinues(continues).setRows(rows).build());
               if (block.chunks.size() == block.count) {
                 block.rows = Chunks.join(block.chunks.values());
+                bytesAdded += block.rows.getSerializedSize();
               }
               held.run();
               if (block.rows != null) {

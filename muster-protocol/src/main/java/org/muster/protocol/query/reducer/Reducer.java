@@ -138,7 +138,7 @@ public final class Reducer implements BlockStore.Listener {
 
   private void review() {
     runs.forEach(PartitionRun::advance);
-    exhibits.advance(store.names());
+    exhibits.advance(store::names);
     // Blocks are not acknowledged, so only this peer can tell the root that some have not come.
     List<String> awaited = List.of();
     if (!runs.isEmpty() && job.hasReached(tellAwaitedAt)) {

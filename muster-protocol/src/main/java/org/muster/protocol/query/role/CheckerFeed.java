@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
@@ -53,6 +54,7 @@ final class CheckerFeed implements Cancellable {
 
   private long parcels;
   private long bytesAhead;
+  private long bytesInParcels;
 
   CheckerFeed(Job job, String root, Destination checker, BlockStore store) {
     this.job = job;
@@ -66,9 +68,14 @@ final class CheckerFeed implements Cancellable {
    * Sends inputs before their step is signed, if they fill a chunk and so cost no further frame.
    * Any member can push blocks to a reducer, so the total is bounded.
    */
-  void sendAhead(List<BlockStore.Name> inputs) {
+  void sendAhead(Supplier<List<BlockStore.Name>> inputs) {
     Limits limits = job.context().transfers().limits();
-    List<BlockStore.Name> unsent = unsent(inputs.stream().filter(not(spent::contains)).toList());
+    // Each block's arrival leads here, and listing them all would be most of its cost.
+    if (store.bytesAdded() - bytesInParcels < limits.chunkBytes()) {
+      return;
+    }
+    List<BlockStore.Name> unsent =
+        unsent(inputs.get().stream().filter(not(spent::contains)).toList());
     long bytes = unsent.stream().mapToLong(name -> rowsOf(name).getSerializedSize()).sum();
     if (bytes >= limits.chunkBytes() && bytesAhead + bytes <= limits.groupBytes()) {
       bytesAhead += bytes;
@@ -149,6 +156,7 @@ final class CheckerFeed implements Cancellable {
   private Chunk parcelOf(List<BlockStore.Name> inputs) {
     long parcel = parcels++;
     List<Bundle> rows = inputs.stream().map(this::rowsOf).toList();
+    bytesInParcels += rows.stream().mapToLong(Bundle::getSerializedSize).sum();
     Streams.forEachPair(inputs.stream(), partsOf(parcel, rows).stream(), sent::put);
     return joined(parcel, rows);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Bundle;
 import org.muster.core.runtime.Cancellable;
@@ -100,7 +101,7 @@ public final class Exhibits {
    *
    * @param expected blocks in the store that a later step will probably read
    */
-  public void advance(List<BlockStore.Name> expected) {
+  public void advance(Supplier<List<BlockStore.Name>> expected) {
     feeds.forEach(
         (checker, feed) -> {
           if (!job.mayShowRowsTo(List.of(checker.getSite()))) {

@@ -40,7 +40,7 @@ public final class Output {
    */
   public void pushTo(List<Destination> reducers) {
     List<Destination> receivers = reducers.subList(0, blocks.size());
-    if (pushed.containsAll(receivers)
+    if (hasGoneTo(reducers)
         || !job.mayShowRowsTo(Lists.transform(receivers, Destination::getSite))) {
       return;
     }
@@ -71,6 +71,10 @@ public final class Output {
                     job::resign));
       }
     }
+  }
+
+  public boolean hasGoneTo(List<Destination> reducers) {
+    return pushed.containsAll(reducers.subList(0, blocks.size()));
   }
 
   public boolean isDeliveredTo(List<Destination> reducers) {
