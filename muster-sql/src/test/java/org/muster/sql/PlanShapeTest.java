@@ -82,10 +82,13 @@ final class PlanShapeTest {
   }
 
   @Test
-  void rowsThatAreRehashedOnceNeedNoSecondRehash() {
+  void groupsThatAreRehashedOnceTakeNoFurtherHop() {
     for (String sql :
         List.of(
             "SELECT src_ip, count(dst_port) FROM (SELECT DISTINCT src_ip, dst_port FROM flows) p GROUP BY 1",
+            """
+            SELECT * FROM (SELECT src_ip, count(*) AS n FROM flows GROUP BY 1) t
+            CROSS JOIN (SELECT count(*) FROM sites) pact ORDER BY n DESC LIMIT 10""",
             """
             SELECT * FROM (SELECT proto, src_ip, rank() OVER (PARTITION BY proto ORDER BY count(*) DESC) AS place
             FROM flows GROUP BY 1, 2) t WHERE place <= 3""")) {

@@ -186,3 +186,8 @@ SELECT k, src_ip, n FROM (SELECT «K=proto¦reply¦dst_port» AS k, src_ip, coun
   «row_number() OVER (PARTITION BY «K» ORDER BY count(*) DESC, src_ip)¦rank() OVER (PARTITION BY «K» ORDER BY count(*))» AS place FROM flows GROUP BY 1, 2) t
   WHERE place «<= 2¦= 1¦< 4¦= 2¦> 1»;
 SELECT DISTINCT ON («K=proto¦direction») «K», bytes FROM flows ORDER BY «K», bytes DESC;
+
+# first rows before a cross join: Join \(inner\)\n *First
+SELECT src_ip, n, whole FROM (SELECT src_ip, «count(*)¦sum(duration_ms)» AS n FROM flows GROUP BY 1) t CROSS JOIN
+  (SELECT count(*) AS whole FROM «sites¦sites¦firewall¦sites HAVING count(*) > 99») pact
+  «¦¦¦WHERE n < whole» ORDER BY «n DESC, 1¦n, 1¦n NULLS FIRST, 1¦n * whole, 1, 3» LIMIT «1¦3¦6» «¦¦OFFSET 2»;

@@ -50,6 +50,9 @@ public final class LogSampler {
     }
   }
 
+  /** One value's {@link ValueCodes}, in each form. */
+  private record Codes(long shown, long logged) {}
+
   private final Snapshot snapshot;
   private final TableReader reader;
   private final Statement statement;
@@ -164,34 +167,36 @@ public final class LogSampler {
                 relation,
                 Math.max(1, count),
                 TableSample.ROWS);
-    List<long[]> shown = new ArrayList<>();
-    List<long[]> logged = new ArrayList<>();
+    TableDefinition definition = Schema.definition(table);
+    boolean hasDirection = definition.has(Role.DIRECTION);
+    int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
+    List<long[]> shownRows = new ArrayList<>();
+    List<long[]> loggedRows = new ArrayList<>();
     try (ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
-        shown.add(row(table, result, pseudonyms));
-        logged.add(pseudonyms.masks() ? row(table, result, Pseudonyms.NONE) : shown.getLast());
+        String direction = hasDirection ? result.getString("direction") : null;
+        long[] shown = new long[1 + columns.size()];
+        long[] logged = new long[shown.length];
+        int field = 1;
+        for (int position = 1; position < shown.length; position++) {
+          Column column = columns.get(position - 1);
+          Codes codes =
+              isAddress(column)
+                  ? ofAddress(position == source, result, field, direction)
+                  : ofValue(column, result.getObject(field));
+          shown[position] = codes.shown();
+          logged[position] = codes.logged();
+          field += isAddress(column) ? 3 : 1;
+        }
+        shownRows.add(shown);
+        loggedRows.add(logged);
       }
     }
-    if (!shown.isEmpty()) {
-      TableSample sample = toSample.apply(shown);
+    if (!shownRows.isEmpty()) {
+      TableSample sample = toSample.apply(shownRows);
       masked.put(table, sample);
-      asLogged.put(table, pseudonyms.masks() ? toSample.apply(logged) : sample);
+      asLogged.put(table, pseudonyms.masks() ? toSample.apply(loggedRows) : sample);
     }
-  }
-
-  private long[] row(Table table, ResultSet result, Pseudonyms mask) throws SQLException {
-    List<Column> columns = Schema.ingestedColumns(table);
-    TableDefinition definition = Schema.definition(table);
-    int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
-    String direction = definition.has(Role.DIRECTION) ? result.getString("direction") : null;
-    long[] row = new long[1 + columns.size()];
-    int field = 1;
-    for (int position = 0; position < columns.size(); position++) {
-      Column column = columns.get(position);
-      row[1 + position] = code(column, 1 + position == source, result, field, direction, mask);
-      field += isAddress(column) ? 3 : 1;
-    }
-    return row;
   }
 
   private static String fields(Column column) {
@@ -204,37 +209,36 @@ public final class LogSampler {
     };
   }
 
-  private long code(
-      Column column,
-      boolean isSource,
-      ResultSet result,
-      int field,
-      @Nullable String direction,
-      Pseudonyms mask)
+  private Codes ofAddress(boolean isSource, ResultSet result, int field, @Nullable String direction)
       throws SQLException {
-    if (isAddress(column)) {
-      IpAddress address =
-          new IpAddress(
-              result.getInt(field),
-              ((Number) result.getObject(field + 1)).longValue(),
-              ((Number) result.getObject(field + 2)).longValue());
-      IpAddress shown = mask.replacement(address.family(), address.high(), address.low());
-      return ValueCodes.ofAddress(
-          shown == null ? address : shown, isLocal(isSource, address, direction));
-    }
-    return switch (result.getObject(field)) {
-      case String text ->
-          ValueCodes.ofText(mask.masks() && Pseudonyms.appliesTo(column) ? mask.show(text) : text);
-      case Long number -> number;
-      case null, default -> ValueCodes.NULL;
+    IpAddress address =
+        new IpAddress(
+            result.getInt(field),
+            ((Number) result.getObject(field + 1)).longValue(),
+            ((Number) result.getObject(field + 2)).longValue());
+    IpAddress pseudonym = pseudonyms.replacement(address.family(), address.high(), address.low());
+    boolean isLocal =
+        pseudonyms.masks() ? pseudonym != null : seemsLocal(isSource, address, direction);
+    return new Codes(
+        ValueCodes.ofAddress(pseudonym == null ? address : pseudonym, isLocal),
+        ValueCodes.ofAddress(address, isLocal));
+  }
+
+  private Codes ofValue(Column column, @Nullable Object value) {
+    return switch (value) {
+      case String text -> {
+        long logged = ValueCodes.ofText(text);
+        boolean isMasked = pseudonyms.masks() && Pseudonyms.appliesTo(column);
+        yield new Codes(isMasked ? ValueCodes.ofText(pseudonyms.show(text)) : logged, logged);
+      }
+      case Long number -> new Codes(number, number);
+      case null, default -> new Codes(ValueCodes.NULL, ValueCodes.NULL);
     };
   }
 
   /** Where the site has not listed its networks, the direction can tell, or else the address. */
-  private boolean isLocal(boolean isSource, IpAddress address, @Nullable String direction) {
-    if (pseudonyms.masks()) {
-      return pseudonyms.replacement(address.family(), address.high(), address.low()) != null;
-    }
+  private static boolean seemsLocal(
+      boolean isSource, IpAddress address, @Nullable String direction) {
     if (direction == null) {
       long bits = address.low();
       return address.family() == 4

@@ -42,7 +42,7 @@ final class TakeFirstRowsEarly implements Rule {
                   count)
               .map(input -> project.mapInputs(_ -> input));
       case Node.Join join
-          when join.kind() == Node.Join.Kind.LEFT
+          when (join.kind() == Node.Join.Kind.LEFT || keepsAllOrNone(join, order))
               && Uniqueness.mostRows(join.right()) <= 1
               && !Home.runs(join)
               && order.stream().allMatch(key -> key.term().readsOnly(join.left().outputs())) ->
@@ -54,6 +54,13 @@ final class TakeFirstRowsEarly implements Rule {
               .map(keys -> window.mapInputs(input -> first(input, keys, count)));
       default -> Optional.empty();
     };
+  }
+
+  /** Where a cross join keeps no row, the order would not have been computed. */
+  private static boolean keepsAllOrNone(Node.Join join, List<Order> order) {
+    return join.kind() == Node.Join.Kind.INNER
+        && join.conditions().isEmpty()
+        && order.stream().allMatch(key -> Terms.cannotFail(key.term()));
   }
 
   /** The join over one side's first rows, if a row that has a match shares it with all earlier. */
