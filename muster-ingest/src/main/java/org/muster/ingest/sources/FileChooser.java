@@ -177,11 +177,8 @@ record FileChooser(
     }
   }
 
-  /** A stray is not this log's if one of this name is followed in its folder, between two files. */
   private boolean isArchived(Rotated stray) throws IOException {
-    Path namesake = stray.path().resolveSibling(Rotations.nameOf(live));
-    return rotations.isArchived(stray)
-        && store.position(Positions.sourceName(opener.format(), namesake)).isEmpty();
+    return rotations.isArchived(stray, opener.format(), store);
   }
 
   /** Tells whether a file has what is known of the one that is sought. */

@@ -12,6 +12,7 @@ import org.muster.ingest.lines.SenderMemory;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.sources.LogReading.Opener;
 import org.muster.ingest.sources.Rotations.Rotated;
+import org.muster.store.SiteStore;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 
@@ -19,7 +20,7 @@ import org.muster.store.batches.GapCause;
  * Finds the files of a pattern's logs that were rotated out of its folder before any listing had
  * seen their names.
  */
-record FormerFolders(FollowedPath pattern, SourceIndex index) {
+record FormerFolders(FollowedPath pattern, SourceIndex index, SiteStore store) {
   /**
    * One such file.
    *
@@ -34,12 +35,13 @@ record FormerFolders(FollowedPath pattern, SourceIndex index) {
   List<Unseen> search(Path former, long sinceMillis) throws IOException {
     Path folder = pattern.folder();
     Predicate<Path> fits = pattern.matcher();
+    Predicate<Path> hasChanged =
+        each -> each.toFile().lastModified() >= sinceMillis - FolderCache.TICK.toMillis();
     List<Path> files =
         Stream.concat(Stream.of(former), index.folders.near(folder))
-            .filter(each -> !isSameFolder(each, folder))
+            .filter(each -> hasChanged.test(each) && !isSameFolder(each, folder))
             .flatMap(each -> index.folders.listIfAllowed(each).startingWith(""))
-            .filter(
-                file -> file.toFile().lastModified() >= sinceMillis - FolderCache.TICK.toMillis())
+            .filter(hasChanged)
             .distinct()
             .toList();
     List<Unseen> found = new ArrayList<>();
@@ -54,7 +56,7 @@ record FormerFolders(FollowedPath pattern, SourceIndex index) {
         boolean isOwn =
             isInReach
                 || isSameFolder(file.resolveSibling("."), former)
-                || rotations.isArchived(unseen);
+                || rotations.isArchived(unseen, pattern.format(), store);
         if (isOwn) {
           linesOf(unseen, log.get(), sinceMillis)
               .ifPresent(lines -> found.add(new Unseen(log.get(), lines, isInReach)));

@@ -174,7 +174,8 @@ final class PatternFollower implements Closeable {
     boolean hasAdded = false;
     List<Gap> lost = new ArrayList<>();
     for (Unseen file :
-        new FormerFolders(pattern, site.index()).search(realFolder, completeAtMillis)) {
+        new FormerFolders(pattern, site.index(), site.store())
+            .search(realFolder, completeAtMillis)) {
       if (file.isInReach()) {
         hasAdded |= add(file.log(), 0);
       } else {

@@ -32,9 +32,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.Compression;
+import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.sources.FolderCache.Version;
 import org.muster.ingest.sources.LogReading.Opener;
+import org.muster.store.SiteStore;
 
 /**
  * The files that a log has been rotated into, such as conn.log.1, conn.1.log and
@@ -422,9 +424,15 @@ final class Rotations {
         : Long.MAX_VALUE;
   }
 
-  /** Returns whether a stray has a rotation's name, and no other log beside it to belong to. */
-  boolean isArchived(Rotated stray) {
-    return isRotation(stray.path()) && Files.notExists(stray.path().resolveSibling(nameOf(live)));
+  /**
+   * Returns whether a stray has a rotation's name, and no other log beside it to belong to. One
+   * that is followed may be between two files.
+   */
+  boolean isArchived(Rotated stray, LogFormat format, SiteStore store) throws IOException {
+    Path namesake = stray.path().resolveSibling(nameOf(live));
+    return isRotation(stray.path())
+        && Files.notExists(namesake)
+        && store.position(Positions.sourceName(format, namesake)).isEmpty();
   }
 
   /**

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.Question;
@@ -48,6 +51,29 @@ class FollowUpsIT {
     browser.click("#ask");
     browser.see("#verdict", "Covers 6 of 6");
     assertThat(shown().rows()).hasToString("[[2]]");
+  }
+
+  @Test
+  void theMissingAreAskedWithTheSameNamedListOrNotAtAll(@TempDir Path folder) throws IOException {
+    Path feed = Files.writeString(folder.resolve("feed.txt"), "198.51.100.31\n");
+    String list = "/v1/named-lists/intel";
+    String source = "{\"file\": \"%s\"}".formatted(feed);
+    pact.site(0).client().call("PUT", list, BodyPublishers.ofString(source));
+    try {
+      pact.site(2).process().pause();
+      browser.fill("#deadline", "4");
+      browser.fill("#coverage", "50");
+      browser.ask("SELECT count(*) FROM flows WHERE dst_ip IN (SELECT ip FROM intel)");
+      browser.see("#verdict", "Covers 5 of 6");
+      resume(2);
+      Files.writeString(feed, "198.51.100.32\n");
+      pact.site(0).client().call("PUT", list, BodyPublishers.ofString(source));
+
+      browser.click("#ask-missing");
+      browser.see("#verdict", "The list intel has changed");
+    } finally {
+      pact.site(0).client().call("DELETE", list, BodyPublishers.noBody());
+    }
   }
 
   @Test
