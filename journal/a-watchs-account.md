@@ -42,5 +42,4 @@ On real processes, two watches that 0.4.0 had run were upgraded by a kill, with 
 - Ticks have milliseconds. With a window that begins at a whole hour, a record inside the last millisecond of the hour is in none.
 - A sweep of late records [repeats an alarm](bugs/forgotten-keys-are-swept-again.md) whose key is no longer among the latest 10,000, or that 0.4.0 had forgotten.
 - [A clock that is far ahead and then far behind](bugs/clock-wrong-both-ways-repeats-alarms.md) can repeat an alarm.
-- [A further port of a listed address](bugs/further-port-is-never-swept.md) is not swept.
 - [A fall under churn](bugs/changes-under-churn-are-hidden.md) is still not reported.

@@ -10,4 +10,4 @@
 
 **Test.** `BlocklistsTest.aFileThatTheLastReleaseLoadedIsJudgedByItsSize`.
 
-**Cost.** The files are read once more at each start, until one changes. [The shapes are not stored](restart-forgets-an-upgraded-blocklists-shape.md).
+**Cost.** The files are read once more. At first [the shapes were not stored](restart-forgets-an-upgraded-blocklists-shape.md).

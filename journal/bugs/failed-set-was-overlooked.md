@@ -17,4 +17,4 @@ The other way round, a mistyped question got every later one an `MU004` if it ha
 
 **Test.** New cases of `PostgresServerTest.aTermThatCouldNotBeSetMustBeGivenAgain` and `noRollbackLowersTheCoverage`, `aCommentOrAStringInAFailedRequestLeavesNoDoubt`, and `ShellIT.nothingIsAskedAfterAScopeThatWasGivenAsInPsql`.
 
-**Cost.** A request that contains `set` is cut into pieces once more. A statement without the word, such as `SETT …` or the shell's `/local`, is still an ordinary error that leaves no doubt. So is `\d \only a`, which names no table.
+**Cost.** A request that contains `set` is cut into pieces once more. A statement without the word, such as `SETT …` or the shell's `/local`, [was still an ordinary error](mistyped-verb-left-the-scope-wide.md) that left no doubt. `\d \only a`, which names no table, still is.

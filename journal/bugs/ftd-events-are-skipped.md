@@ -1,11 +1,17 @@
-# An FTD's connection events are skipped
+# An FTD's connection events were skipped
 
-**Open.** Lost data. It was written up as a limit, and a model tester showed it at 4152a8b68.
+**Fixed.** Lost data. It was written up as a limit, and a model tester showed it at 4152a8b68.
 
 **How it showed.** A blocked connection came as the event 430002, and gave no row and no gap.
 
-**Cause.** `AsaParser` reads only the messages that FTD shares with the ASA.
+**Cause.** `AsaParser` read only the messages that FTD shares with the ASA, since an FTD may send both kinds for one connection.
 
-**Why it is open.** An FTD may send both kinds for one connection, so reading its events could count that twice. No rule for that has been tried. An address that sends nothing else is reported as giving no row.
+**Fix.** `FtdEvent` reads them. An end gives a flow in each direction. A start, or an end that blocks, gives a row of `firewall`. `RecentReports` remembers which kind of message first reported those addresses and ports for a start within three minutes, and the other kinds give no row. A line that is read again gets the same answer.
 
-**Test.** `LineParsersTest.anFtdsConnectionEventIsARowOrAGap`, which is expected to fail.
+**Not chosen.** Skipping all events of a sender that has sent a teardown: the two kinds do not cover the same connections. Remembering the ports without a time: after one kind is turned off, NTP's fixed ports would be skipped for good.
+
+**What stays.** No real FTD was run; the forms follow published samples. A connection counts twice if its two messages are in two imported files, or date its start over three minutes apart. A user agent that names a counter makes its event `ambiguous`, with a gap.
+
+**Test.** `CiscoReportsTest`, which replaces `LineParsersTest.anFtdsConnectionEventIsARowOrAGap` and demands the row. It showed that `FirstPacketSecond` passed for a second syslog header. The tester's script now counts the event.
+
+**Cost.** Counts from an FTD rise, and importing such a file again needs `--replace`. Its saved memory grows by up to 590 KB.

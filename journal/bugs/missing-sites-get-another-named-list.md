@@ -1,11 +1,15 @@
-# The missing sites are asked with another named list
+# The missing sites were asked with another named list
 
-**Open.** A wrong answer. A model tester showed it at 4152a8b68.
+**Fixed.** A wrong answer. A model tester showed it at 4152a8b68.
 
 **How it showed.** An answer that read a named list lacked a site. The feed then dropped an address that this site had met. `muster query --missing-from` gave no rows, and said nothing of the list.
 
-**Cause.** `QueryCommand.question` compares hashes only for attached files. The peer then adds the named list's present version.
+**Cause.** Hashes were compared only for attached files. The peer then added the named list's present version. The console had the same fault.
 
-**Likeliest fix.** Let a question state the hashes that it expects, and have the peer check them.
+**Fix.** Both compare the new answer's `lists` with the earlier one's, and show no rows if one differs.
 
-**Test.** `PartialAnswersIT.theMissingAreAskedWithTheSameNamedListOrNotAtAll`, which is expected to fail.
+**Not chosen.** A new field, by which a question states the hashes that it expects. It would spare the question, but add to the API. Looking at the list first would race with its refresh.
+
+**Test.** `PartialAnswersIT.theMissingAreAskedWithTheSameNamedListOrNotAtAll`, and its namesake in `FollowUpsIT`. The tester's script is now turned down.
+
+**Cost.** The missing sites have been asked by then, and charge for it. After a refresh that changes the list, all sites must be asked again.

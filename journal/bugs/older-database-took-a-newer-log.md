@@ -10,7 +10,7 @@
 
 That file may be missing, or have come back too, as when an older folder is copied over the present one. So a log that it does not cover is replayed in memory, and kept aside if its first line of the ledger does not follow the last in the database's blocks. A search for any hole in the ledger was not chosen, since retention leaves holes too.
 
-**What stays.** The second test needs a batch on either side of the hole. It says nothing of an older database with no batch at all.
+**What stayed.** The second test needed a batch on either side of the hole, and so [overlooked a database with none](empty-database-took-a-newer-log.md).
 
 **Test.** `SwappedDatabaseTest`.
 

@@ -1,11 +1,15 @@
-# A preallocated log loses lines
+# A preallocated log lost lines
 
-**Open.** Lost data. A model tester showed it at 4152a8b68.
+**Fixed.** Lost data. A model tester showed it at 4152a8b68.
 
 **How it showed.** A writer set its file's size first, and filled it later. After a rotation, 20 of 40 lines were stored, with no gap.
 
-**Cause.** `LineReader` moves past zero bytes, and `OpenLog` takes a file as finished once its position has reached its size.
+**Cause.** `LineReader` moved past the zeros, and `OpenLog` took a file as finished once its position had reached its size. The zeros were also part of a short file's fingerprint, which so changed with each line.
 
-**Likeliest fix.** Keep the position before the zeros at a file's end, and read there again.
+**Fix.** A file ends before the zeros at its end. `WrittenBytes` owns that rule, for reading, for the fingerprint, and for whether a file is empty. It finds the end first and reads afterwards, since one read can see zeros that the writer fills before that read is over.
 
-**Test.** `UnusualLogsTest.aWriterSetsTheSizeFirstAndFillsTheFileLater`, which is expected to fail.
+**Not chosen.** Stopping at the first zero: a power cut, or `copytruncate` under a writer that does not append, leaves a hole with lines behind it. Searching all of the room at each look: that may be a gigabyte, twice a second.
+
+**Test.** `UnusualLogsTest.aWriterSetsTheSizeFirstAndFillsTheFileLater`, `aFileThatIsAllRoomIsFilledBitByBit` and `aHoleFollowsAFilesFirstLineAndRoomItsLast`. The tester's script now finds 40 of 40 lines, and a real peer followed a writer that used `mmap`.
+
+**Cost.** An ordinary log costs one read of a byte when it has grown. The room of a preallocated one is searched every ten seconds, so lines that a writer puts over 64 KB ahead wait as long. A file under 1 KB with room, which 0.4.0 was reading, gets a new fingerprint and may leave one needless gap.
