@@ -12,4 +12,4 @@ A line's rows now depend on what the peer remembers, which had spoken against th
 
 **Test.** `CiscoReportsTest.aFirstHitIsNotCountedAgainWithItsInterval`, which was in `LineParsersTest`, `anIntervalThatIsReadAgainGivesTheSameRows`, and `ShipmentTest.itsPartsAreTheSameWhetherOrNotAFirstHitIsRemembered`.
 
-**Cost.** Such a sender's saved memory grows by up to 590 KB. Above 200 of these lines a second, intervals of five minutes are forgotten, and have the doubt as before.
+**Cost.** Parsing a first hit took 8.0 and 5.9 µs, against 6.9 and 7.1 before, which is noise. Such a sender's saved memory grows by up to 590 KB. Above 200 of these lines a second, intervals of five minutes are forgotten, and have the doubt as before.
