@@ -71,16 +71,16 @@ public final class Bucketing {
     }
   }
 
-  /** A one for each lead that a hash in a listed bucket can have. A bucket is a range of hashes. */
-  public byte[] possibleLeads() {
-    byte[] possible = new byte[LEADS];
+  /** A bit for each lead that a hash in a listed bucket can have. A bucket is a range of hashes. */
+  public long[] possibleLeads() {
+    BitSet possible = new BitSet(LEADS);
     listed.forEach(
         bucket -> {
           if (bucket >= 0 && bucket < buckets) {
             int end = (int) Math.ceilDiv((bucket + 1L) * LEADS, buckets);
-            Arrays.fill(possible, (int) ((long) bucket * LEADS / buckets), end, (byte) 1);
+            possible.set((int) ((long) bucket * LEADS / buckets), end);
           }
         });
-    return possible;
+    return Arrays.copyOf(possible.toLongArray(), LEADS / Long.SIZE);
   }
 }

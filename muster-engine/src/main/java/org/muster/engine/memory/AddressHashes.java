@@ -39,13 +39,13 @@ final class AddressHashes {
       known = new AddressHashes();
     }
     char[] leads = known == null ? null : known.leadsOf(dictionary, hint, name, cache);
-    byte[] possible = leads == null ? null : hint.possibleLeads();
+    long[] possible = leads == null ? new long[0] : hint.possibleLeads();
     for (int from = 0; from < size; from += AT_A_TIME) {
       int count = Math.min(size - from, AT_A_TIME);
       if (leads == null) {
         KeyWords.number(from, count, codes);
       } else {
-        count = Filters.selectListed(leads, possible, from, from + count, codes);
+        count = Filters.selectMarked(leads, 0, possible, from, from + count, codes);
         Matching.pick(codeOfSerial, codes, count, codes);
       }
       dictionary.hash(hint, codes, count, hashes);

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Optional;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -25,6 +26,8 @@ import org.muster.engine.rows.Vector;
  * held.
  */
 final class CodedRows {
+  /** Decoding and hashing a row costs about as much as a hint's test of so many addresses. */
+  private static final int ADDRESSES_PER_HASHED_ROW = 4;
 
   private final CodedSource source;
   private final IntFunction<AddressDictionary> dictionaries;
@@ -100,7 +103,11 @@ final class CodedRows {
     long[] bits =
         marks.computeIfAbsent(
             search, _ -> dictionaryOf(search.column()).codesIn(search.networks()).bits());
-    target.append(page.field(layout.codeFieldOf(search.column())), 0, page.size());
+    fillMarked(search.column(), bits, page, target);
+  }
+
+  private void fillMarked(int column, long[] bits, Page page, Vector target) {
+    target.append(page.field(layout.codeFieldOf(column)), 0, page.size());
     Widening.replaceWithBits(target.values(), 0, page.size(), bits);
   }
 
@@ -167,6 +174,29 @@ final class CodedRows {
             && (source.isAddress(read.getFirst()) || layout.texts().contains(read.getFirst()))
         ? onceForEachCode(read.getFirst(), interpreter.compileForDistinctRows(condition))
         : interpreter.compile(condition);
+  }
+
+  /** Present if it is a hint on an address, and testing the dictionary beats hashing these rows. */
+  Optional<Scalar> compileHint(Expression condition, long rows) {
+    List<Integer> read =
+        condition.getCall().getOperator() == Call.Operator.IN_BUCKETS
+            ? Expressions.columnsOf(condition)
+            : List.of();
+    if (read.size() != 1
+        || !source.isAddress(read.getFirst())
+        || dictionaryOf(read.getFirst()).size() / ADDRESSES_PER_HASHED_ROW > rows) {
+      return Optional.empty();
+    }
+    Vector truths = new Vector(Field.BOOLEAN);
+    return new StoredConditions(this)
+        .codesOf(read.getFirst(), List.of(condition))
+        .map(
+            codes ->
+                page -> {
+                  truths.clear();
+                  fillMarked(read.getFirst(), codes.bits(), page, truths);
+                  return List.of(truths);
+                });
   }
 
   private Scalar onceForEachCode(int column, Scalar condition) {

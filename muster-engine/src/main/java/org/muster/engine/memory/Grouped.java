@@ -76,10 +76,7 @@ final class Grouped implements Pipeline.Computed {
     }
     keepAll();
     long bytes = keptBytes + name.get().bytes();
-    if (isCounted()
-        && !aggregation.hasSplitRanges()
-        && passes.wants(bytes)
-        && heap.reserveSpareHeap(keptBytes, keptBytes)) {
+    if (isCounted() && !aggregation.hasSplitRanges()) {
       passes.leave(name.get(), KeptGroups.of(kept, aggregation.dictionaries()), bytes);
     }
   }

@@ -1,7 +1,7 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +20,8 @@ import org.muster.engine.rows.Rows;
  */
 record KeptGroups(List<Rows> runs, Map<Integer, AddressDictionary.Version> versions) {
   static KeptGroups of(HeldRows groups, Map<Integer, AddressDictionary> dictionaries) {
-    List<Rows> runs = new ArrayList<>();
-    groups.read().forEachRemaining(run -> runs.add(copyOf(run)));
     return new KeptGroups(
-        runs, Map.copyOf(Maps.transformValues(dictionaries, AddressDictionary::version)));
+        ImmutableList.copyOf(groups.read()), Map.copyOf(Maps.transformValues(dictionaries, AddressDictionary::version)));
   }
 
   long bytes() {

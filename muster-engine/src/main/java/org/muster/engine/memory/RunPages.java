@@ -120,9 +120,12 @@ final class RunPages implements Pages {
     // An address that comes only once is not worth remembering.
     for (Expression condition : conditions) {
       this.conditions.add(
-          hasDistinctCodes()
-              ? rows.interpreter().compile(condition)
-              : rows.compileCondition(condition));
+          rows.compileHint(condition, codes.count())
+              .orElseGet(
+                  () ->
+                      hasDistinctCodes()
+                          ? rows.interpreter().compile(condition)
+                          : rows.compileCondition(condition)));
     }
     mostRows = codes::count;
   }

@@ -104,6 +104,11 @@ public final class Trees {
         leaf -> leaf.hasScan() && tableOf(leaf.getScan()).kind() == TableDefinition.Kind.LIST);
   }
 
+  /** The same, but it may also read the site's own row. */
+  public static boolean readsNoLog(Relation relation) {
+    return allLeaves(relation, leaf -> leaf.hasScan() && !tableOf(leaf.getScan()).isLog());
+  }
+
   /** Whether the relation's values may depend on the order in which an engine meets its rows. */
   static boolean dependsOnOrder(Relation relation) {
     boolean depends = relation.hasWindow() || relation.hasSort();

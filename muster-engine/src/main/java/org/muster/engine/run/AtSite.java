@@ -38,7 +38,7 @@ import org.muster.store.segments.Period;
 record AtSite(
     Plan plan, SiteData site, Workspace workspace, QueryLists lists, Optional<Handover> handover)
     implements Place {
-  private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
+  private record OfNoLog(SiteStore store, SiteRow site, long version, Exchange exchange, Class<?> form) {}
 
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
@@ -131,10 +131,10 @@ record AtSite(
   }
 
   /** Logs change every few seconds, but a blocklist stays for hours. */
-  private Optional<OfBlocklist> keyOf(Exchange exchange, Class<?> form) {
+  private Optional<OfNoLog> keyOf(Exchange exchange, Class<?> form) {
     long version = site.snapshot().head().blocklistSequence();
-    return Trees.readsOnlyBlocklist(exchange.getSource())
-        ? Optional.of(new OfBlocklist(site.store(), version, exchange, form))
+    return Trees.readsNoLog(exchange.getSource())
+        ? Optional.of(new OfNoLog(site.store(), siteRow().orElseThrow(), version, exchange, form))
         : Optional.empty();
   }
 
