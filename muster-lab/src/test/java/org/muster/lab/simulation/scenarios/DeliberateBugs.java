@@ -184,7 +184,7 @@ final class DeliberateBugs {
                 "slowest site",
                 give("Aggregator.shouldStopWaiting", "wasQueueLongSince", false))
             .under(Scenario.SLOWEST_SITE),
-        bug("no question is taken on trust", "slowest site", give("Line", "hasBeenLate", true))
+        bug("no question is taken on trust", "slowest site", give("Line", "isOverloaded", true))
             .under(Scenario.SLOWEST_SITE));
   }
 
@@ -231,7 +231,7 @@ final class DeliberateBugs {
                 "a site whose rows were rejected stays in the seal",
                 "complete manifest",
                 give("Aggregator", "Merged.rejected", ImmutableMap.of()),
-                give("StepCheck", "Merged.rejected", ImmutableMap.of())),
+                give("Reruns", "Merged.rejected", ImmutableMap.of())),
             bug(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",
