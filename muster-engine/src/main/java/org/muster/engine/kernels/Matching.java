@@ -81,93 +81,41 @@ public final class Matching {
   }
 
   /**
-   * Narrows each range to the subjects from one bound to another, which have several fields. Those
-   * of most networks differ only in the last, and have the others in common with the one before.
-   */
-  public void narrowBetween(long[][] subjects, long[][] firsts, long[][] lasts) {
-    int last = subjects.length - 1;
-    // The candidate whose leading fields were last sought, its range, and the part that has them.
-    int known = -1;
-    int knownFrom = 0;
-    int knownTo = 0;
-    int low = 0;
-    int high = 0;
-    for (int i = 0, size = count; i < size; i++) {
-      if (!haveSameLead(firsts, i, lasts, i)) {
-        from[i] = search(subjects, firsts, i, last, from[i], to[i], false);
-        to[i] = search(subjects, lasts, i, last, from[i], to[i], true);
-        continue;
-      }
-      if (known < 0
-          || from[i] != knownFrom
-          || to[i] != knownTo
-          || !haveSameLead(firsts, i, firsts, known)) {
-        known = i;
-        knownFrom = from[i];
-        knownTo = to[i];
-        low = search(subjects, firsts, i, last - 1, knownFrom, knownTo, false);
-        high = search(subjects, firsts, i, last - 1, low, knownTo, true);
-      }
-      long[] ends = subjects[last];
-      int place = search(ends, low, high - low, firsts[last][i], 0);
-      from[i] = place;
-      // Most networks hold no address.
-      to[i] =
-          place == high || ends[place] > lasts[last][i]
-              ? place
-              : search(ends, place, high - place, lasts[last][i], -1);
-    }
-  }
-
-  private static boolean haveSameLead(long[][] some, int one, long[][] others, int other) {
-    long differences = 0;
-    for (int field = 0; field < some.length - 1; field++) {
-      differences |= some[field][one] ^ others[field][other];
-    }
-    return differences == 0;
-  }
-
-  /**
-   * By the fields up to one, the first place whose subject is not less or, past equals, greater.
-   */
-  private static int search(
-      long[][] subjects, long[][] bounds, int row, int last, int from, int to, boolean pastEquals) {
-    int low = from;
-    int high = to;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int field = 0;
-      while (field < last && subjects[field][middle] == bounds[field][row]) {
-        field++;
-      }
-      long subject = subjects[field][middle];
-      long bound = bounds[field][row];
-      if (subject < bound || (pastEquals && subject == bound)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  /** The first of so many places whose subject the search does not {@linkplain #passes pass}. */
-  private static int search(long[] subjects, int first, int places, long bound, long inversion) {
-    int place = first;
-    for (int length = places; length > 0; length >>>= 1) {
-      int half = length >>> 1;
-      place += (length - half) & passes(subjects[place + half], bound, inversion);
-    }
-    return place;
-  }
-
-  /**
    * Moves one end of each range to the first place whose subject is not less than the candidate's
-   * bound or, past equals, is greater. Rows often come in order, so the place that was found last
-   * is tried first.
+   * bound or, past equals, is greater. Both may have several fields.
    */
-  public void narrow(long[] subjects, long[] bounds, boolean isLower, boolean pastEquals) {
+  public void narrow(long[][] subjects, long[][] bounds, boolean isLower, boolean pastEquals) {
     int[] moved = isLower ? from : to;
+    int last = subjects.length - 1;
+    if (last == 0) {
+      narrow(subjects[0], bounds[0], pastEquals, moved);
+      return;
+    }
+    for (int i = 0, size = count; i < size; i++) {
+      int low = from[i];
+      int high = to[i];
+      // Most networks hold no address, so the upper end is first sought at the lower.
+      for (int middle = isLower ? (low + high) >>> 1 : low;
+          low < high;
+          middle = (low + high) >>> 1) {
+        int field = 0;
+        while (field < last && subjects[field][middle] == bounds[field][i]) {
+          field++;
+        }
+        long subject = subjects[field][middle];
+        long bound = bounds[field][i];
+        if (subject < bound || (pastEquals && subject == bound)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      moved[i] = low;
+    }
+  }
+
+  /** Rows often come in order, so the place that was found last is tried first. */
+  private void narrow(long[] subjects, long[] bounds, boolean pastEquals, int[] moved) {
     // A subject is at most its bound unless, with all their bits inverted, it is less.
     long inversion = pastEquals ? -1 : 0;
     for (int i = 0, place = 0, size = count; i < size; i++) {
@@ -180,7 +128,10 @@ public final class Matching {
         length = place - 1 - from[i];
         place = from[i];
       }
-      place = search(subjects, place, length, bound, inversion);
+      for (; length > 0; length >>>= 1) {
+        int half = length >>> 1;
+        place += (length - half) & passes(subjects[place + half], bound, inversion);
+      }
       moved[i] = place;
     }
   }

@@ -113,8 +113,8 @@ record Band(boolean isOnLeft, List<Edge> edges) {
         narrowToNetworks(matches, subjects, bounds);
       } else {
         matches.narrow(
-            subjects[edge],
-            bounds.vector(edge).values(),
+            new long[][] {subjects[edge]},
+            new long[][] {bounds.vector(edge).values()},
             operator == Call.Operator.GREATER || operator == Call.Operator.GREATER_OR_EQUAL,
             operator == Call.Operator.GREATER || operator == Call.Operator.LESS_OR_EQUAL);
       }
@@ -133,7 +133,8 @@ record Band(boolean isOnLeft, List<Edge> edges) {
         lasts[field][row] = last[field];
       }
     }
-    matches.narrowBetween(addresses, firsts, lasts);
+    matches.narrow(addresses, firsts, true, false);
+    matches.narrow(addresses, lasts, false, true);
   }
 
   /**

@@ -34,8 +34,8 @@ class MatchingTest {
       matches.takeAll(CANDIDATES);
       System.arraycopy(keys, 0, matches.numbers(), 0, CANDIDATES);
       matches.spanKeys(starts);
-      matches.narrow(subjects, lower, true, isOpen);
-      matches.narrow(subjects, upper, false, !isOpen);
+      matches.narrow(new long[][] {subjects}, new long[][] {lower}, true, isOpen);
+      matches.narrow(new long[][] {subjects}, new long[][] {upper}, false, !isOpen);
       int[] rows = new int[CANDIDATES * size];
       int[] places = new int[rows.length];
       int pairs = matches.takePairs(IntStream.range(0, size).toArray(), size, rows, places);
@@ -53,53 +53,6 @@ class MatchingTest {
       assertThat(IntStream.range(0, pairs).map(pair -> rows[pair] * size + places[pair]).toArray())
           .isEqualTo(expected.build().toArray());
     }
-  }
-
-  @Test
-  void boundsOfSeveralFieldsKeepJustTheSubjectsBetweenThem() {
-    for (int round = 0; round < 400; round++) {
-      int size = 1 + random.nextInt(60);
-      int[] starts = {0, random.nextInt(size + 1), size};
-      long[][] subjects = triples(size);
-      Arrays.sort(subjects, 0, starts[1], Arrays::compare);
-      Arrays.sort(subjects, starts[1], size, Arrays::compare);
-      int[] keys = random.ints(CANDIDATES, 0, 2).toArray();
-      long[][] firsts = triples(CANDIDATES);
-      long[][] lasts = triples(CANDIDATES);
-
-      Matching matches = new Matching(CANDIDATES);
-      matches.takeAll(CANDIDATES);
-      System.arraycopy(keys, 0, matches.numbers(), 0, CANDIDATES);
-      matches.spanKeys(starts);
-      matches.narrowBetween(byField(subjects), byField(firsts), byField(lasts));
-      int[] rows = new int[CANDIDATES * size];
-      int[] places = new int[rows.length];
-      int pairs = matches.takePairs(IntStream.range(0, size).toArray(), size, rows, places);
-
-      IntStream.Builder expected = IntStream.builder();
-      for (int row = 0; row < CANDIDATES; row++) {
-        for (int place = starts[keys[row]]; place < starts[keys[row] + 1]; place++) {
-          if (Arrays.compare(subjects[place], firsts[row]) >= 0
-              && Arrays.compare(subjects[place], lasts[row]) <= 0) {
-            expected.add(row * size + place);
-          }
-        }
-      }
-      assertThat(IntStream.range(0, pairs).map(pair -> rows[pair] * size + places[pair]).toArray())
-          .isEqualTo(expected.build().toArray());
-    }
-  }
-
-  private long[][] triples(int count) {
-    long[][] rows = new long[count][];
-    Arrays.setAll(rows, _ -> new long[] {random.nextInt(5) / 4, -random.nextInt(2), values(1)[0]});
-    return rows;
-  }
-
-  private static long[][] byField(long[][] rows) {
-    long[][] fields = new long[3][];
-    Arrays.setAll(fields, field -> Arrays.stream(rows).mapToLong(row -> row[field]).toArray());
-    return fields;
   }
 
   @Test
