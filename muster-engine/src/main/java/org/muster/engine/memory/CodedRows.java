@@ -1,8 +1,8 @@
 package org.muster.engine.memory;
 
-import java.util.Optional;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;

@@ -49,6 +49,10 @@ public final class CountedCache {
     entries.invalidate(key);
   }
 
+  void clear() {
+    entries.invalidateAll();
+  }
+
   long limit() {
     return account.limit();
   }

@@ -26,7 +26,7 @@ record GroupsName(
 
   private record OfTable(Table table, boolean isWeighted) {}
 
-  private record Search(int column, Object networks) {}
+  record Search(int column, Object networks) {}
 
   /** Present if the input is a table or named groups, with only filters and projections between. */
   static Optional<GroupsName> of(Pipeline input, Aggregate aggregate, Form form) {

@@ -21,7 +21,8 @@ import org.muster.engine.rows.Rows;
 record KeptGroups(List<Rows> runs, Map<Integer, AddressDictionary.Version> versions) {
   static KeptGroups of(HeldRows groups, Map<Integer, AddressDictionary> dictionaries) {
     return new KeptGroups(
-        ImmutableList.copyOf(groups.read()), Map.copyOf(Maps.transformValues(dictionaries, AddressDictionary::version)));
+        ImmutableList.copyOf(groups.read()),
+        Map.copyOf(Maps.transformValues(dictionaries, AddressDictionary::version)));
   }
 
   long bytes() {

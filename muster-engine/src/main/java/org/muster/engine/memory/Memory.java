@@ -82,7 +82,7 @@ public final class Memory {
                             this::room,
                             this::countCopies,
                             passing,
-                            resorted::clear,
+                            this::freeSpareRows,
                             ticker));
     latest.put(table, new Found(store, copy, now));
     return copy;
@@ -137,6 +137,13 @@ public final class Memory {
     if (copies.held() > before && unusedRoom() < 0) {
       resorted.clear();
     }
+  }
+
+  /** Gives up what only saves time, for a copy that must grow. */
+  private void freeSpareRows() {
+    resorted.clear();
+    betweenPasses.clear();
+    hashes.clear();
   }
 
   private long unusedRoom() {

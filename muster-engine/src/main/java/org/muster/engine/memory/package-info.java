@@ -16,6 +16,7 @@
  * <p>An {@code Aggregation} numbers each row's group, and adds the row into arrays. If an address
  * or its subnet is a key, that is done for one range of addresses at a time, and only as the result
  * is read, so memory stays small and a reader's conditions reach the scan, which may then pass over
- * a flood's {@code LoneRows}. {@code HashJoin} and {@code Windows} also work by such ranges.
+ * a flood's {@code LoneRows}. A scout leaves its groups to its question's next pass, in a {@code
+ * Handover}. {@code HashJoin} and {@code Windows} also work by such ranges.
  */
 package org.muster.engine.memory;

@@ -38,7 +38,8 @@ import org.muster.store.segments.Period;
 record AtSite(
     Plan plan, SiteData site, Workspace workspace, QueryLists lists, Optional<Handover> handover)
     implements Place {
-  private record OfNoLog(SiteStore store, SiteRow site, long version, Exchange exchange, Class<?> form) {}
+  private record OfNoLog(
+      SiteStore store, SiteRow site, long version, Exchange exchange, Class<?> form) {}
 
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)

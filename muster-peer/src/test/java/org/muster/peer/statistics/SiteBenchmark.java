@@ -120,6 +120,7 @@ public final class SiteBenchmark {
   private final LocalEngine engine;
   private final CostEstimator estimator;
   private final Map<Long, Long> cpuNanos = new TreeMap<>();
+  private long scoutedQuestions;
 
   private SiteBenchmark(
       SiteLogs logs, SiteStore store, LocalEngine engine, CostEstimator estimator) {
@@ -235,8 +236,14 @@ public final class SiteBenchmark {
     bill.add(Figure.QUESTIONS, 1);
     Pass pass =
         new Planner().firstPass(sql, now, estimator, PassPlanner.suiting(1).sparing(GIANTS));
+    long series = pass instanceof Pass.Scout ? ++scoutedQuestions : 0;
     while (true) {
-      Query query = Query.newBuilder().setPlan(pass.plan()).build();
+      Query query =
+          Query.newBuilder()
+              .setPlan(pass.plan())
+              .setSeries(series)
+              .setScout(pass instanceof Pass.Scout)
+              .build();
       Bundle rows = contribute(query, bill);
       if (Boolean.getBoolean("each")) {
         System.out.printf(
