@@ -179,7 +179,7 @@ final class Line {
         return fits(seat, workBefore(seat, end, Seat::isRunning), RESERVE);
       }
       Work work = workBefore(seat, end, other -> other.isRunning() || other.ahead < seat.ahead);
-      return fits(seat, work, ERROR);
+      return fits(seat, work, now >= seat.lastChanceAt ? HOPE : ERROR);
     }
 
     private boolean isHopeless(Seat seat) {
@@ -204,18 +204,16 @@ final class Line {
      * lag cost no question its turn, unless some must miss anyway.
      */
     private boolean fits(Seat seat, Work work, double factor) {
-      // At its last chance a question may count on terms that make its root wait for every site.
-      long ceiling = seat.isWaiting() && now >= seat.lastChanceAt ? seat.lastAt : seat.dueAt;
       return work.ofAll() == 0
           || throughput.millisFor(
                   isOverloaded || !throughput.mayOutrunAFew() ? work : new Work(work.ofMost(), 0))
-              <= factor * (throughput.dueAt(seat, ceiling) - now);
+              <= factor * (throughput.dueAt(seat) - now);
     }
 
     private boolean hasTimeForAll() {
       Seat last = queue.getLast();
       return throughput.millisFor(workBefore(last, last.ahead, _ -> true))
-          <= ERROR * ERROR * (throughput.dueAt(last, last.dueAt) - last.askedAt);
+          <= ERROR * ERROR * (throughput.dueAt(last) - last.askedAt);
     }
 
     private Work workBefore(Seat seat, int end, Predicate<Seat> isOfInterest) {

@@ -19,9 +19,6 @@ final class Seat {
   /** The sites that have not contributed by then are left out. */
   final long dueAt;
 
-  /** Its root stops hoping for enough sites. */
-  final long lastAt;
-
   final long trialAt;
   final long lastChanceAt;
   final long refusedAt;
@@ -51,7 +48,6 @@ final class Seat {
     this.dueAt = timetable.queuedUntil();
     this.trialAt = askedAt + Patience.beforeTrialMillis(allowedMillis);
     this.lastChanceAt = askedAt + Patience.beforeLastChanceMillis(allowedMillis);
-    this.lastAt = timetable.coverBy();
     this.refusedAt = timetable.replyBy();
   }
 

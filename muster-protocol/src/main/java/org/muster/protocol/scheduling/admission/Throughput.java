@@ -113,13 +113,10 @@ final class Throughput {
     return Math.max(work.ofMost / rateOfMost, work.ofAll / rate);
   }
 
-  /**
-   * When the sites must have finished it, if that is before the ceiling. The last steps of a wide
-   * question take three times the mean.
-   */
-  long dueAt(Seat seat, long ceiling) {
-    long reserve = Math.min((long) (3 * lastStepsMillis), seat.allowedMillis / 3);
-    return Math.min(ceiling, seat.refusedAt - reserve);
+  /** When the sites must have finished it. A wide question's last steps take twice the mean. */
+  long dueAt(Seat seat) {
+    long reserve = Math.min((long) (2 * lastStepsMillis), seat.allowedMillis / 3);
+    return Math.min(seat.dueAt, seat.refusedAt - reserve);
   }
 
   private void countFinished(Seat seat, boolean isByAll) {
