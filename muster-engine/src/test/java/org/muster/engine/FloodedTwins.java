@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
@@ -31,15 +32,24 @@ final class FloodedTwins implements AutoCloseable {
   }
 
   void assertAgreed(String sql, long nowMillis) {
-    Query query =
-        Query.newBuilder()
-            .setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis)))
-            .build();
-    Contribution expected = inDuckDb.contribute(0, query);
+    assertAgreed(sql, nowMillis, Query.newBuilder());
+  }
+
+  /** The query lacks only its plan. The passes of a series all read the first one's snapshot. */
+  void assertAgreed(String sql, long nowMillis, Query.Builder terms) {
+    Query query = terms.setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis))).build();
+    Contribution expected = contribute(inDuckDb, query);
     assertThat(expected.hasRows()).as(sql).isTrue();
-    assertThat(inMemory.contribute(0, query).equals(expected)).as(sql).isTrue();
+    assertThat(contribute(inMemory, query).equals(expected)).as(sql).isTrue();
     assertThat(Fallback.Reason.values())
         .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
+  }
+
+  private static Contribution contribute(LocalPact pact, Query query) {
+    CompletableFuture<Contribution> done = new CompletableFuture<>();
+    var _ =
+        pact.engine(0).contribute(query, pact.store(0).head().sequence(), () -> {}, done::complete);
+    return done.join();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntSupplier;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.LoadReport;
 
 /**
  * Whether this site contributes quickly enough for a loaded pact to wait for it. It does unless it
@@ -39,11 +40,15 @@ final class Pace {
     forgetBefore(loop.now() - MEASURED_MILLIS);
   }
 
-  boolean keepsUp() {
+  LoadReport.Pace now() {
     long from = Math.max(busySince, loop.now() - MEASURED_MILLIS);
     forgetBefore(from);
-    return unfinished.getAsInt() < BACKLOG
-        || (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from;
+    if (unfinished.getAsInt() < BACKLOG) {
+      return LoadReport.Pace.KEEPS_UP;
+    }
+    return (finishedAt.size() + BACKLOG) * MILLIS_PER_QUERY >= loop.now() - from
+        ? LoadReport.Pace.QUEUES
+        : LoadReport.Pace.FALLS_BEHIND;
   }
 
   private void forgetBefore(long moment) {

@@ -42,8 +42,7 @@ final class Keeper {
   void take(SeatRequest request, SessionResponder<SeatRequest, SeatReport> session) {
     String member = session.caller();
     if (!FairShare.hasRoom(MOST_TICKETS, size(), () -> ticketsByMember.count(member))) {
-      session.reply(
-          SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).setLineIsLong(true).build());
+      session.reply(SeatReport.newBuilder().setVerdict(Verdict.TURNED_AWAY).build());
       return;
     }
     Seat seat = new Seat(member, loop, session.ageMillis(), request, cellBits.getAsInt());
@@ -91,16 +90,12 @@ final class Keeper {
     }
 
     void tell() {
-      boolean isWaiting = seat.verdict == Verdict.WAIT && !seat.isRunning();
+      boolean isWaiting = seat.isWaiting();
       if (seat.verdict != told || (isWaiting && loop.now() - toldAt >= PLACE_GAP_MILLIS)) {
         told = seat.verdict;
         toldAt = loop.now();
         session.report(
-            SeatReport.newBuilder()
-                .setVerdict(told)
-                .setAhead(isWaiting ? seat.ahead : 0)
-                .setLineIsLong(line.isLong())
-                .build());
+            SeatReport.newBuilder().setVerdict(told).setAhead(isWaiting ? seat.ahead : 0).build());
       }
     }
   }
