@@ -52,7 +52,7 @@ public final class EventLoops implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     ThreadFactory factory = new DefaultThreadFactory("loop", true);
     while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
-      Ticks ticks = new Ticks(new ProcessorWait()::recentNanos);
+      Ticks ticks = new Ticks(new ProcessorWait()::recentPercent);
       var group = new MultiThreadIoEventLoopGroup(1, factory, sockets(() -> ticks));
       loopThreads.add(new LoopThread(group, ticks));
     }

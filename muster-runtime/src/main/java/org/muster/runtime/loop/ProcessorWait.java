@@ -1,25 +1,26 @@
 package org.muster.runtime.loop;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** How long one thread waits for a processor each time that it could run, as Linux counts it. */
+/**
+ * How long one thread waits for a processor, against how long it runs, as Linux counts them. The
+ * length of a single wait would depend on the kernel's time slices and on the number of cores.
+ */
 final class ProcessorWait {
   /** Nanoseconds of running, nanoseconds of waiting, and the number of runs. */
   private static final Path OF_THIS_THREAD = Path.of("/proc/thread-self/schedstat");
 
   /** So one long wait, as in a throttled container, does not keep the mean high for long. */
-  private static final long MOST_RISE_NANOS = MILLISECONDS.toNanos(8);
+  private static final long MOST_PERCENT = 600;
 
   private final Path statistics;
   private long waitedNanos;
-  private long runs;
-  private long meanNanos;
+  private long ranNanos;
+  private long meanPercent;
 
   ProcessorWait() {
     this(OF_THIS_THREAD);
@@ -30,16 +31,16 @@ final class ProcessorWait {
   }
 
   /** A moving average, to which each call adds the time since the last. Zero if it is unknown. */
-  long recentNanos() {
+  long recentPercent() {
     try {
       List<String> counts = Splitter.on(' ').splitToList(Files.readString(statistics).strip());
       long waited = Long.parseLong(counts.get(1));
-      long ran = Long.parseLong(counts.get(2));
-      long latestNanos = (waited - waitedNanos) / Math.max(1, ran - runs);
-      meanNanos = Math.min((meanNanos + latestNanos) / 2, meanNanos + MOST_RISE_NANOS);
+      long ran = Long.parseLong(counts.get(0));
+      long latest = 100 * (waited - waitedNanos) / Math.max(1, ran - ranNanos);
+      meanPercent = (meanPercent + Math.min(latest, MOST_PERCENT)) / 2;
       waitedNanos = waited;
-      runs = ran;
-      return meanNanos;
+      ranNanos = ran;
+      return meanPercent;
     } catch (IOException notLinux) {
       return 0;
     }

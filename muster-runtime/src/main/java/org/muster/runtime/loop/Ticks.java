@@ -17,27 +17,28 @@ import java.util.function.LongSupplier;
  * thread may call this. journal/ticks.md has the measurements.
  */
 final class Ticks implements SelectStrategy {
-  /** Ticks begin at this wait for a processor, which is when the cores are three quarters busy. */
-  private static final long LEAST_WAIT_NANOS = MILLISECONDS.toNanos(1);
+  /** Ticks begin at this wait, which is when the cores are about two thirds busy. */
+  private static final long LEAST_WAIT_PERCENT = 125;
 
-  /** They grow with it, and have their longest period at this one, with over nine tenths busy. */
-  private static final long FULL_WAIT_NANOS = MILLISECONDS.toNanos(4);
+  /** They grow with it, and have their longest period at this one, with about nine tenths busy. */
+  private static final long FULL_WAIT_PERCENT = 250;
 
   private static final long REVIEW_GAP_NANOS = MILLISECONDS.toNanos(500);
 
-  private final LongSupplier waitNanos;
+  private final LongSupplier waitPercent;
   private long allowedUntilNanos = System.nanoTime();
   private long hurriedUntilNanos = allowedUntilNanos;
   private long reviewAtNanos = allowedUntilNanos;
   private long tickedAtNanos = allowedUntilNanos;
-  private long recentWaitNanos;
+  private long recentWaitPercent = LEAST_WAIT_PERCENT;
   private long periodMillis;
 
   /**
-   * @param waitNanos gives how long the calling thread has lately waited for a processor
+   * @param waitPercent gives how long the calling thread has lately waited for a processor, against
+   *     how long it ran
    */
-  Ticks(LongSupplier waitNanos) {
-    this.waitNanos = waitNanos;
+  Ticks(LongSupplier waitPercent) {
+    this.waitPercent = waitPercent;
   }
 
   void allowFor(long millis, long longestMillis) {
@@ -45,10 +46,13 @@ final class Ticks implements SelectStrategy {
     allowedUntilNanos = now + MILLISECONDS.toNanos(millis);
     if (now - reviewAtNanos >= 0) {
       reviewAtNanos = now + REVIEW_GAP_NANOS;
-      recentWaitNanos = Math.min(waitNanos.getAsLong(), FULL_WAIT_NANOS);
+      recentWaitPercent =
+          Math.clamp(waitPercent.getAsLong(), LEAST_WAIT_PERCENT, FULL_WAIT_PERCENT);
     }
     periodMillis =
-        recentWaitNanos < LEAST_WAIT_NANOS ? 0 : longestMillis * recentWaitNanos / FULL_WAIT_NANOS;
+        longestMillis
+            * (recentWaitPercent - LEAST_WAIT_PERCENT)
+            / (FULL_WAIT_PERCENT - LEAST_WAIT_PERCENT);
   }
 
   void suspendFor(long millis) {

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Loop;
 
@@ -32,6 +34,10 @@ final class HostNames {
 
   private static final int MOST_REMEMBERED = 10_000;
 
+  /** Every absent site is dialled again and again, and a new thread costs as much as the dial. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("look-up").factory());
+
   private final Loop loop;
   private final Resolver resolver;
   private final Map<String, List<Consumer<Optional<InetAddress>>>> waiting = new HashMap<>();
@@ -46,7 +52,7 @@ final class HostNames {
   /** Reports the name's address once, and never before this method returns. */
   void resolve(String name, Consumer<Optional<InetAddress>> done) {
     if (!waiting.containsKey(name)) {
-      Thread.ofPlatform().daemon().name("look-up").start(() -> lookUp(name));
+      THREADS.execute(() -> lookUp(name));
     }
     List<Consumer<Optional<InetAddress>>> listeners =
         waiting.computeIfAbsent(name, _ -> new ArrayList<>());

@@ -15,7 +15,7 @@ class ProcessorWaitTest {
   private final Path statistics;
   private final ProcessorWait wait;
   private long waitedNanos;
-  private long runs;
+  private long ranNanos;
 
   ProcessorWaitTest(@TempDir Path folder) {
     statistics = folder.resolve("schedstat");
@@ -24,8 +24,8 @@ class ProcessorWaitTest {
 
   @Test
   void steadyWaitsGiveTheirMeanAndAreSoonForgotten() throws IOException {
-    assertThat(millisAfter(20, 100, 30)).isEqualTo(30);
-    assertThat(millisAfter(20, 100, 0)).isZero();
+    assertThat(percentAfter(20, 300)).isBetween(299L, 300L);
+    assertThat(percentAfter(20, 0)).isZero();
   }
 
   @ParameterizedTest
@@ -33,22 +33,22 @@ class ProcessorWaitTest {
   void oneLongWaitCountsForLittle(long waitMillis) throws IOException {
     waitedNanos = MILLISECONDS.toNanos(waitMillis);
 
-    assertThat(millisAfter(1, 100, 0)).isLessThan(10);
+    assertThat(percentAfter(3, 0)).isLessThan(100);
   }
 
   @Test
   void aSystemThatDoesNotTellHasNoWait() {
-    assertThat(wait.recentNanos()).isZero();
+    assertThat(wait.recentPercent()).isZero();
   }
 
-  private long millisAfter(int readings, int runsEach, long waitMillis) throws IOException {
-    long recentNanos = 0;
+  private long percentAfter(int readings, long waitPercent) throws IOException {
+    long recent = 0;
     for (int reading = 0; reading < readings; reading++) {
-      runs += runsEach;
-      waitedNanos += runsEach * MILLISECONDS.toNanos(waitMillis);
-      Files.writeString(statistics, "1 %d %d\n".formatted(waitedNanos, runs));
-      recentNanos = wait.recentNanos();
+      ranNanos += MILLISECONDS.toNanos(100);
+      waitedNanos += MILLISECONDS.toNanos(waitPercent);
+      Files.writeString(statistics, "%d %d 1\n".formatted(ranNanos, waitedNanos));
+      recent = wait.recentPercent();
     }
-    return Math.round(recentNanos / 1e6);
+    return recent;
   }
 }

@@ -1,7 +1,6 @@
 package org.muster.runtime.loop;
 
 import static io.netty.channel.SelectStrategy.SELECT;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,12 +16,12 @@ class TicksTest {
   private static final long LONG_MILLIS = MINUTES.toMillis(10);
   private static final long LONGEST_PERIOD_MILLIS = 40;
 
-  private final Ticks saturated = new Ticks(() -> SECONDS.toNanos(1));
+  private final Ticks saturated = new Ticks(() -> 1_000);
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "900, 0", "1500, 15", "50000, 40"})
-  void thePeriodFollowsTheWaitForAProcessor(long waitMicros, long periodMillis) {
-    Ticks ticks = new Ticks(() -> MICROSECONDS.toNanos(waitMicros));
+  @CsvSource({"0, 0", "120, 0", "175, 16", "250, 40", "50000, 40"})
+  void thePeriodFollowsTheWaitForAProcessor(long waitPercent, long periodMillis) {
+    Ticks ticks = new Ticks(() -> waitPercent);
 
     ticks.allowFor(LONG_MILLIS, LONGEST_PERIOD_MILLIS);
 
