@@ -71,11 +71,6 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
     return new Minutes(sealed, others, minute, rollUps);
   }
 
-  /** With these rows sealed at once. What is open stays so. */
-  Minutes plusSealed(SegmentInput rows, SegmentFormat format) {
-    return new Minutes(seal(rows, NONE.openMinute, format).sealed, open, openMinute, rollUps);
-  }
-
   /** Seals all of the open rows, which are given, but those of one minute. */
   private Minutes seal(SegmentInput rows, long stillOpen, SegmentFormat format) {
     List<Segment> nowSealed = new ArrayList<>(sealed);
@@ -105,7 +100,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   }
 
   /** The places of each minute's rows. */
-  static SortedMap<Long, IntArrayList> byMinute(SegmentInput rows, SegmentFormat format) {
+  private static SortedMap<Long, IntArrayList> byMinute(SegmentInput rows, SegmentFormat format) {
     long[] times =
         format
             .time()

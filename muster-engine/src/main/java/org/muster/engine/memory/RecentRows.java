@@ -118,15 +118,6 @@ public final class RecentRows {
   }
 
   RecentRows plus(Rows run, LongConsumer reserve) {
-    return plus(run, reserve, Minutes::plus);
-  }
-
-  /** Puts rows, whose addresses and texts are numbers by that format, among a table's segments. */
-  interface Placing {
-    Minutes place(Minutes minutes, Rows encoded, SegmentFormat format);
-  }
-
-  RecentRows plus(Rows run, LongConsumer reserve, Placing placing) {
     if (run.size() == 0) {
       return this;
     }
@@ -152,11 +143,7 @@ public final class RecentRows {
       }
     }
     SegmentFormat next = format.with(larger, moreTexts);
-    return new RecentRows(table, next, placing.place(minutes, new Rows(vectors), next));
-  }
-
-  RecentRows plusSealed(SegmentInput encoded) {
-    return new RecentRows(table, format, minutes.plusSealed(encoded, format));
+    return new RecentRows(table, next, minutes.plus(new Rows(vectors), next));
   }
 
   /** Without any row from before this time. It allocates next to nothing. */

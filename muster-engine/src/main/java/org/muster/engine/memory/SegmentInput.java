@@ -37,10 +37,6 @@ record SegmentInput(List<Field> fields, List<Part> parts) {
     return new SegmentInput(fields, Stream.concat(first, parts.stream()).toList());
   }
 
-  SegmentInput after(SegmentInput earlier) {
-    return new SegmentInput(fields, Stream.concat(earlier.parts.stream(), parts.stream()).toList());
-  }
-
   int size() {
     return parts.stream().mapToInt(part -> part.rows.length).sum();
   }

@@ -357,7 +357,7 @@ public final class TableCopy {
     if (held.fromMicros() == NOTHING || hasLostRows(head)) {
       rows = Optional.empty();
     } else if (versionOf(head) > held.version()) {
-      rows = load(sink -> reader.readBatchesAfter(held.version(), held.fromMicros(), sink), false);
+      rows = load(sink -> reader.readBatchesAfter(held.version(), held.fromMicros(), sink));
     } else {
       rows = Optional.of(held.rows());
     }
@@ -401,7 +401,7 @@ public final class TableCopy {
             isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
         long from = next <= horizon ? micros : Math.max(micros, next);
         long bytesBefore = bytes();
-        Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink), true);
+        Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink));
         if (rows.isEmpty()) {
           tooEarly = Optional.of(from);
           dropBefore(start);
@@ -440,34 +440,26 @@ public final class TableCopy {
   }
 
   /** The rows that are held and those that are read. Empty if there is no room for them. */
-  private Optional<RecentRows> load(Reading reading, boolean isSpan) throws SQLException {
+  private Optional<RecentRows> load(Reading reading) throws SQLException {
     RecentRows[] rows = {contents.rows()};
-    SpanPlacing span = new SpanPlacing();
     try {
       reading.into(
           run -> {
-            rows[0] = fitted(rows[0].plus(run, footprint::reserve, isSpan ? span : Minutes::plus));
-            footprint.reserve(span.waitingBytes());
+            rows[0] = rows[0].plus(run, footprint::reserve);
+            measure(rows[0]);
+            if (room() < 0 && hasRoomForRollUps) {
+              dropRollUps();
+              rows[0] = rows[0].withoutRollUps();
+              measure(rows[0]);
+            }
+            if (room() < 0) {
+              throw new NoRoom();
+            }
           });
-      return Optional.of(isSpan ? fitted(span.finish(rows[0])) : rows[0]);
+      return Optional.of(rows[0]);
     } catch (NoRoom e) {
       return Optional.empty();
     }
-  }
-
-  /** Counts the rows, and drops the roll-ups if they do not fit otherwise. */
-  private RecentRows fitted(RecentRows rows) {
-    RecentRows kept = rows;
-    measure(kept);
-    if (room() < 0 && hasRoomForRollUps) {
-      dropRollUps();
-      kept = kept.withoutRollUps();
-      measure(kept);
-    }
-    if (room() < 0) {
-      throw new NoRoom();
-    }
-    return kept;
   }
 
   private long room() {
