@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
+import org.muster.core.transport.LoadReportOrBuilder;
 import org.muster.protocol.overlay.Overlay;
 import org.slf4j.LoggerFactory;
 
@@ -24,9 +25,6 @@ public final class PeerLoads {
 
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
-
-  /** An engine that has finished nothing for this long is taken to hang. */
-  private static final long HANG_MILLIS = 15_000;
 
   /** The largest site without a flood sends about half of this many times the median's rows. */
   private static final int FLOOD = 5;
@@ -96,8 +94,8 @@ public final class PeerLoads {
     mute.add(site);
   }
 
-  private static boolean hangs(LoadReport said) {
-    return said.getStandstillMillis() >= HANG_MILLIS;
+  private static boolean hangs(LoadReportOrBuilder said) {
+    return said.getPace() == LoadReport.Pace.HANGS;
   }
 
   /** Whether most of the peers that this one hears from mostly wait for a processor. */
@@ -152,7 +150,7 @@ public final class PeerLoads {
       }
       LoadReport.Builder own =
           ofEngine.get().setBacklogMillis(backlogMillis).setStepsDown(steppingDown.isDown());
-      LoadReport.Pace now = pace.get();
+      LoadReport.Pace now = hangs(own) ? own.getPace() : pace.get();
       report = (now == LoadReport.Pace.KEEPS_UP || isFlooded(own) ? own : own.setPace(now)).build();
     }
     return report;

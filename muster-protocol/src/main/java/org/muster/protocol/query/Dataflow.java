@@ -84,6 +84,7 @@ public final class Dataflow {
                     .setStandstillMillis(watched.standstillMillis())
                     .setContributionMillis(watched.contributionMillis())
                     .setContributionRows(watched.contributionRows())
+                    .setPace(watched.hangs() ? LoadReport.Pace.HANGS : LoadReport.Pace.KEEPS_UP)
                     .setSlowdownPercent(parts.load().slowdownPercent()));
     loads.watch(parts.load()::backlogMillis);
 

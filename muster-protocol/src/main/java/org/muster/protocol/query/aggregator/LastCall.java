@@ -107,7 +107,7 @@ final class LastCall {
     return switch (loads.paceOf(site)) {
       case KEEPS_UP -> true;
       case QUEUES -> job.now() < queuesUntil;
-      case FALLS_BEHIND, UNRECOGNIZED -> false;
+      case FALLS_BEHIND, HANGS, UNRECOGNIZED -> false;
     };
   }
 }

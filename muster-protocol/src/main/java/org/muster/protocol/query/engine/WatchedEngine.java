@@ -55,6 +55,11 @@ public final class WatchedEngine implements Engine {
     return stepsOfRoles == 0 ? 0 : loop.now() - movedAt;
   }
 
+  /** Whether not even an empty job gets done. A long merge alone does not show that. */
+  public boolean hangs() {
+    return isInDoubt && standstillMillis() >= PROBE_MILLIS;
+  }
+
   /** A moving average of how long a contribution takes, with its waits for a processor. */
   public long contributionMillis() {
     return (long) Math.ceil(contributionMillis);

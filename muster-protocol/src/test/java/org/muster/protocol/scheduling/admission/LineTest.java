@@ -324,6 +324,28 @@ class LineTest {
   }
 
   @Test
+  void aBurstReachesTheSitesAFewSecondsWorthAtATime() {
+    pact.burst(ANALYSTS);
+    for (int second = 0; second < 15; second++) {
+      pact.serveFor(20, 1);
+      assertThat(pact.atTheSites()).isLessThanOrEqualTo(16 + 4 * 20);
+    }
+
+    assertThat(pact.takeWaits().getCount()).isEqualTo(ANALYSTS);
+  }
+
+  @Test
+  void aBacklogAtTheLargestSitesOfFullMachinesCostsHardlyAnyStartedQuestion() {
+    pact.fillTheProcessors();
+    pact.startAnalysts(ANALYSTS, 0);
+    pact.serve(7, 1);
+    pact.runFor(60_000);
+
+    assertThat(pact.takeWaits().getCount()).isGreaterThan(58L * 7);
+    assertThat(pact.lostLate()).isLessThan(20);
+  }
+
+  @Test
   void onlyWhatIsBeyond256OpenQuestionsIsTurnedAwayAtOnce() {
     pact.burst(800);
     pact.serveFor(10, 5);

@@ -25,12 +25,13 @@ final class QueueModel {
 
   private final World world = new World(1);
   private final Loop loop = world.addHost("site").loop();
-  private final Line line = new Line(loop, () -> false);
+  private final Line line = new Line(loop, () -> this.areProcessorsFull);
   private final List<Seat> waiting = new ArrayList<>();
   private final List<Seat> queue = new ArrayList<>();
 
   private LongSummaryStatistics waits = new LongSummaryStatistics();
   private boolean analystsAskAgain;
+  private boolean areProcessorsFull;
   private long laterStepsMillis;
 
   /** Sites that have not contributed by then are left out. */
@@ -55,6 +56,16 @@ final class QueueModel {
   /** As for a question that requires every site. */
   void awaitSitesToTheLast() {
     ceilingMillis = LAST_MILLIS;
+  }
+
+  /** All but a few sites then finish each question at once, and the queue is at the largest. */
+  void fillTheProcessors() {
+    areProcessorsFull = true;
+  }
+
+  /** How many questions the sites have yet to finish. */
+  int atTheSites() {
+    return queue.size();
   }
 
   void letStartsTake(long millis) {
@@ -170,12 +181,19 @@ final class QueueModel {
   private void follow(Seat seat) {
     if (seat.verdict == Verdict.GO) {
       waiting.remove(seat);
-      world.schedule(lagMillis, () -> queue.add(seat));
+      world.schedule(lagMillis, () -> arrive(seat));
     } else if (seat.verdict == Verdict.TURNED_AWAY
         || ageOf(seat) >= Patience.forSeatMillis(DEADLINE_MILLIS)) {
       waiting.remove(seat);
       turnedAway++;
       end(seat, 1_000);
+    }
+  }
+
+  private void arrive(Seat seat) {
+    queue.add(seat);
+    if (areProcessorsFull) {
+      tell(seat, Awaited.FEW_SITES);
     }
   }
 
