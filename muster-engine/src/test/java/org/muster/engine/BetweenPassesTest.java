@@ -13,6 +13,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Query;
 import org.muster.core.schema.IpAddress;
@@ -36,6 +37,10 @@ class BetweenPassesTest {
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
     twins = new FloodedTwins(directory);
+    // With this row, a scan that has no window cannot be served from memory.
+    twins.append(
+        Table.FLOWS,
+        "ts,src_ip,dst_ip,proto,packets,bytes\n2020-01-01T00:00:00Z,1.1.1.1,2.2.2.2,6,1,1\n");
     appendFlows(30_000);
     twins.append(Table.BLOCKLIST, "network\n128.0.0.0/3\n::/1\n");
   }
@@ -86,6 +91,18 @@ class BetweenPassesTest {
     // A new blocklist ends every series' claim to its snapshot.
     twins.append(Table.BLOCKLIST, "network\n128.0.0.0/2\n::/1\n");
     twins.assertAgreed(BY_SOURCE, NOW, pass(false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "site = 'a giant' AND bytes < 9",
+        "(site <> 'a giant' OR bytes < 9)",
+        "(site = 'a giant' AND bytes < 9 OR dst_port = 1)"
+      })
+  void aTestOfAnotherSitesNameLeavesTheScanInMemory(String condition) {
+    twins.assertAgreed(
+        "SELECT src_ip, count(*) FROM %s AND %s GROUP BY 1".formatted(FLOWS, condition), NOW);
   }
 
   private long plans() {

@@ -156,7 +156,7 @@ public final class Expressions {
         mapLeaves(
             expression,
             leaf -> leaf.getCall().getOperator() == Call.Operator.SITE_NAME ? text(site) : leaf);
-    return named == expression ? expression : KnownTruths.fold(named);
+    return named == expression ? expression : KnownTruths.foldConjuncts(named);
   }
 
   /** Whether every column that it reads is among the first so many. */

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Call;
@@ -23,7 +24,16 @@ public final class KnownTruths {
     return condition.getLiteral().hasBoolean() && condition.getLiteral().getBoolean() == truth;
   }
 
-  static Expression fold(Expression expression) {
+  /** A false conjunct leaves the others in place, since they say which times a scan is of. */
+  static Expression foldConjuncts(Expression expression) {
+    List<Expression> conjuncts = Expressions.conjuncts(expression);
+    return conjuncts.size() == 1
+        ? fold(expression)
+        : Expressions.call(
+            expression.getType(), Call.Operator.AND, Lists.transform(conjuncts, KnownTruths::fold));
+  }
+
+  private static Expression fold(Expression expression) {
     List<Expression> operands = expression.getCall().getArgumentsList();
     Call.Operator operator = expression.getCall().getOperator();
     return switch (operator) {
