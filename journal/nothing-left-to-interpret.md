@@ -73,6 +73,8 @@ The lower threshold needs no build step, but compiles during the attack, and lea
 
 Records' `equals` and `hashCode` are method handles too, and were 1.0% of the profile. They are rewritten in the same way, which was not timed alone.
 
+The ordinary classes have since been [timed three times](full-collections.md#the-lambdas-classes-stay).
+
 **The corner has not timed these changes by themselves.** A last pair of pacts, with all of them, ran beside a build and was thrown away.
 
 Listing the JVM's own classes would need an agent, and was not tried. The rewriting is `StaticCalls`, on the JDK's library for class files. It runs when the program is packaged, so tests named `IT` and `muster simulate` run the rewritten code, and other tests mostly the compiler's.

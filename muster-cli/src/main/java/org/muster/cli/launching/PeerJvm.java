@@ -13,7 +13,7 @@ import org.muster.peer.warming.Precompiler;
 /**
  * Chooses the options of a peer's JVM from the CPU and the memory that the peer is given. The
  * {@code muster} script and the test pacts both start peers with these. journal/peer-footprint.md
- * has the measurements behind each.
+ * and journal/full-collections.md have the measurements behind each.
  *
  * @param cpus how many cores' worth of time the peer may count on; empty for the whole machine
  * @param megabytes the memory that is set aside for it; empty if it shares the machine's

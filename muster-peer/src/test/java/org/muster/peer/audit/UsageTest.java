@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.muster.peer.audit.AuditEntry.Asked;
 import org.muster.peer.audit.AuditEntry.Outcome;
@@ -52,7 +53,7 @@ class UsageTest {
     }
   }
 
-  private static String line(Outcome outcome, Map<String, Long> charged) {
+  private static String line(Outcome outcome, @Nullable Map<String, Long> charged) {
     Asked asked =
         new Asked("isp", "site", "fffffffffffffffe", 1234, 1, "\",\"charged\":{\"audit_bytes\":0}");
     Release release = new Release("s", 1, 2, 3, new byte[4], List.of("at", "site"), new byte[99]);
