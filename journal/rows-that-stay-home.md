@@ -3,7 +3,7 @@
 **The problem.** Every step is now done twice, so a row that a site sends is merged twice, reduced twice, and crosses the network four times. In a surge on 48 real sites, merging and reducing were a quarter of all processor time.
 The planner's prices were older than that, so we expected more hints to pay.
 
-**The outcome.** They do not. A few rules for one pass took **7% off the hunt's rows and 5% off its bytes**, which is about 0.4 ms of a site's 21. Most of the rest is one row for each source, which an exact answer needs.
+**The outcome.** They do not. A few rules for one pass took **7% off the hunt's rows and 5% off its bytes**, which works out at 0.4 ms of a site's 21. Most of the rest is one row for each source, which an exact answer needs.
 
 ## The count
 
@@ -59,9 +59,9 @@ We gave 72 sites a planner that takes any hint which saves 3,000 rows. Of 85 ran
 | more | 6 | 1 | 43,200, 11,100 | 25, 26 | 13, 23 |
 
 A further pass also costs a real site 4 to 6 ms outside the engine, and a row about 0.1 µs. So it breaks even at 40,000 to 50,000 rows, which is what `PassPlanner` asks for: 25,000, and the scout's work and rows.
-If the second stage were free, the last two lines would gain about 5 ms each. That is 0.2 ms of the mean question, and 4% more of the questions would wait for a second pass, when only 1% may take over 5 s. We left the price alone.
+If the second stage were free, the last two lines would gain about 6 ms each. That is 0.3 ms of the mean question, and 4% more of the questions would wait for a second pass, when only 1% may take over 5 s. We left the price alone. On 768 real sites, the four shapes that are scouted most had median waits of 4 to 5 s, against 2.6 for all.
 
-The share that a use of [own hosts](own-hosts.md) must save is right too. With none, four more of `practice.sql`'s questions took one, and three were dearer by a quarter or more. Without any use, most of the others cost 1.3 to 10 times as much.
+The share that a use of [own hosts](own-hosts.md) must save is right too. With none, four more of `practice.sql`'s questions took one, and three were dearer by a fifth or more. Without any use, most of the others cost 1.3 to 10 times as much.
 
 ## What was kept
 
@@ -89,7 +89,7 @@ Each time is the median of four runs on 12 sites, with the same rows in the answ
 The planner's sample was a tenth of one profile of 24 real sites, and nothing in the next. Every site drew it twice, masked and as logged. It did so whenever a log had grown by a tenth, and every 15 minutes though nobody asked, so sites that had started together drew together.
 
 Now one draw gives both forms: 325 ms for 420 at the median site, and 410 for 660 at the largest, with the quick compiler. A sample is renewed when the recent rows change by a tenth, the log doubles or halves, or the blocklist changes. Counting those takes 10 ms.
-Age alone renews only a sample that is in use, so the first question after a long pause is planned from an old one. The saving in a running pact was not measured.
+Age alone renews only a sample that is in use, so the first question after a long pause is planned from an old one. Sampling was 1.8% of the profiles of 48 sites before, and 0.1 to 0.5% on three machines of a later pact of 768. Those runs differ in much else.
 
 ## What lost, or was not built
 
