@@ -1,12 +1,15 @@
 package org.muster.protocol.query.role;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
@@ -23,8 +26,9 @@ import org.muster.protocol.query.wire.Procedures;
 /**
  * What one holder has sent to one of its checkers. Inputs go in <em>parcels</em>, which are blocks
  * that join many of them, so that a cell's small contributions take one frame and not one each. A
- * small parcel is enclosed in its step's exhibit. No input is sent twice, even if several steps
- * read it.
+ * small parcel is enclosed in its step's exhibit. A block is sent once, even if several stages read
+ * it. A contribution is sent for one step alone, so that the checker need not keep it until the
+ * pass ends. Only a change of the layout has it sent again.
  */
 final class CheckerFeed implements Cancellable {
   /** Parcels that are sent ahead can be under way together, so each has half a window. */
@@ -44,6 +48,9 @@ final class CheckerFeed implements Cancellable {
   /** Where the checker will find each input that has been sent. */
   private final Map<BlockStore.Name, Exhibit.Part> sent = new HashMap<>();
 
+  /** The contributions of the seals that have been shown. */
+  private final Set<BlockStore.Name> spent = new HashSet<>();
+
   private long parcels;
   private long bytesAhead;
 
@@ -61,12 +68,16 @@ final class CheckerFeed implements Cancellable {
    */
   void sendAhead(List<BlockStore.Name> inputs) {
     Limits limits = job.context().transfers().limits();
-    List<BlockStore.Name> unsent = unsent(inputs);
+    List<BlockStore.Name> unsent = unsent(inputs.stream().filter(not(spent::contains)).toList());
     long bytes = unsent.stream().mapToLong(name -> rowsOf(name).getSerializedSize()).sum();
     if (bytes >= limits.chunkBytes() && bytesAhead + bytes <= limits.groupBytes()) {
       bytesAhead += bytes;
       scope.add(push(parcelOf(unsent), FELLOWS));
     }
+  }
+
+  void preview(Exhibit stage, List<BlockStore.Name> inputs) {
+    call(withInputs(stage, inputs).setPreview(true), _ -> {});
   }
 
   /**
@@ -75,20 +86,21 @@ final class CheckerFeed implements Cancellable {
    */
   Cancellable show(Exhibit step, List<BlockStore.Name> inputs, List<Bundle> outputs) {
     Exhibit.Builder exhibit = withInputs(step, inputs);
+    if (step.getStep().getAttestation().getStage() == 0) {
+      inputs.forEach(sent::remove);
+      spent.addAll(inputs);
+    }
     long ofOutputs = parcels++;
     List<Bundle> kept = new ArrayList<>(outputs);
     Scope showing = new Scope();
     showing.add(kept::clear);
-    exhibit.addAllOutputs(partsOf(ofOutputs, outputs));
-    ReplyListener<ExhibitReply> listener =
+    call(
+        exhibit.addAllOutputs(partsOf(ofOutputs, outputs)),
         reply -> {
           if (reply.getWantsOutputs() && !showing.isCancelled()) {
             showing.add(push(joined(ofOutputs, kept), 1));
           }
-        };
-    long order = Precedence.of(job.query());
-    scope.add(
-        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
+        });
     scope.add(showing);
     return showing;
   }
@@ -96,6 +108,12 @@ final class CheckerFeed implements Cancellable {
   @Override
   public void cancel() {
     scope.cancel();
+  }
+
+  private void call(Exhibit.Builder exhibit, ReplyListener<ExhibitReply> listener) {
+    long order = Precedence.of(job.query());
+    scope.add(
+        job.dht().call(checker.getSite(), Procedures.EXHIBIT, exhibit.build(), order, listener));
   }
 
   private List<BlockStore.Name> unsent(List<BlockStore.Name> inputs) {
