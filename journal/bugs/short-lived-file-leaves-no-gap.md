@@ -6,9 +6,11 @@
 
 **Cause.** The follower polls, and such a file leaves no trace in the folder.
 
-**Fix.** The kernel tells how many files have come to the log's name, or to its target's, even while the peer is paused. If that is more than the follower has opened or finds among the rotations, it states `unwatched`. A pattern does so for a new name that is deleted between two listings.
+**Fix.** The kernel tells how many files have come to the log's name, or to its target's, even while the peer is paused. If that is more than the follower has opened or finds among the rotations, it states `unwatched`. A pattern does so for a new name that loses its file between two listings, unless that gets another name that fits.
 
 **Wrong guesses.** Java's `WatchService` was not used, since its thread delivers an event after the look to which it belongs, when the file has been read and no longer counts as found. So `FolderEvents` reads inotify itself. The first version lost files that were moved away: Linux merges equal events, and nothing lay between the two creations until it asked for departures too.
+
+**Attempt to break it.** A model tester moved a pattern's new file away, where the first version knew only deletions. `aNewNameIsMovedOutOfThePatternBetweenTwoListings` shows that.
 
 **What stays.** Nothing tells of such a file during a stop, over NFS, beyond the system's limits for inotify, or under a pattern's name whose follower rests. Nor does it of files that are moved in from another folder over one another.
 

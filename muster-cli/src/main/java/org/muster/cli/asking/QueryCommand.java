@@ -6,8 +6,8 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -150,10 +150,9 @@ public final class QueryCommand implements Callable<Integer> {
 
   private Question forThoseMissingFrom(Answer answer, MusterClient client) throws IOException {
     Map<String, ListTable> tables = lists.read(spec.commandLine().getErr());
-    checkLists(
-        answer,
-        Maps.transformEntries(tables, (name, list) -> ListOptions.identify(name, list).sha256()),
-        "Attach the same file.");
+    Map<String, String> hashes = new HashMap<>();
+    tables.forEach((name, list) -> hashes.put(name, ListOptions.identify(name, list).sha256()));
+    checkLists(answer, hashes, "Attach the same file.");
     Set<String> members = client.members().stream().map(MusterClient.Member::site).collect(toSet());
     for (Answer.Missing each : answer.manifest().missing()) {
       if (!members.contains(each.site())) {

@@ -36,8 +36,7 @@ import org.muster.core.files.DurableFiles;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
-  /** How the PostgreSQL port is given a scope. Here that fails. */
-  /** As the PostgreSQL port takes it, whatever became of the verb, or as a bare command. */
+  /** A scope as the PostgreSQL port takes it, with any verb, or as a bare word. Here that fails. */
   private static final Pattern SETS_SCOPE =
       Pattern.compile(
           "(?im)^\\s*(?!select\\b)(\\w+\\s+){0,2}\"?muster\\.(local|site|kind|region)|\\A(local|only)\\b");

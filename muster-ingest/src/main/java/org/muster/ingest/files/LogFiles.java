@@ -27,6 +27,7 @@ import org.muster.ingest.lines.DelimitedText;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.lines.SenderMemory;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.packets.PcapFile;
 import org.muster.ingest.sflow.SflowDecoder;
@@ -39,6 +40,7 @@ public final class LogFiles {
   private final LogFormat format;
   private final RecordSink sink;
   private final NetflowDecoder netflow;
+  private final SenderMemory memory = new SenderMemory();
   private SflowDecoder sflow;
   private String name = "";
 
@@ -135,7 +137,10 @@ public final class LogFiles {
   }
 
   private void readLines(LineReader lines, Path file, LineOptions options) throws IOException {
-    LineParser parser = format.newParser(String.valueOf(file.getFileName()), options);
+    LineParser parser =
+        format
+            .newParser(String.valueOf(file.getFileName()), options)
+            .knowing(memory.forTheNextFile());
     var _ = mappingMatches();
     present = parser;
     long count = 0;

@@ -203,8 +203,12 @@ public final class AsaParser extends LineParser {
       }
       return;
     }
-    Optional<Kind> before =
-        reports.beginningOfInterval(flow, millis, Long.parseLong(interval.group(2)));
+    long seconds = Long.parseLong(interval.group(2));
+    Optional<Kind> before = reports.beginningOfInterval(flow, millis, seconds);
+    long middle = millis - 1_000 * seconds / 2;
+    if (isOfFtd && !claim(nameOf(hit), middle, hits, Kind.ASA_MESSAGE, parsed)) {
+      return;
+    }
     reports.noteHits(flow, millis, Kind.INTERVAL);
     if (before.isEmpty()) {
       parsed.assume(
@@ -272,7 +276,8 @@ public final class AsaParser extends LineParser {
     if (!tag.find()) {
       return false;
     }
-    return tag.group(1).equals("430002") || tag.group(1).equals("430003")
+    boolean isEvent = tag.group(1).equals("430002") || tag.group(1).equals("430003");
+    return isEvent
         ? FtdEvent.mayBeCut(line)
         : Stream.concat(Stream.of(TEARDOWN), DENIALS.values().stream())
             .map(form -> form.matcher(line.substring(tag.end())))

@@ -39,6 +39,11 @@ public final class SenderMemory {
     return new SenderMemory(connections, reports);
   }
 
+  /** Returns a memory for an import's next file, which must not store these reports' rows again. */
+  public SenderMemory forTheNextFile() {
+    return new SenderMemory(new AsaConnections(), reports);
+  }
+
   void noteLine(Writer writer, boolean isMessage) {
     if (isMessage) {
       afterOtherLines.remove(writer);

@@ -266,7 +266,7 @@ final class BlocklistLoader {
     if (marks.contains("=")) {
       return shape;
     }
-    double timesAsLong = ListVersions.sizeIn(loaded, file) / Math.max(1.0, Files.size(file));
+    double timesAsLong = (double) ListVersions.sizeIn(loaded, file) / Math.max(1, Files.size(file));
     return shape.map(
         counts -> now.wording().guessFormer(counts, timesAsLong, endings.endedInNewline(file)));
   }

@@ -22,17 +22,21 @@ import java.util.function.Predicate;
  */
 final class FolderEvents implements Closeable {
   /**
-   * A name has got a file, or its file has been deleted.
+   * A name has got a file, or has lost it.
    *
-   * @param isArrival the file was made, or was moved there
+   * @param move is the same for both names of a file that was renamed, and otherwise 0
    */
-  record Event(String name, boolean isArrival) {}
+  record Event(String name, boolean isArrival, int move) {}
 
   private static final int IN_MOVED_FROM = 0x40;
   private static final int IN_MOVED_TO = 0x80;
   private static final int IN_CREATE = 0x100;
   private static final int IN_DELETE = 0x200;
-  private static final int KINDS = IN_MOVED_TO | IN_CREATE | IN_DELETE;
+  private static final int ARRIVALS = IN_MOVED_TO | IN_CREATE;
+
+  /** Linux merges equal events, so a name's arrivals can be counted only beside its departures. */
+  private static final int KINDS = ARRIVALS | IN_MOVED_FROM | IN_DELETE;
+
   private static final int MOST_WAITING = 16_384;
   private static final int NONE = -1;
 
@@ -57,8 +61,7 @@ final class FolderEvents implements Closeable {
       if (queue == NONE) {
         queue = LinuxFiles.newEventQueue();
       }
-      // Linux merges two equal events unless another lies between them.
-      int now = LinuxFiles.addWatch(queue, folder, KINDS | IN_MOVED_FROM);
+      int now = LinuxFiles.addWatch(queue, folder, KINDS);
       if (now == watch) {
         return now != NONE;
       }
@@ -99,13 +102,13 @@ final class FolderEvents implements Closeable {
       while (events.hasRemaining()) {
         int folder = events.getInt();
         int kind = events.getInt();
-        var _ = events.getInt();
+        int move = events.getInt();
         byte[] padded = new byte[events.getInt()];
         events.get(padded);
         String name = CharMatcher.is('\0').trimTrailingFrom(new String(padded, UTF_8));
         for (FolderEvents each : BY_WATCH.get(folder)) {
           if ((kind & KINDS) != 0 && each.names.test(name) && each.waiting.size() < MOST_WAITING) {
-            each.waiting.add(new Event(name, (kind & IN_DELETE) == 0));
+            each.waiting.add(new Event(name, (kind & ARRIVALS) != 0, move));
           }
         }
       }

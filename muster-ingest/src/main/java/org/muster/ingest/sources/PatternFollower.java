@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,6 +48,12 @@ final class PatternFollower implements Closeable {
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
   private final FolderEvents events;
+
+  /** The names that have got a file which no listing has seen. */
+  private final Set<Path> unlisted = new HashSet<>();
+
+  /** Those of them whose files have left again, and are yet to be sought. */
+  private final Set<Path> lost = new HashSet<>();
 
   /** Those of the files that no log will read. They are committed with the list. */
   private final List<Gap> missed = new ArrayList<>();
@@ -121,14 +128,23 @@ final class PatternFollower implements Closeable {
       }
       throw e;
     }
-    boolean wasWatched =
-        !noteShortLived(changes, found, now) && nanos.isPresent() && real.equals(realFolder);
+    lost.addAll(shortLived(changes, found));
     listing = found;
     for (Path log : found.logs()) {
       mayDrop &= !add(log, 0);
     }
-    if (!wasWatched) {
+    if (nanos.isEmpty() || !real.equals(realFolder) || !lost.isEmpty()) {
       mayDrop &= !addRotatedAway();
+    }
+    if (!real.equals(realFolder)) {
+      unlisted.clear();
+    }
+    if (!lost.isEmpty()) {
+      // A writer's clock may be behind.
+      long newest = site.store().head().times().newestMillis();
+      long from = newest > 0 ? Math.min(newest, completeAtMillis) : completeAtMillis;
+      missed.add(Arrears.linesAfter(from, now, GapCause.UNWATCHED));
+      lost.clear();
     }
     isCommitted &= missed.isEmpty() && real.equals(realFolder);
     realFolder = real;
@@ -144,26 +160,25 @@ final class PatternFollower implements Closeable {
   }
 
   /**
-   * Makes a gap of new names that were deleted unseen, and returns whether any was moved away. A
-   * log that has a follower counts the files of its own name.
+   * Returns the new names whose files have left before any listing saw them, unless they have got
+   * another name that fits. A log that has a follower counts the files of its own name.
    */
-  private boolean noteShortLived(List<Event> changes, FolderListing found, long nowMillis) {
-    Set<String> unseen = new HashSet<>();
-    boolean isLost = false;
+  private Set<Path> shortLived(List<Event> changes, FolderListing found) {
+    Set<Integer> renamings =
+        changes.stream().filter(Event::isArrival).map(Event::move).collect(toSet());
+    Set<Path> left = new HashSet<>();
     for (Event change : changes) {
-      if (!change.isArrival()) {
-        isLost |= unseen.remove(change.name());
-      } else if (!found.accountsFor(pattern.folder().resolve(change.name()))) {
-        unseen.add(change.name());
+      Path name = pattern.folder().resolve(change.name());
+      if (change.isArrival()) {
+        unlisted.add(name);
+      } else if (unlisted.remove(name)
+          && (change.move() == 0 || !renamings.contains(change.move()))) {
+        left.add(name);
       }
     }
-    if (isLost) {
-      // A writer's clock may be behind.
-      long newest = site.store().head().times().newestMillis();
-      long from = newest > 0 ? Math.min(newest, completeAtMillis) : completeAtMillis;
-      missed.add(Arrears.linesAfter(from, nowMillis, GapCause.UNWATCHED));
-    }
-    return !unseen.isEmpty();
+    unlisted.removeIf(found::accountsFor);
+    left.removeIf(found::accountsFor);
+    return left;
   }
 
   /** Returns whether there are logs whose only files have left the folder unseen. */
@@ -172,17 +187,18 @@ final class PatternFollower implements Closeable {
       return false;
     }
     boolean hasAdded = false;
-    List<Gap> lost = new ArrayList<>();
+    List<Gap> gaps = new ArrayList<>();
     for (Unseen file :
         new FormerFolders(pattern, site.index(), site.store())
             .search(realFolder, completeAtMillis)) {
+      lost.remove(file.log());
       if (file.isInReach()) {
         hasAdded |= add(file.log(), 0);
       } else {
-        lost.add(file.lines());
+        gaps.add(file.lines());
       }
     }
-    lost.stream().reduce(Gap::and).ifPresent(missed::add);
+    gaps.stream().reduce(Gap::and).ifPresent(missed::add);
     return hasAdded;
   }
 

@@ -1,7 +1,11 @@
 package org.muster.ingest.lines;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,7 +13,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Timestamps;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.store.batches.GapCause;
 
@@ -117,6 +123,40 @@ class CiscoReportsTest {
     read("11:01:00", EVENT.formatted(430003, "Block with reset"));
     assertThat(found.problems).isEmpty();
     assertThat(found.rows).hasSize(1);
+  }
+
+  @Test
+  void hitsThatEventsHaveReportedAreNotCountedWithTheirInterval() {
+    String hits =
+        "%FTD-4-106100: access-list in denied tcp a/10.0.0.5(40000) -> b/192.0.2.1(443) hit-cnt ";
+    read("11:00:00", EVENT.formatted(430002, "Block"));
+    read("11:00:00", hits + "1 first hit");
+    read("11:00:01", EVENT.formatted(430002, "Block"));
+    read("11:05:00", hits + "2 300-second interval");
+    assertThat(found.rows).hasSize(2);
+  }
+
+  @Test
+  void theFilesOfOneImportCountAConnectionOnce() throws IOException {
+    LogFiles files = new LogFiles(LogFormat.ASA, found);
+    load(files, END);
+    load(files, TEARDOWN);
+    assertThat(rowsOf(Flow.class)).extracting(Flow::bytes).containsExactly(700L, 300L);
+  }
+
+  @Test
+  @ExpectedFailure(value = "ftds-two-imports-count-twice", showing = "the flows' bytes")
+  void soDoThoseOfTwoImports() throws IOException {
+    load(new LogFiles(LogFormat.ASA, found), END);
+    load(new LogFiles(LogFormat.ASA, found), TEARDOWN);
+    assertThat(rowsOf(Flow.class).stream().mapToLong(Flow::bytes).sum())
+        .as("the flows' bytes")
+        .isEqualTo(1_000);
+  }
+
+  private static void load(LogFiles files, String message) throws IOException {
+    byte[] line = ("2027-01-04T11:01:00Z fw : " + message + "\n").getBytes(UTF_8);
+    files.read(Path.of("fw.log"), new ByteArrayInputStream(line), Findings.OPTIONS);
   }
 
   @Test

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
@@ -187,6 +189,51 @@ class UnusualLogsTest {
               Files.delete(write(live.resolveSibling("job.log")));
               return write(live);
             }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job.done", "../job.log"})
+  void aNewNameIsMovedOutOfThePatternBetweenTwoListings(String to) throws Exception {
+    write(live);
+    assertNothingIsLost(
+        followPattern(
+            live.resolveSibling("*.log"),
+            () -> {
+              Files.move(write(live.resolveSibling("job.log")), live.resolveSibling(to));
+              return write(live);
+            }));
+  }
+
+  @Test
+  void oneThatIsRenamedWithinThePatternLeavesNoGap() throws Exception {
+    write(live);
+    followPattern(
+        live.resolveSibling("*.log"),
+        () -> Files.move(write(live.resolveSibling("draft.log")), live.resolveSibling("job.log")));
+
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(value = "room-that-is-filled-out-of-order", showing = LOST)
+  void aLaterPlaceInTheRoomIsFilledBeforeAnEarlierOne() throws Exception {
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      writer.setLength(1 << 16);
+      writer.write((nextLines() + nextLines()).getBytes(UTF_8));
+      long place = writer.getFilePointer();
+      byte[] earlier = nextLines().getBytes(UTF_8);
+      writer.seek(place + earlier.length);
+      writer.write(nextLines().getBytes(UTF_8));
+      try (FileFollower follower = follow(dated(live))) {
+        writer.write(nextLines().getBytes(UTF_8));
+        writer.write(nextLines().getBytes(UTF_8));
+        ChangedFilesTest.drain(follower);
+        writer.seek(place);
+        writer.write(earlier);
+        assertNothingIsLost(follower);
+      }
+    }
   }
 
   @Test
