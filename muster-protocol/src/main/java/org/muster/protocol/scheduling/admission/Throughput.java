@@ -84,7 +84,7 @@ final class Throughput {
    *     shown
    */
   boolean hasRoomBeside(Work work, boolean isTrusted) {
-    long window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
+    int window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
     if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS || !mayOutrunAFew()) {
       return work.ofMost < window && work.ofAll < LEAST_WINDOW + latelyFinished();
     }
@@ -102,21 +102,21 @@ final class Throughput {
 
   /** How long the sites need for that work. */
   double millisFor(Work work) {
-    double rateOfMost = byMost.rateInLast(RATE_MILLIS, loop.now());
-    if (rateOfMost == 0) {
-      return Math.max(work.ofMost, work.ofAll) / PRESUMED_RATE;
-    }
-    double rateOfAll = byAll.rateInLast(RATE_MILLIS, loop.now());
-    // The two rates differ only while a backlog grows, as at the start of a burst.
-    double rate =
-        mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : (rateOfMost + rateOfAll) / 2;
-    return Math.max(work.ofMost / rateOfMost, work.ofAll / rate);
+    double rateOfAll = rateOf(byAll);
+    return Math.max(
+        work.ofMost / rateOf(byMost),
+        work.ofAll / (mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : rateOfAll));
   }
 
   /** When the sites must have finished it. A wide question's last steps take twice the mean. */
   long dueAt(Seat seat) {
     long reserve = Math.min((long) (2 * lastStepsMillis), seat.allowedMillis / 3);
     return Math.min(seat.dueAt, seat.refusedAt - reserve);
+  }
+
+  private double rateOf(Events finished) {
+    double rate = finished.rateInLast(RATE_MILLIS, loop.now());
+    return rate == 0 ? PRESUMED_RATE : rate;
   }
 
   private void countFinished(Seat seat, boolean isByAll) {
