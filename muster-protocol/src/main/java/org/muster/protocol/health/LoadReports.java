@@ -54,8 +54,15 @@ final class LoadReports {
 
   /** The lower median among these reports and this peer's own. */
   long median(LoadReport own, ToLongFunction<LoadReport> measure) {
+    return medianSince(Long.MIN_VALUE, own, measure);
+  }
+
+  /** The same of the reports that have come since that moment. */
+  long medianSince(long moment, LoadReport own, ToLongFunction<LoadReport> measure) {
     long[] values =
-        Stream.concat(Stream.of(own), kept().stream().map(Heard::report))
+        Stream.concat(
+                Stream.of(own),
+                kept().stream().filter(heard -> heard.at() >= moment).map(Heard::report))
             .mapToLong(measure)
             .sorted()
             .toArray();

@@ -30,7 +30,10 @@ public final class PeerLoads {
   private static final int FLOOD = 5;
 
   /** Engines wait for a processor about as long as they run at 60% use, and 5 times at 90%. */
-  private static final int FULL_SLOWDOWN_PERCENT = 400;
+  private static final int FULL_SLOWDOWN_PERCENT = 350;
+
+  /** A keeper hears from every asker as a burst begins, before any machine is full. */
+  private static final long CURRENT_MILLIS = 2_000;
 
   private static final long REVIEW_GAP_MILLIS = 500;
 
@@ -103,7 +106,8 @@ public final class PeerLoads {
     if (loop.now() - judgedAt >= REVIEW_GAP_MILLIS) {
       judgedAt = loop.now();
       areProcessorsFull =
-          others.median(report(), LoadReport::getSlowdownPercent) >= FULL_SLOWDOWN_PERCENT;
+          others.medianSince(loop.now() - CURRENT_MILLIS, report(), LoadReport::getSlowdownPercent)
+              >= FULL_SLOWDOWN_PERCENT;
     }
     return areProcessorsFull;
   }

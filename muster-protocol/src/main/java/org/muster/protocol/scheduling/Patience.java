@@ -54,8 +54,16 @@ public final class Patience {
   }
 
   /**
-   * The last moment to wait for a few sites that work through a long queue. The rest of the time is
-   * for the last steps, which take seconds in a busy pact.
+   * How long a pass waits for a very few sites that work through a long queue. One that keeps up
+   * with the window needs no longer, and passes that began apart then end apart.
+   */
+  public static long forQueuingSitesMillis(Query query) {
+    return Timetable.longestWork(query) / 4;
+  }
+
+  /**
+   * The last moment to wait for such sites, if they are few. The rest of the time is for the last
+   * steps, which take seconds in a busy pact.
    */
   public static long forQueuingSitesUntil(Query query, long replyBy) {
     return replyBy - Timetable.longestWork(query) / 3;

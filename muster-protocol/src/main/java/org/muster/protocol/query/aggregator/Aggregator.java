@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.muster.core.execution.Merged;
 import org.muster.core.execution.Submission;
@@ -32,6 +31,7 @@ import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Effort;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Overdue;
 import org.muster.protocol.query.wire.Topology;
 import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.Timetable;
@@ -81,7 +81,7 @@ public final class Aggregator implements BlockStore.Listener {
   private boolean merging;
   private boolean rootWantsMoreSites;
   private boolean rootGoesOn;
-  private OptionalInt overdue = OptionalInt.empty();
+  private Optional<Overdue> overdue = Optional.empty();
   private long queuedUntil;
   private long lastMergeAt;
 
@@ -221,7 +221,7 @@ public final class Aggregator implements BlockStore.Listener {
       owed = sites.contributed();
     }
     boolean wereOverdue = overdue.isPresent();
-    overdue = state == State.COLLECTING ? lastCall.review() : OptionalInt.empty();
+    overdue = state == State.COLLECTING ? lastCall.review() : Optional.empty();
     if (overdue.isPresent() && !wereOverdue) {
       owed = sites.contributed();
     }
@@ -395,7 +395,7 @@ public final class Aggregator implements BlockStore.Listener {
         && newlySilent == lastReport.getNewlySilent()
         && stillWorking == lastReport.getStillWorking()
         && report.hasOverdue() == lastReport.hasOverdue()
-        && report.getOverdue() == lastReport.getOverdue()
+        && report.getOverdue().equals(lastReport.getOverdue())
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }

@@ -1,10 +1,12 @@
 package org.muster.protocol.query.aggregator;
 
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
+import org.muster.core.transport.LoadReport;
 import org.muster.protocol.health.PeerLoads;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Job;
+import org.muster.protocol.query.wire.Overdue;
 import org.muster.protocol.scheduling.Patience;
 
 /**
@@ -40,7 +42,10 @@ final class LastCall {
    * @param replyBy when the root gives the query up
    */
   LastCall(Job job, ContributionTracker sites, long replyBy) {
-    this.queuesUntil = Patience.forQueuingSitesUntil(job.query(), replyBy);
+    this.queuesUntil =
+        Math.min(
+            job.now() + Patience.forQueuingSitesMillis(job.query()),
+            Patience.forQueuingSitesUntil(job.query(), replyBy));
     this.job = job;
     this.context = job.context();
     this.loads = context.loads();
@@ -51,18 +56,18 @@ final class LastCall {
   /**
    * Calls the last sites if that is due.
    *
-   * @return how many of them may be working, or nothing while any is worth waiting for
+   * @return nothing while any is worth waiting for
    */
-  OptionalInt review() {
+  Optional<Overdue> review() {
     List<String> awaited = sites.awaited();
     int silent = sites.newlySilent();
     int last = awaited.size() + silent;
     if (last == 0 || !areLast(last)) {
-      return OptionalInt.empty();
+      return Optional.empty();
     }
     dueAt = Math.min(dueAt, job.now() + Patience.forLastSitesMillis(job.now() - startedAt));
     if (!job.hasReached(dueAt - CALL_MILLIS)) {
-      return OptionalInt.empty();
+      return Optional.empty();
     }
     job.reviewAt(job.now() + REVIEW_GAP_MILLIS);
     awaited.forEach(this::call);
@@ -70,13 +75,23 @@ final class LastCall {
     return job.hasReached(dueAt)
             && (silent == 0 || isUrgent)
             && awaited.stream().noneMatch(site -> isWorthAwaiting(site, isUrgent))
-        ? OptionalInt.of(last - (int) awaited.stream().filter(loads::isMute).count())
-        : OptionalInt.empty();
+        ? Optional.of(count(awaited, silent))
+        : Optional.empty();
   }
 
   /** Whether so many sites are only the last ones, beside those that have contributed. */
   boolean areLast(int count) {
     return count <= Math.ceilDiv(sites.contributed(), OTHERS_PER_LAST_SITE);
+  }
+
+  private Overdue count(List<String> awaited, int silent) {
+    long mute = awaited.stream().filter(loads::isMute).count();
+    long queuing =
+        awaited.stream().filter(site -> loads.paceOf(site) == LoadReport.Pace.QUEUES).count();
+    return Overdue.newBuilder()
+        .setSites(silent + awaited.size() - (int) mute)
+        .setQueuing((int) queuing)
+        .build();
   }
 
   private void call(String site) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -34,6 +33,7 @@ import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Group;
 import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Overdue;
 import org.muster.protocol.query.wire.Procedures;
 import org.muster.protocol.query.wire.RoleKeys;
 import org.muster.protocol.query.wire.Seal;
@@ -230,18 +230,17 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .orElse(0);
   }
 
-  /** If the group awaits only sites that have failed the last call: how many may be working. */
-  OptionalInt overdue() {
+  /** Present if the group awaits only sites that have failed the last call. */
+  Optional<Overdue> overdue() {
     return best()
         .filter(attempt -> !isAsker(attempt) && attempt.report.hasOverdue())
-        .map(attempt -> OptionalInt.of(Math.max(0, attempt.report.getOverdue())))
-        .orElse(OptionalInt.empty());
+        .map(attempt -> attempt.report.getOverdue());
   }
 
   /** Tells the aggregator that a round has begun, if sites are still working for it in vain. */
   void goOnWith(AggregatorAttempt attempt) {
     boolean hasLateSites =
-        attempt.report.getOverdue() > 0
+        attempt.report.getOverdue().getSites() > 0
             || (attempt.report.getComplete()
                 && attempt.report.getMissingList().stream()
                     .anyMatch(site -> site.getReason() == Reason.LATE));
@@ -362,8 +361,15 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   @Override
   public boolean mayAwaitSites() {
-    // On full machines, a backup would only take processors from the holder that it is to help.
-    return (progress() == 0 || job.context().loads().areProcessorsFull())
+    return progress() == 0 && workers().stream().anyMatch(rootContext::isWorking);
+  }
+
+  /**
+   * A second aggregator makes all of the group's sites send again, and all reducers start again.
+   */
+  @Override
+  public boolean isOnlyCrowded() {
+    return job.context().loads().areProcessorsFull()
         && workers().stream().anyMatch(rootContext::isWorking);
   }
 

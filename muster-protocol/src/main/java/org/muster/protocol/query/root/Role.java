@@ -15,6 +15,11 @@ interface Role {
     return false;
   }
 
+  /** Whether a backup would only take processors from holders that are working. */
+  default boolean isOnlyCrowded() {
+    return false;
+  }
+
   /** When its newest holder was given its present work. */
   long appointedAt();
 

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ import org.muster.protocol.query.wire.Assignment;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.FewSites;
 import org.muster.protocol.query.wire.Groups;
+import org.muster.protocol.query.wire.Overdue;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.query.wire.RunRequest;
@@ -85,6 +85,9 @@ final class Root implements Cancellable {
    * have just started, so their lateness shows no overload, and a pass may go on without them.
    */
   private static final double FEW_SHARE = 0.05;
+
+  /** If more sites than this have long queues, a slower pace would keep them in the answers. */
+  private static final double VERY_FEW_SHARE = 0.01;
 
   private final Context context;
   private final Archive archive;
@@ -283,11 +286,13 @@ final class Root implements Cancellable {
   private boolean awaitsOnlyAFewSites() {
     long silent = 0;
     long overdue = 0;
+    long queuing = 0;
     for (GroupTracker group : groups) {
       if (group.isAwaited()) {
-        OptionalInt called = group.overdue();
+        Optional<Overdue> called = group.overdue();
         if (called.isPresent()) {
-          overdue += called.getAsInt();
+          overdue += Math.max(0, called.get().getSites());
+          queuing += Math.max(0, called.get().getQueuing());
         } else if (group.newlySilent() > 0) {
           silent += group.newlySilent();
         } else {
@@ -296,8 +301,12 @@ final class Root implements Cancellable {
         }
       }
     }
+    int addressed = context.addressed(query).size();
+    long replyBy = rootContext.timetable().replyBy();
     return silent <= FewSites.among(sitesOf(offers()))
-        && overdue <= FEW_SHARE * context.addressed(query).size();
+        && overdue <= FEW_SHARE * addressed
+        && (queuing <= VERY_FEW_SHARE * addressed
+            || job.hasReached(Patience.forQueuingSitesUntil(query, replyBy)));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
@@ -308,7 +317,8 @@ final class Root implements Cancellable {
             > FEW_SHARE * context.addressed(query).size()) {
       afterCollecting = Awaited.LATE_SITES_NO_LONGER;
     } else if (objection.isPresent()
-        && groups.stream().allMatch(group -> group.overdue().orElse(0) == 0)) {
+        && groups.stream()
+            .allMatch(group -> group.overdue().filter(late -> late.getSites() > 0).isEmpty())) {
       afterCollecting = Awaited.ONLY_ABSENT_SITES;
     }
     if (objection.isPresent()) {

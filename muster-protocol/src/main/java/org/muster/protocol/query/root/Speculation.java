@@ -54,7 +54,7 @@ final class Speculation {
     int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
     for (Role role : held) {
 
-      if (standsStill(role) && role.backUp()) {
+      if (standsStill(role) && !role.isOnlyCrowded() && role.backUp()) {
         job.context().counters().add(Counter.BACKUPS, 1);
       }
       Lag lag = lags.get(role);
@@ -68,7 +68,8 @@ final class Speculation {
       }
       long patience = rootContext.patienceWith(role.workers(), lag.since());
       if (job.hasReached(Math.max(lag.since(), role.appointedAt()) + patience)
-          && !role.mayAwaitSites()) {
+          && !role.mayAwaitSites()
+          && !role.isOnlyCrowded()) {
         backUp(role, budget);
       }
     }

@@ -84,6 +84,9 @@ final class Line {
   }
 
   void update(Seat seat, SeatRequest request) {
+    if (request.getUnderWay() && seat.isWaiting() && !request.getLookUp()) {
+      start(seat);
+    }
     seat.request = request;
     throughput.advanced(seat);
   }
@@ -199,15 +202,10 @@ final class Line {
               HOPE);
     }
 
-    /**
-     * Whether the sites finish that work in time for it, at so many times their rate. A few that
-     * lag cost no question its turn, unless some must miss anyway.
-     */
+    /** Whether the sites finish that work in time for it, at so many times their rate. */
     private boolean fits(Seat seat, Work work, double factor) {
       return work.ofAll() == 0
-          || throughput.millisFor(
-                  isOverloaded || !throughput.mayOutrunAFew() ? work : new Work(work.ofMost(), 0))
-              <= factor * (throughput.dueAt(seat) - now);
+          || throughput.millisFor(work) <= factor * (throughput.dueAt(seat) - now);
     }
 
     private boolean hasTimeForAll() {

@@ -25,6 +25,9 @@ final class Throughput {
   /** 200 analysts need so many starts in a second, so a few sites that lag do not prevent them. */
   private static final int LEAST_STARTS = 13;
 
+  /** That is about what they start in the time for which a pass waits for such sites. */
+  private static final int MOST_ON_TRUST = 80;
+
   /**
    * Questions a millisecond, for a pact that has finished none yet. Nor can a few sites hold a pact
    * below this rate, since a slow site looks like a hostile one. They are left out instead.
@@ -84,19 +87,22 @@ final class Throughput {
    *     shown
    */
   boolean hasRoomBeside(Work work, boolean isTrusted) {
-    int window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
-    if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS || !mayOutrunAFew()) {
-      return work.ofMost < window && work.ofAll < LEAST_WINDOW + latelyFinished();
+    boolean doMostKeepUp =
+        work.ofMost < LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
+    if (doMostKeepUp && work.ofAll < LEAST_WINDOW + latelyFinished()) {
+      return true;
     }
-    return work.ofMost < window
-        || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000);
+    return (doMostKeepUp || isTrusted)
+        && mayOutrunAFew()
+        && starts.countInLast(1_000, loop.now()) < LEAST_STARTS
+        && work.ofAll < MOST_ON_TRUST;
   }
 
   /**
    * Whether a few sites that lag do so for reasons of their own. On full machines the small sites
    * still finish at once, and the whole backlog is at the largest ones.
    */
-  boolean mayOutrunAFew() {
+  private boolean mayOutrunAFew() {
     return !areProcessorsFull.getAsBoolean();
   }
 
