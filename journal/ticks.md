@@ -62,6 +62,28 @@ Ticks buy CPU with time, so only a machine that is short of CPU should have them
 A site without roles waits half as long. A first rule of ten waits for a tick therefore never gave it more than 50 ms. Ticks also need four questions a second, or a lone question on a crowded machine would wait for nothing.
 A link that has bytes left to send suspends them, or its rate would fall to a burst for each tick.
 
+### The signal did not carry over
+
+That table is of four cores. On the eight-core machines of a later run of 768 sites, at cc495678b, **the surge ran nearly without ticks**. With a tenth of the cores idle, a site's question waited 8 to 20 ms for its audit entry at the median, where full ticks take 50 to 70.
+The loop took 70 to 85 ms a second there, and 50 to 57 on a machine that was full enough to tick. The length of one wait depends on the number of cores, and perhaps on the kernel. The waits' share does not:
+
+| the loop's waiting, against its running | steady | surge |
+| --- | --- | --- |
+| the corner's median site, on four cores | 1.3 to 1.6 | 2.9 to 3.8 |
+| the median machine of the 768 sites, on eight | 0.9 | 2.9 |
+
+So ticks now begin at 1.25, and have their full length at 2.5. In the corner that is about what they were. The engine's slowdown separates the phases better, at 1 against 7.7, but lies in another module and depends on the engine's priority.
+
+Ten real peers on five cores got the hunt at 9 questions a second, with a fiftieth of the data. A temporary build forced each setting for 10 s in turn. No rows were wrong.
+
+| ticks | the loop, ms a second | commits | median wait, s |
+| --- | --- | --- | --- |
+| none | 199, 185, 182, 185 | 30, 27, 28, 27 | 2.1, 1.4, 1.0, 1.1 |
+| a quarter of their length | 173, 160, 159, 152 | 26, 26, 25, 23 | 1.3, 1.3, 1.2, 1.2 |
+| full | 132, 119, 112, 104 | 20, 19, 17, 16 | 1.9, 2.2, 1.9, 1.9 |
+
+So such a surge should save over a quarter of its loop and its commits, and each pass takes 0.7 s longer, look-ups included.
+
 ## What each gains
 
 Nine and then ten sites saturated the cores, with 70 and 90 analysts, for three and four rounds. Holders' ticks were 40 ms.
