@@ -5,7 +5,7 @@
 At 3,000 sites the event loop was a fifth of every machine, and the virtual network another eighth. [Four](fixed-cost.md) [earlier](a-sites-budget.md) [attempts](a-saturated-loop.md) [on it](ticks.md) had profiled small pacts.
 This one counted first, and looked for work that grows with the pact.
 
-**The frames are within twice their least, and no kind of them is worth over a few hundredths of a machine.** The roles' reviews did grow with the pact, and now take under half of what they did. The largest gain was elsewhere: [the ticks were nearly off](ticks.md#the-signal-did-not-carry-over).
+**The frames are within twice their least, and no kind of them is worth over a few hundredths of a machine.** The roles' reviews did grow with the pact, and now take about half of what they did. The largest gain was elsewhere: [the ticks were nearly off](ticks.md#the-signal-did-not-carry-over).
 
 ## The count
 
@@ -45,11 +45,11 @@ A site has 333 ms a second, and by the profiles a small frame takes about a quar
 A role looks at all that it knows after each event, and both the events and what it knows grow with the pact. In a simulated surge of 752 sites in 32 cells, reviews were 57% of the protocol's own processor time.
 That overstates them, since the simulator has no ticks and no sockets. In a real cell of 48 sites they were 14% of the loop.
 
-The simulator runs the real code, so these are samples of its profile, set against those for taking in frames, which did not change. Each is one run.
+The simulator runs the real code, so these are samples of its profile, set against those for taking in frames, which did not change. The first four rows are from one pair of runs, and each of the others from a pair of its own.
 
 | change | the reviews' time |
 | --- | --- |
-| A round's digests are compared once, and not again at each verdict | 6.5% less |
+| A round's digests are compared once, and not again at each verdict | 7% less |
 | A block's chunks are joined once, and not whenever its size is wanted | 5% less |
 | An output that has gone is not admitted again, and only its last delivery causes a review | 3.5% less |
 | The same three, with passed checks that are not reviewed, and a choice of owners that stops at a flawless one | **30% less** |

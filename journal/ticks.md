@@ -82,7 +82,10 @@ Ten real peers on five cores got the hunt at 9 questions a second, with a fiftie
 | a quarter of their length | 173, 160, 159, 152 | 26, 26, 25, 23 | 1.3, 1.3, 1.2, 1.2 |
 | full | 132, 119, 112, 104 | 20, 19, 17, 16 | 1.9, 2.2, 1.9, 1.9 |
 
-So such a surge should save over a quarter of its loop and its commits, and each pass takes 0.7 s longer, look-ups included.
+So full ticks save over a quarter of the loop and the commits, and each pass takes 0.7 s longer, look-ups included.
+
+The 768 sites ran again at 1614ad92a, with other changes, and on machines that were a third slower. In the surge the loop took 18.7% of them for 21.9, commits 2.6 for 3.3, and the engine 31 as before. The disks flushed 440 times a second for 560.
+The median wait for an audit entry went from 19 to 31 ms, so ticks now shorten themselves there: they bring the share down to 2.4. With their full length at 2, a tenth of those machines would nearly have it in the steady phase too.
 
 ## What each gains
 
