@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.ingest.lines.SenderMemory;
@@ -31,8 +32,9 @@ record FormerFolders(FollowedPath pattern, SourceIndex index, SiteStore store) {
   /**
    * @param former where the pattern's folder led at the last listing
    * @param sinceMillis the time of that listing
+   * @param left the names whose files are known to have left the folder since
    */
-  List<Unseen> search(Path former, long sinceMillis) throws IOException {
+  List<Unseen> search(Path former, long sinceMillis, Set<Path> left) throws IOException {
     Path folder = pattern.folder();
     Predicate<Path> fits = pattern.matcher();
     Predicate<Path> hasChanged =
@@ -55,6 +57,7 @@ record FormerFolders(FollowedPath pattern, SourceIndex index, SiteStore store) {
         boolean isInReach = Rotations.isInDatedFolder(file) && rotations.list().contains(unseen);
         boolean isOwn =
             isInReach
+                || left.contains(log.get())
                 || isSameFolder(file.resolveSibling("."), former)
                 || rotations.isArchived(unseen, pattern.format(), store);
         if (isOwn) {

@@ -190,7 +190,7 @@ final class PatternFollower implements Closeable {
     List<Gap> gaps = new ArrayList<>();
     for (Unseen file :
         new FormerFolders(pattern, site.index(), site.store())
-            .search(realFolder, completeAtMillis)) {
+            .search(realFolder, completeAtMillis, lost)) {
       lost.remove(file.log());
       if (file.isInReach()) {
         hasAdded |= add(file.log(), 0);
