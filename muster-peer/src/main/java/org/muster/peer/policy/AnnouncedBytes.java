@@ -42,7 +42,7 @@ public final class AnnouncedBytes {
       }
       int guess = Math.clamp(likelyBytes(result), LEAST_GUESS_BYTES, FIRST_GUESS_BYTES);
       // Too few would have the whole query run twice, and the sites would charge for both runs.
-      int full = result.rows() <= LIKELY_LIMIT ? (int) result.rows() * shortRowBytes(plan) : 0;
+      int full = result.rows() <= LIKELY_LIMIT ? (int) (result.rows() * shortRowBytes(plan)) : 0;
       return Math.max(guess, Math.min(full, likelyBytes(result)));
     } catch (Declined malformed) {
       return 0;

@@ -1,6 +1,5 @@
 package org.muster.sql.rewrite;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +33,7 @@ final class CountValuesRatherThanGroups implements Rule {
     if (!keys.containsAll(counts.keys().values()) || others.size() != 1) {
       return node;
     }
-    Variable value = Iterables.getOnlyElement(others);
+    Variable value = others.iterator().next();
     // Where both have many values, a busy key's pairs are better spread than brought together.
     if (Variety.of(value).atLeast(Variety.MANY) == Variety.greatest(keys).atLeast(Variety.MANY)
         || !counts.measures().values().stream().allMatch(each -> counts(each, value, pairs))) {
