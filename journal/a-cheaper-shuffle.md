@@ -47,7 +47,7 @@ The simulated hunt at 376 sites, under the steady load. Each cell is p50 and p99
 | **inputs enclosed in the exhibit** | 1.66, 3.30; 2,407 | 1.63, 3.47 | 4.36, 12.9; 3,162 |
 | and previews | 1.69, 3.38; 2,451 | 1.69, 3.45 | 6.97, 15.2; 3,944 |
 
-The last column is at the pact's limit, where one run says little. **Previews gained nothing, and were removed.** We had counted the check as following the step.
+The last column is at the pact's limit, where one run says little. **Previews gained nothing, and were removed**, [for a time](checking-beside-the-reducer.md). We had counted the check as following the step.
 But a seal's check overlaps the reducers' work, and a stage's check overlaps the trip to the root and the last stage. Distance is 1 s of a 1.6 s wait, and the engine about 60 ms.
 
 Enclosing was kept, up to 64 kB. The simulator's batches take few real bytes, so it encloses all inputs, and overstates the gain for large steps. Its first run also made no previews for that reason, while their threshold was in bytes.

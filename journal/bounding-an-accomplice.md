@@ -31,7 +31,7 @@ So the hunt fits, with little to spare, and a busier asker will meet failovers.
 These costs are counted, and not measured:
 
 - A scope of three sites in different cells of that pact gets about ten ordinary questions an hour. Look-ups, of a few hundred bytes, get thousands.
-- No block above 1.43 MB can leave its cell at all. That can be a flooded site's contribution in a small scope, or a seal of 128,000 wide rows for a single reducer. Those sites are then `declined` unless the senders give a grant. Layouts go by rows, and should go by bytes too.
+- No block above 1.43 MB can leave its cell at all. That can be a flooded site's contribution in a small scope, or a seal of 128,000 wide rows for a single reducer. Those sites are then `declined` unless the senders give a grant. Layouts [now go by bytes too](fewer-reducers.md), which mends the second.
 
 ## What remains
 

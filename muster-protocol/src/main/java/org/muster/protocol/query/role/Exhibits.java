@@ -68,7 +68,8 @@ public final class Exhibits {
 
   /**
    * Has the checkers that are ready start on a stage which this peer is only beginning, so that a
-   * pass does not wait for its slowest reducer and then again for its slowest checker.
+   * pass does not wait for its slowest reducer and then again for its slowest checker. See
+   * journal/checking-beside-the-reducer.md.
    *
    * @param exhibit as for {@link #add}, but its step has only the stage
    */

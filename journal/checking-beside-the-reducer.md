@@ -1,0 +1,49 @@
+# Checking beside the reducer
+
+## The problem
+
+At 3,000 real sites a wide pass took 3.0 s from its manifest to the client, and a narrow one 0.9. A reducer's stage takes about 80 ms of processor, and its checker's as much.
+But there [the engine waits for a core](where-the-time-goes.md) three or four times as long as it runs, and about one peer in a hundred is paused. A pass waited for the slowest of 64 reducers, and then for the slowest of their checkers.
+
+Rows were also spilled in a surge of 48 real sites, which took 1.6% of all CPU, and blocks were three fifths of what filled the old generation.
+
+## Previews, again
+
+A reducer now shows its checker the inputs of a stage of 100,000 rows or more as it begins. [That was tried once, and removed](a-cheaper-shuffle.md#a-checker-that-works-beside-its-holder), because the simulated waits did not fall.
+That trial judged whole waits at 376 sites, which vary more than the gain. This one took each root's trace, from the choice of the manifest until every step was checked.
+
+`simulate hunt --sites 752 --seconds 15 --surge-seconds 0 --cost-factor 0.7`, with 143 passes in each run:
+
+| ms | mean | median | 90% | 97% | the steady p99 of whole waits |
+| --- | --- | --- | --- | --- | --- |
+| seed 1, without | 657 | 470 | 1,528 | 2,451 | 4,880 |
+| with | 555 | 479 | 1,192 | 1,596 | 4,230 |
+@MORE@
+
+The median pass is narrow, and gains nothing. A preview costs two frames for each reducer.
+In one earlier pair of runs, at a factor of 0.8, the first phase's median wait was 4.5 s with previews and 4.0 without, and its p99 7.4 and 8.8. None of this was measured on real peers.
+
+It is smaller than the first form. Seals have no previews, since their checks overlap the reducers' work. And the checker uses the reducer's own `SharedStages`, with its digests of the inputs as the key.
+So a false preview can only waste work. That also removed a waste: when a reducer was replaced, all other reducers used their results again, but all their checkers started afresh.
+
+## Holding rows for less long
+
+For a mean wide pass, a cell's peers held these MB until the pass ended. They are counted, and the spilling was not measured again.
+
+| | before | now |
+| --- | --- | --- |
+| the aggregator: contributions, and the seal | 4.3, 3.6 | the same |
+| the seal again, as blocks | 3.6 | 0 |
+| its checker | 4.3 | until its verdict |
+| the reducer, and its checker | 3.6, 3.6 | the same |
+
+- **The blocks are the seal's own buckets.** They were counted twice, and without room for the second count they were spilled while the first copy stayed on the heap.
+- **A contribution is now sent to a checker for one step alone**, so it can drop a parcel once it has checked all of it. If the layout changes after a seal was signed, the contributions are sent again.
+
+The aggregator must keep its contributions, since the root may name another checker until the end.
+
+| not built | why |
+| --- | --- |
+| Received blocks outside the heap | Their space would come back only with a full collection, or else by hand, while the engine, the links and the hashing may each still read them |
+| A higher priority for these steps | They have one already: one thread of the engine is kept for them, at the priority of the process |
+| Reducers that merge the first seals while the last are awaited | Each row would be merged once more, just when processors are short |
