@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
@@ -58,7 +59,7 @@ public final class DuckDbAlone implements AutoCloseable {
               false);
       List<Target> targets = outputs(plan, 0, rows);
       if (!targets.isEmpty()) {
-        new AtSite(plan, site, workspace, QueryLists.NONE)
+        new AtSite(plan, site, workspace, QueryLists.NONE, Optional.empty())
             .execute(new Inputs(), plan.getStages(0).getSharedList(), targets);
       }
     }
