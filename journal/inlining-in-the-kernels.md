@@ -35,6 +35,9 @@ A recording with larger thresholds was not tried: a kernel that it did not optim
 
 **A site's own stage gains too.** `SiteBenchmark` for the largest site, under the same cache, took 11.5 and 11.0 ms a question, against 13.2 and 13.2.
 
+Two real pacts of six sites ran side by side on four crowded cores, at four questions a second, and differed only in this option. In the steady phase an answer cost the mean site 69.5 ms, against 77.3.
+In the first 20 s both took 85. That is one run, and none of 33 answers that were checked was wrong.
+
 ## What it costs
 
 A trusted profile lets the compiler leave out the branches that the rehearsal never took, and taking one then has the method compiled again. In these runs that happened 145 times, against 132. The optimising compiler took 16.5 s, against 17.0.
