@@ -2,6 +2,7 @@ package org.muster.engine.memory;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import org.muster.engine.kernels.Bucketing;
 import org.muster.engine.kernels.Filters;
 import org.muster.engine.kernels.KeyWords;
@@ -33,16 +34,17 @@ final class AddressHashes {
     int[] codes = new int[hashes.length];
     BitSet listed = new BitSet(size);
     Name name = new Name(dictionary.version().lineage(), hint.ipv4Bits(), hint.ipv6Bits());
-    AddressHashes known = cache.find(name, AddressHashes.class).orElse(null);
-    long bytes = (long) Character.BYTES * roomFor(size);
-    if (known == null && size >= LEAST_ADDRESSES && bytes <= cache.spareRoom()) {
-      known = new AddressHashes();
-    }
-    char[] leads = known == null ? null : known.leadsOf(dictionary, hint, name, cache);
-    long[] possible = leads == null ? new long[0] : hint.possibleLeads();
+    boolean isWorthKeeping =
+        size >= LEAST_ADDRESSES && (long) Character.BYTES * roomFor(size) <= cache.spareRoom();
+    Optional<AddressHashes> known = cache.find(name, AddressHashes.class);
+    char[] leads =
+        known.isPresent() || isWorthKeeping
+            ? known.orElseGet(AddressHashes::new).leadsOf(dictionary, hint, name, cache)
+            : new char[0];
+    long[] possible = leads.length == 0 ? new long[0] : hint.possibleLeads();
     for (int from = 0; from < size; from += AT_A_TIME) {
       int count = Math.min(size - from, AT_A_TIME);
-      if (leads == null) {
+      if (leads.length == 0) {
         KeyWords.number(from, count, codes);
       } else {
         count = Filters.selectMarked(leads, 0, possible, from, from + count, codes);
