@@ -306,7 +306,8 @@ final class Root implements Cancellable {
     return silent <= FewSites.among(sitesOf(offers()))
         && overdue <= FEW_SHARE * addressed
         && (queuing <= VERY_FEW_SHARE * addressed
-            || job.hasReached(Patience.forQueuingSitesUntil(query, replyBy)));
+            || (context.loads().areProcessorsFull()
+                && job.hasReached(Patience.forQueuingSitesUntil(query, replyBy))));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */

@@ -49,6 +49,9 @@ final class Line {
   /** While some questions must miss anyway, the others may as well have time to spare. */
   private static final double RESERVE = 0.8;
 
+  /** A question with less time could not wait for the window to turn over. */
+  private static final long SHORT_MILLIS = 5_000;
+
   /** As long as a usual question may wait. */
   private static final long OVERLOAD_MILLIS = 12_000;
 
@@ -76,8 +79,9 @@ final class Line {
     if (seats.size() >= mostOpen && new Order().countOpenFor(seat) >= mostOpen) {
       overloadedUntil = Math.max(overloadedUntil, loop.now() + Throughput.WINDOW_MILLIS);
       turnAway(seat);
-    } else if (seats.stream().filter(other -> counts(other) && other.needsSites()).count()
-        < Throughput.LEAST_WINDOW + finished) {
+    } else if ((seat.allowedMillis < SHORT_MILLIS && !isOverloaded())
+        || seats.stream().filter(other -> counts(other) && other.needsSites()).count()
+            < Throughput.LEAST_WINDOW + finished) {
       start(seat);
     }
     seats.add(seat);
@@ -182,7 +186,11 @@ final class Line {
         return fits(seat, workBefore(seat, end, Seat::isRunning), RESERVE);
       }
       Work work = workBefore(seat, end, other -> other.isRunning() || other.ahead < seat.ahead);
-      return fits(seat, work, now >= seat.lastChanceAt ? HOPE : ERROR);
+      if (now < seat.lastChanceAt) {
+        return fits(seat, work, ERROR);
+      }
+      // A few sites that lag cost no question its turn.
+      return fits(seat, throughput.mayOutrunAFew() ? new Work(work.ofMost(), 0) : work, HOPE);
     }
 
     private boolean isHopeless(Seat seat) {
@@ -204,7 +212,7 @@ final class Line {
 
     /** Whether the sites finish that work in time for it, at so many times their rate. */
     private boolean fits(Seat seat, Work work, double factor) {
-      return work.ofAll() == 0
+      return work.equals(Work.NONE)
           || throughput.millisFor(work) <= factor * (throughput.dueAt(seat) - now);
     }
 

@@ -15,7 +15,9 @@ final class Throughput {
    * @param ofMost those that await more than a few sites
    * @param ofAll those that await any
    */
-  record Work(int ofMost, int ofAll) {}
+  record Work(int ofMost, int ofAll) {
+    static final Work NONE = new Work(0, 0);
+  }
 
   /** The window holds so many questions, and those that were finished in {@link #WINDOW_MILLIS}. */
   static final int LEAST_WINDOW = 16;
@@ -92,7 +94,8 @@ final class Throughput {
     if (doMostKeepUp && work.ofAll < LEAST_WINDOW + latelyFinished()) {
       return true;
     }
-    return (doMostKeepUp || isTrusted)
+    return (doMostKeepUp
+            || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000))
         && mayOutrunAFew()
         && starts.countInLast(1_000, loop.now()) < LEAST_STARTS
         && work.ofAll < MOST_ON_TRUST;
@@ -102,7 +105,7 @@ final class Throughput {
    * Whether a few sites that lag do so for reasons of their own. On full machines the small sites
    * still finish at once, and the whole backlog is at the largest ones.
    */
-  private boolean mayOutrunAFew() {
+  boolean mayOutrunAFew() {
     return !areProcessorsFull.getAsBoolean();
   }
 
