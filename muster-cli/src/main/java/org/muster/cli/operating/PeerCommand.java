@@ -61,13 +61,17 @@ public class PeerCommand implements Callable<Integer> {
     PeerProcess process;
     try {
       process = PeerProcess.start(sites, hooks(files));
+      started.complete(process);
     } catch (HomeMachine.CopyException copy) {
       System.err.println(copy.getMessage());
       return RUNS_ELSEWHERE;
     } finally {
       log.drain(LONGEST_DRAIN);
+      if (!started.isDone()) {
+        // The process ends as soon as it has said why, so that must not wait in the queue.
+        log.uninstall();
+      }
     }
-    started.complete(process);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process, log), "leave"));
     BatchScheduling.begin();
     System.err.println(process.awaitFailure());

@@ -36,6 +36,11 @@ final class QueuedLog extends OutputStream {
     return log;
   }
 
+  /** Gives {@code System.err} its own stream back. */
+  void uninstall() {
+    System.setErr(target);
+  }
+
   @Override
   public void write(int oneByte) {
     write(new byte[] {(byte) oneByte}, 0, 1);
