@@ -43,7 +43,8 @@ By the traces, most reducers of a pass started afresh about 230 times in 1,061 w
 | only the first aggregators had, for their late sites | 53 |
 | nobody had, so a cell was dropped or its aggregator changed, or the count mistakes a slow stage for a new one | 70 |
 
-A root could keep its earlier choice whenever the new one only adds later seals, which would save the second line. That takes ten lines in `RoundTracker`. It was not kept, since no simulated run showed the case, and so nothing tested it.
+A root now keeps its earlier choice whenever the new one only adds later seals, which saves the second line. Those sites stay `late`, as they would have been without the fault.
+The gain is counted from these traces: a twentieth of the reducing. No simulated hunt showed the case, since its peers hardly pause, but `RoleScriptsTest` has it.
 With 64 cells, rounds will be in doubt about four times as often.
 
 ## Holding rows for less long

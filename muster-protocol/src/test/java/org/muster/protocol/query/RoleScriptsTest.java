@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -283,6 +284,44 @@ class RoleScriptsTest {
 
     assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
     assertThat(checker.reductions()).isOne();
+  }
+
+  /**
+   * The site e delivers just too late for the first round. The reducer g is then replaced while the
+   * aggregator a is paused, so the round cannot be repeated at once. The held checkers keep the
+   * first round from ending.
+   */
+  @Test
+  void aSealThatComesAfterTheChoiceMakesNoReducerStartAgain() {
+    play("hold-engine", List.of("e"));
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(1_000);
+    List<String> checkers = List.of("b", "c", "d", "f");
+    play("hold-engine", checkers);
+    runUntil(line -> line.matches(".*a -> h: seal abcfh, complete.*"));
+    play("release-engine", List.of("e"));
+    runUntil(line -> line.matches(".*a -> h: seal abcfh, seal e.*"));
+    play("hold-engine", List.of("e"));
+    play("pause", List.of("a"));
+    play("probe", List.of("h", "a"));
+    runUntil(line -> line.contains("h -> c: contribute"));
+    play("crash", List.of("g"));
+    runUntil(line -> line.endsWith("push to h and d"));
+    play("resume", List.of("a"));
+    runUntil(line -> line.contains("round 2"));
+    play("release-engine", checkers);
+    play("release-engine", List.of("e"));
+    world.runFor(2_000);
+
+    assertThat(transcript).anyMatch(line -> line.endsWith("round 2 with seals from d, a"));
+    assertThat(answers()).singleElement().matches(RoleScriptsTest::isExact);
+  }
+
+  private void runUntil(Predicate<String> isAwaited) {
+    for (int millis = 0; transcript.stream().noneMatch(isAwaited); millis++) {
+      assertThat(millis).as(() -> String.join("\n", transcript)).isLessThan(DEADLINE_MILLIS);
+      world.runFor(1);
+    }
   }
 
   /** The checker of the aggregator a is f, which has no other role. */

@@ -132,6 +132,18 @@ final class RoundTracker {
         : Optional.empty();
   }
 
+  /**
+   * Its own choice if the other only adds later seals, and otherwise that other. Such seals mend
+   * nothing, and every reducer and checker would start again for them.
+   */
+  Choice choiceInPlaceOf(Choice other) {
+    return !broken && aggregatorsOf(choice).equals(aggregatorsOf(other)) ? choice : other;
+  }
+
+  private static List<AggregatorAttempt> aggregatorsOf(Choice choice) {
+    return Lists.transform(choice.offers(), Choice.Offer::attempt);
+  }
+
   private boolean canFeed(Assignment fed) {
     return choice.offers().stream().allMatch(offer -> canFeed(offer, fed));
   }

@@ -97,8 +97,9 @@ final class Shuffle {
     return hasBegun() && !rounds.getLast().isInDoubt(assignment);
   }
 
-  /** Starts a round over those seals, unless the newest is just that. */
-  void run(Choice choice) {
+  /** Starts a round over those aggregators' seals, unless the newest is just that. */
+  void run(Choice offered) {
+    Choice choice = hasBegun() ? rounds.getLast().choiceInPlaceOf(offered) : offered;
     if (!reducers.isEmpty() && !(hasBegun() && rounds.getLast().isSameAs(choice, assignment))) {
       job.context().counters().add(Counter.ROUNDS, 1);
       job.context().counters().add(Counter.ROUND_PARTITIONS, partitions.size());
