@@ -45,7 +45,7 @@ Dealing seals again was 4.8% of the engine's time after the sites, and is now 1.
 
 ## Whether honest questions fill an account
 
-**They do not.** These are the kB that one peer sends one other cell for a pass, under the earlier layouts.
+**None of the recorded ones does, but [one that was found later](#one-question-that-does) would.** These are the kB that one peer sends one other cell for a pass, under the earlier layouts.
 
 | | median wide pass | the largest |
 | --- | --- | --- |
@@ -57,4 +57,12 @@ An analyst's questions fall on 32 aggregators in each cell. We drew them at rand
 One site that asked 1,200 questions in two minutes would have a ninth of them move to another aggregator in a flooded cell.
 A checker is in its holder's cell unless every fast member there is slow, so its parcels are free. In a pact of 72 sites an account holds 60 MB.
 
-No layout helps with rows that all have one key, or that are gathered. The figures above include those.
+## One question that does
+
+I first reported that the hunt was safe. Then two runs of 768 real sites each refused the same one of their steady questions: `hosts_ports_and_sites_per_source` over 19 minutes, with no filter on the direction. The recording had only other forms of it.
+Its second pass sends each leader's distinct destinations, ports and sites, dealt by the source alone. Most reducers took under 2 s, and eight from 2 to 6.
+
+Replayed on a recorded cell, with a hint from one site's findings, that pass has 4.5 million rows in a cell, and the largest partition has seven times its share. **One cell would be sent 1.6 MB, which is more than an account holds at 3,000 sites.** In one pass it is 3.9 MB.
+Every cell would then try four aggregators, and be `declined`. With 16 cells that reducer's slice did not fit and fell back to DuckDB, which may be the 460 `heap_full` fallbacks that both runs counted. With 64 cells it would have 10 million rows, and miss the deadline even with a larger account.
+
+No layout helps, since the rows of one key stay together. The plan should deal them by the source and the counted value, and add the counts in a further stage. That was not built.
