@@ -36,6 +36,15 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [committing-as-collectors-do.md](committing-as-collectors-do.md): the benchmark commits as often as collectors do
 - [a-quarter-of-the-pact.md](a-quarter-of-the-pact.md): the new controls on a quarter of the pact
 - [where-the-time-goes.md](where-the-time-goes.md): each step of a question at 3,000 sites, and what the machines do meanwhile
+- [counting-frames.md](counting-frames.md): what one question takes of a surge, and the roles' reviews
+- [rows-that-stay-home.md](rows-that-stay-home.md): which shapes send the rows, and which of those can stay
+- [between-passes.md](between-passes.md): a site keeps what a scout has computed
+- [inlining-in-the-kernels.md](inlining-in-the-kernels.md): why a real peer's kernels were slower than in any benchmark
+- [fewer-reducers.md](fewer-reducers.md): how many reducers a large pact needs
+- [checking-beside-the-reducer.md](checking-beside-the-reducer.md): a checker that starts with its holder, and rounds that keep their seals
+- [from-checked-to-stored.md](from-checked-to-stored.md): from the last verdict to the stored answer
+- [lighter-restarts.md](lighter-restarts.md): what a restart can do without
+- [full-collections.md](full-collections.md): full collections, and the JVM's other levers
 
 **The protocol**
 - [checking-every-step.md](checking-every-step.md): why sampling and gateways went, and what that cost

@@ -11,6 +11,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
+- [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
 - [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
 - [The checksums of another history condemned a sound database](another-historys-checksums-condemned-a-database.md)
@@ -172,6 +174,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
+- [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
 - [A slow backlog passed for a wrong clock](slow-backlog-passed-for-a-wrong-clock.md)
@@ -596,6 +600,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [A mistyped SET left the next question wide](mistyped-verb-left-the-scope-wide.md)
 - [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
 - [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
 - [Peers differ on the sign of a zero, and a liar can change it](sign-of-zero-is-not-checked.md)
@@ -675,6 +680,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [Most rankings by `rule` ran twice](rankings-by-rule-ran-twice.md)
+- [A false test of a site's name dropped the scan's window](false-test-dropped-the-window.md)
+- [A peer that could not start sometimes did not say why](failed-start-said-nothing.md)
 - [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
 - [The few answers of a very short burst lack a tenth of the sites](short-burst-loses-sites.md)
 - [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
