@@ -324,6 +324,20 @@ class RoleScriptsTest {
     }
   }
 
+  /** The seals are padded, so that they outweigh the aggregator's own contribution. */
+  @Test
+  void blocksThatAreTheirSealsOwnBatchesAreNotHeldAgain() {
+    peers
+        .values()
+        .forEach(peer -> peer.engine().falsify(Work.MERGE, rows -> rows + " ".repeat(80)));
+    play("hold-engine", List.of("e"));
+    ask(KEY, "c", "h", 1);
+    world.runFor(1_000);
+
+    assertThat(transcript).anyMatch(line -> line.endsWith("a -> g: block abcfh"));
+    assertThat(counter(requireNonNull(peers.get("a")), "outgoing_bytes_held")).isLessThan(80);
+  }
+
   /** The checker of the aggregator a is f, which has no other role. */
   @Test
   void aCheckerLetsGoOfASealsInputsWhileThePassGoesOn() {
