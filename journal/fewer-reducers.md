@@ -65,4 +65,4 @@ Its second pass sends each leader's distinct destinations, ports and sites, deal
 Replayed on a recorded cell, with a hint from one site's findings, that pass has 4.5 million rows in a cell, and the largest partition has seven times its share. **One cell would be sent 1.6 MB, which is more than an account holds at 3,000 sites.** In one pass it is 3.9 MB.
 Every cell would then try four aggregators, and be `declined`. With 16 cells that reducer's slice did not fit and fell back to DuckDB, which may be the 460 `heap_full` fallbacks that both runs counted. With 64 cells it would have 10 million rows, and miss the deadline even with a larger account.
 
-No layout helps, since the rows of one key stay together. The plan should deal them by the source and the counted value, and add the counts in a further stage. That was not built.
+No layout helps, since the rows of one key stay together. The plan should deal them by the source and the counted value, and add the counts in a further stage. That is [an open bug](bugs/busy-source-overloads-its-reducer.md).

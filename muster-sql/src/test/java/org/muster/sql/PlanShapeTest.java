@@ -295,6 +295,22 @@ final class PlanShapeTest {
     assertNoListingIsBroadcast("f.dst_ip, count(DISTINCT b.site)");
   }
 
+  @Test
+  @ExpectedFailure(value = "busy-source-overloads-its-reducer", showing = "by src_ip, merged")
+  void noReducerGetsAllTheDestinationsOfABusySource() {
+    Plan plan =
+        plan(
+            """
+            SELECT src_ip, count(DISTINCT dst_ip), count(DISTINCT dst_port), count(DISTINCT site)
+            FROM flows WHERE ts >= now() - INTERVAL '19' MINUTE
+            GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 21""");
+
+    assertThat(sentBySites(plan))
+        .filteredOn(rows -> rows.contains("dst_ip"))
+        .isNotEmpty()
+        .allMatch(rows -> rows.matches(".*] by .*dst_ip.*"));
+  }
+
   /** Each of these would gain a stage for nothing, or bring a wide network's rows to one peer. */
   @Test
   void listingsAreJoinedInOneStepIfTheyMergeOrTheirMatchesDoNot() {
