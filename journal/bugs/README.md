@@ -680,6 +680,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [A ranking by several distinct counts overloads the reducers of its busiest sources](busy-source-overloads-its-reducer.md)
 - [Most rankings by `rule` ran twice](rankings-by-rule-ran-twice.md)
 - [A false test of a site's name dropped the scan's window](false-test-dropped-the-window.md)
 - [A peer that could not start sometimes did not say why](failed-start-said-nothing.md)
