@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -85,12 +84,10 @@ class ExcessiveBurstTest {
   }
 
   @Test
-  @ExpectedFailure(value = "short-burst-loses-sites", showing = "missing sites, at 1 in 20")
   void theFewAnswersOfAVeryShortBurstCoverTheSitesToo() {
     Terms terms = Terms.newBuilder().setDeadlineMillis(4_000).setMinCoverage(0.5).build();
     sendBurst(trial::anyServing, 40, terms, 1);
 
-    assertMissingAtMostOneIn(10);
     assertMissingAtMostOneIn(20);
   }
 

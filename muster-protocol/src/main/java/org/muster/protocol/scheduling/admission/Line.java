@@ -213,12 +213,12 @@ final class Line {
     /** Whether the sites finish that work in time for it, at so many times their rate. */
     private boolean fits(Seat seat, Work work, double factor) {
       return work.equals(Work.NONE)
-          || throughput.millisFor(work) <= factor * (throughput.dueAt(seat) - now);
+          || throughput.millisFor(work, seat) <= factor * (throughput.dueAt(seat) - now);
     }
 
     private boolean hasTimeForAll() {
       Seat last = queue.getLast();
-      return throughput.millisFor(workBefore(last, last.ahead, _ -> true))
+      return throughput.millisFor(workBefore(last, last.ahead, _ -> true), last)
           <= ERROR * ERROR * (throughput.dueAt(last) - last.askedAt);
     }
 

@@ -24,11 +24,14 @@ final class Throughput {
 
   static final long WINDOW_MILLIS = 4_000;
 
-  /** 200 analysts need so many starts in a second, so a few sites that lag do not prevent them. */
-  private static final int LEAST_STARTS = 13;
+  /** 200 analysts need most of these starts in a second, and a few sites must not prevent them. */
+  private static final int LEAST_STARTS = 16;
 
   /** That is about what they start in the time for which a pass waits for such sites. */
   private static final int MOST_ON_TRUST = 80;
+
+  /** Of those, so many may await most sites. A pact of five a second can still finish them. */
+  private static final int MOST_UNSERVED_ON_TRUST = 68;
 
   /**
    * Questions a millisecond, for a pact that has finished none yet. Nor can a few sites hold a pact
@@ -94,8 +97,7 @@ final class Throughput {
     if (doMostKeepUp && work.ofAll < LEAST_WINDOW + latelyFinished()) {
       return true;
     }
-    return (doMostKeepUp
-            || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000))
+    return (doMostKeepUp || (isTrusted && work.ofMost < MOST_UNSERVED_ON_TRUST))
         && mayOutrunAFew()
         && starts.countInLast(1_000, loop.now()) < LEAST_STARTS
         && work.ofAll < MOST_ON_TRUST;
@@ -109,11 +111,11 @@ final class Throughput {
     return !areProcessorsFull.getAsBoolean();
   }
 
-  /** How long the sites need for that work. */
-  double millisFor(Work work) {
-    double rateOfAll = rateOf(byAll);
+  /** How long the sites need for the work before that question. */
+  double millisFor(Work work, Seat seat) {
+    double rateOfAll = rateOf(byAll, seat);
     return Math.max(
-        work.ofMost / rateOf(byMost),
+        work.ofMost / rateOf(byMost, seat),
         work.ofAll / (mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : rateOfAll));
   }
 
@@ -123,9 +125,12 @@ final class Throughput {
     return Math.min(seat.dueAt, seat.refusedAt - reserve);
   }
 
-  private double rateOf(Events finished) {
+  private double rateOf(Events finished, Seat seat) {
     double rate = finished.rateInLast(RATE_MILLIS, loop.now());
-    return rate == 0 ? PRESUMED_RATE : rate;
+    // A hurried question has no time to find out that the pact is slower than presumed.
+    return rate == 0
+        ? PRESUMED_RATE * Math.clamp((double) seat.allowedMillis / Events.MEMORY_MILLIS, 0.1, 1)
+        : rate;
   }
 
   private void countFinished(Seat seat, boolean isByAll) {
