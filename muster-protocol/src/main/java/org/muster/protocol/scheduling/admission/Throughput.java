@@ -15,7 +15,9 @@ final class Throughput {
    * @param ofMost those that await more than a few sites
    * @param ofAll those that await any
    */
-  record Work(int ofMost, int ofAll) {}
+  record Work(int ofMost, int ofAll) {
+    static final Work NONE = new Work(0, 0);
+  }
 
   /** The window holds so many questions, and those that were finished in {@link #WINDOW_MILLIS}. */
   static final int LEAST_WINDOW = 16;
@@ -24,6 +26,9 @@ final class Throughput {
 
   /** 200 analysts need so many starts in a second, so a few sites that lag do not prevent them. */
   private static final int LEAST_STARTS = 13;
+
+  /** That is about what they start in the time for which a pass waits for such sites. */
+  private static final int MOST_ON_TRUST = 80;
 
   /**
    * Questions a millisecond, for a pact that has finished none yet. Nor can a few sites hold a pact
@@ -84,12 +89,16 @@ final class Throughput {
    *     shown
    */
   boolean hasRoomBeside(Work work, boolean isTrusted) {
-    long window = LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
-    if (starts.countInLast(1_000, loop.now()) >= LEAST_STARTS || !mayOutrunAFew()) {
-      return work.ofMost < window && work.ofAll < LEAST_WINDOW + latelyFinished();
+    boolean doMostKeepUp =
+        work.ofMost < LEAST_WINDOW + byMost.countInLast(WINDOW_MILLIS, loop.now());
+    if (doMostKeepUp && work.ofAll < LEAST_WINDOW + latelyFinished()) {
+      return true;
     }
-    return work.ofMost < window
-        || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000);
+    return (doMostKeepUp
+            || (isTrusted && work.ofMost < LEAST_WINDOW + LEAST_STARTS * WINDOW_MILLIS / 1_000))
+        && mayOutrunAFew()
+        && starts.countInLast(1_000, loop.now()) < LEAST_STARTS
+        && work.ofAll < MOST_ON_TRUST;
   }
 
   /**
@@ -102,21 +111,21 @@ final class Throughput {
 
   /** How long the sites need for that work. */
   double millisFor(Work work) {
-    double rateOfMost = byMost.rateInLast(RATE_MILLIS, loop.now());
-    if (rateOfMost == 0) {
-      return Math.max(work.ofMost, work.ofAll) / PRESUMED_RATE;
-    }
-    double rateOfAll = byAll.rateInLast(RATE_MILLIS, loop.now());
-    // The two rates differ only while a backlog grows, as at the start of a burst.
-    double rate =
-        mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : (rateOfMost + rateOfAll) / 2;
-    return Math.max(work.ofMost / rateOfMost, work.ofAll / rate);
+    double rateOfAll = rateOf(byAll);
+    return Math.max(
+        work.ofMost / rateOf(byMost),
+        work.ofAll / (mayOutrunAFew() ? Math.max(PRESUMED_RATE, rateOfAll) : rateOfAll));
   }
 
   /** When the sites must have finished it. A wide question's last steps take twice the mean. */
   long dueAt(Seat seat) {
     long reserve = Math.min((long) (2 * lastStepsMillis), seat.allowedMillis / 3);
     return Math.min(seat.dueAt, seat.refusedAt - reserve);
+  }
+
+  private double rateOf(Events finished) {
+    double rate = finished.rateInLast(RATE_MILLIS, loop.now());
+    return rate == 0 ? PRESUMED_RATE : rate;
   }
 
   private void countFinished(Seat seat, boolean isByAll) {
