@@ -6,7 +6,7 @@
 
 **Cause.** A trial lasted for one collection, and only a question that went on without the site began another. So in a quiet pact the verdict outlived the fault. Why the test had passed before was not traced.
 
-**Fix.** `Stragglers` renews the trial until the site replies or leaves the pact. A renewed trial lasts at least 15 s, so that a slow engine can finish it.
+**Fix.** `Stragglers`, which [the last call](../the-last-call.md) has since replaced, renews the trial until the site replies or leaves the pact. A renewed trial lasts at least 15 s, so that a slow engine can finish it.
 
 **Test.** `MuteMemberTest.aSiteWhoseEngineWorksAgainIsAwaitedAtOnce`.
 
