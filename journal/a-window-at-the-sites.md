@@ -73,7 +73,7 @@ The simulator's machines show 330 to 550% in every surge, so it cannot say wheth
 | test | was | is |
 | --- | --- | --- |
 | `LineTest.aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers` | some questions are started and lost, and none gets a 429 | at most the 60 that cannot be served miss, in either way |
-| `BurstTest.aggregatorsThatOnlySeemSilentHaveTheirStandInsReleased` | over 200 failovers, and under 100 stand-ins left | over 40 and under 20, since a fifth as many questions are running |
+| `BurstTest.aggregatorsThatOnlySeemSilentHaveTheirStandInsReleased` | over 200 failovers, and under 100 stand-ins left | over 40, and under 20 at each of six looks, since far fewer questions are running. It leaves 2, and 48 with the rule turned off. With one look, it passed without the rule |
 
 ## Wrong guesses
 

@@ -42,13 +42,20 @@ class BurstTest {
       trial.faults.repairAfter(
           1_200, trial.faults.strike(trial.pact.sites().get(site), Outage.PAUSE));
     }
-    trial.world.runFor(3_300);
+    trial.world.runFor(1_500);
 
-    var counters = trial.pact.counters();
-    long standInsLeft =
-        counters.getOrDefault("aggregations_held", 0L)
-            - CELLS * counters.getOrDefault("roots_held", 0L);
-    assertThat(counters.get("aggregator_failovers")).isGreaterThan(40);
+    // A root that has just begun has no aggregators yet, so one count alone could hide stand-ins.
+    long standInsLeft = 0;
+    for (int look = 0; look < 6; look++) {
+      trial.world.runFor(300);
+      var counters = trial.pact.counters();
+      standInsLeft =
+          Math.max(
+              standInsLeft,
+              counters.getOrDefault("aggregations_held", 0L)
+                  - CELLS * counters.getOrDefault("roots_held", 0L));
+    }
+    assertThat(trial.pact.counters().get("aggregator_failovers")).isGreaterThan(40);
     assertThat(standInsLeft).isLessThan(20);
     trial.awaitReplies();
     assertThat(replies).allMatch(Reply.Answered.class::isInstance);
