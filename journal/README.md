@@ -36,6 +36,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [committing-as-collectors-do.md](committing-as-collectors-do.md): the benchmark commits as often as collectors do
 - [a-quarter-of-the-pact.md](a-quarter-of-the-pact.md): the new controls on a quarter of the pact
 - [where-the-time-goes.md](where-the-time-goes.md): each step of a question at 3,000 sites, and what the machines do meanwhile
+- [the-last-call.md](the-last-call.md): going on without the few sites that cannot keep up
+- [a-window-at-the-sites.md](a-window-at-the-sites.md): how many questions the sites work on at once
 - [counting-frames.md](counting-frames.md): what one question takes of a surge, and the roles' reviews
 - [rows-that-stay-home.md](rows-that-stay-home.md): which shapes send the rows, and which of those can stay
 - [between-passes.md](between-passes.md): a site keeps what a scout has computed

@@ -1,4 +1,4 @@
-# The benchmarks' runs up to 3acf31bf
+# The benchmarks' earlier runs
 
 [bench/README.md](../bench/README.md) has the method, and the latest figure of each kind.
 
@@ -341,3 +341,25 @@ before its blocks are out, or two in a row.
 | steady: resident MB of the mean peer | 997, 991, 996 | **1,072, 1,072, 1,074** | |
 
 The further aim of 25 answers a second is missed, since the slow machine's processors are full.
+
+## The hunt on many machines, with a sample of the steps checked
+
+`--profile hunt --seed 2027 --surge-seconds 45`, with tracing on, once at each size. The virtual machines have eight cores and 24 sites each, and their hosts took up to half of a few machines' time.
+**The waits and the surge miss their goals**, and [the journal](where-the-time-goes.md#what-still-stands-in-the-way) says why. The later code ran only at 1,410 sites.
+There one very slow machine started its sites, 1.7% of all, in the middle of the load. That explains most of the missing coverage, and 85% of the long steady waits.
+
+| run | phase | p50 s | p99 s | missed | answers/s | healthy rows covered | CPU s and MB for an answer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [1,410 sites](../bench/results/hunt-1410-d69f61f9.txt), d69f61f9c | first 40 s | 4.3 | 11.5 | 0 of 280 | 6.3 | **98.33%** | 31, 180 |
+| | steady, 90 s | **16.8** | **a miss** | 26 of 630 | 5.6 | **98.16%** | 34, 207 |
+| | surge | 18.8 | **a miss** | 210 of 600 | **6.1** | **97.92%** | 39, 265 |
+| [3,000 sites](../bench/results/hunt-3000-9ff28a99.txt), 9ff28a996 | first 40 s | 8.0 | 19.5 | **1** of 280 | 6.0 | 100.00% | 73, 392 |
+| | steady, 120 s | 5.4 | **18.2** | 5 of 840 | 6.4 | 99.97% | 62, 380 |
+| | surge | 18.7 | **a miss** | 240 of 616 | **6.2** | **99.66%** | 86, 582 |
+| its [held-out shapes](../bench/results/held-out-3000-9ff28a99.txt) | steady | 6.4 | **a miss** | 37 of 840 | 5.8 | 99.98% | 71, 236 |
+| | surge | 17.2 | **a miss** | 229 of 714 | 7.5 | 99.93% | 66, 285 |
+
+Every manifest was checked, and the rows of 24 and 23 answers of the hunts. **The held-out shapes had no rows checked, so that load counts as failed.**
+
+In [a further surge](../bench/results/cut-1410-d69f61f9.txt) at 1,410 sites, six of 59 machines were cut off for 20 s and two of them destroyed, after three had been lost before. None of 1,842 IDs was lost, and within 30 s of the healing the rate was above the first surge's.
+It missed 505 of 1,073 questions. **It too had its manifests checked but no rows, and counts as failed.**

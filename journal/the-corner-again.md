@@ -212,3 +212,39 @@ The method and the unlike loads are [as before](#against-the-release). The cores
 - **On the hunt the rate is level with the release's again**, now with a commit every second and checked steps. On the held-out shapes the median is 31% higher, and each pair is higher, though the ranges overlap. The goals of 25 and 20 are missed.
 - The release's best run of the hunt missed nothing and covered 99.96%, at a rate that this code also reaches while it turns 90 questions away. So those 429s, and the rows that go with [the earlier ceiling](room-for-the-last-steps.md), are probably needless there.
 - **What stands in the way** is the processors. The slow machine is 94% busy and the others 80 to 90%. Of 16 ms the engine has 10 and the loop 4.7, and [neither profile has a large item left](lone-rows.md). Twenty answers a second need about a fifth less of everything, or fewer rows.
+
+## What checking every step cost
+
+The hunt alone, with `--warm-up 15 --seconds 20`, in turn on one host. No checked answer was wrong, of 5 to 8 in each run.
+
+| | 0.4.0 (4152a8b68) | cdb32c379 |
+| --- | --- | --- |
+| steady: CPU ms, mean site | 18.5, 17.9, 17.8 | 22.0, 22.0, 20.2 |
+| **surge: answers a second** | 15.7, 17.1, 17.5 | 14.3, 13.7, 14.2 |
+| missed, % | 11, 8, 7 | 13, 15, 13 |
+| CPU ms, mean site | 15.9, 15.4, 14.7 | 18.2, 19.2, 18.7 |
+
+That is a fifth more processor, as the simulator had said, and half as many bytes again.
+
+## A last call, a window and a cheaper question
+
+Another host ran these, with the held-out shapes as a second surge. In the first pair its cores waited 184 and 47 s for it, and in the others under 7. Only the totals of the held-out shapes were read.
+
+| | the hunt: cdb32c379 | 1614ad92a | held-out shapes: cdb32c379 | 1614ad92a |
+| --- | --- | --- | --- | --- |
+| steady: p50, s; none missed | 1.44, 1.35, 1.39 | **1.75, 1.69, 1.75** | | |
+| p99, s | 3.48, 2.99, 3.39 | 3.30, 3.02, 3.40 | | |
+| CPU ms, mean site | 24.5, 22.9, 21.1 | 22.0, 20.8, 21.8 | | |
+| **surge: answers a second** | 12.6, 13.3, 12.8 | 15.4, 17.1, 16.2 | 9.8, 12.4, 12.5 | 14.8, 15.2, 13.9 |
+| missed, % | 29, 15, 28 | 0.8, 0, 0.5 | 35, 22, 14 | 1.2, 1.2, 1.4 |
+| 429s | 243, 77, 232 | 0, 0, 0 | 285, 176, 80 | 0, 0, 0 |
+| refusals | 9, 37, 8 | 6, 0, 4 | 5, 10, 22 | 10, 10, 10 |
+| healthy rows, % | 98.59, 99.16, 99.41 | 99.24, 99.66, 98.94 | 99.64, 99.94, 98.64 | 98.71, 99.77, 98.94 |
+| CPU ms, mean site | 20.6, 19.8, 20.8 | 17.0, 15.3, 16.5 | 24.7, 21.1, 21.7 | 17.1, 16.9, 18.6 |
+| CPU ms, flooded site | 29.6, 30.6, 31.2 | 24.4, 24.5, 22.8 | 21.4, 17.8, 18.7 | 18.8, 14.8, 20.2 |
+| slow machine busy, % | 94, 93, 94 | 90, 93, 95 | 88, 86, 88 | 89, 86, 92 |
+| wrong, of those checked | 0 of 6, 6, 5 | 0 of 6, 5, 6 | 0 of 6, 9, 11 | 0 of 8, 7, 6 |
+
+- **The surge gives a quarter more answers, each a fifth cheaper, and turns none away.** The steady phase's cost fell by only 5%, which is inside the old range. So most of the gain is batching, and work that is no longer wasted.
+- **The steady median is a third of a second longer.** A question now waits for a keeper's word, and ticks begin sooner. Their shares were not separated.
+- Coverage is no better, and 12 ms is missed. The rules for waiting changed again after this commit, by [what 768 sites showed](a-window-at-the-sites.md#what-real-machines-showed).

@@ -361,3 +361,103 @@ My guesses for the waits, the rate, the refusals and the coverage were all too g
 
 **With every step checked, a last call and a cheaper question, do 3,000 sites carry 200 analysts?** One host has neither 64 cells, nor unequal machines, nor two starts a second.
 The last two runs lost their checks of rows, so two smaller ones come first. Two machines show whether the reference fits their disks. Then 32 machines, with 752 sites in 16 full cells, show how the rules for waiting meet unequal machines while there is still time to change them.
+
+### The smaller runs
+
+**The reference had been given a small disk.** The machines have a volume of 8 GB beside one with 24 GB free, and the peers and the check together took up to 7. On the larger one it has not failed. We infer that the earlier runs used the smaller, from the 5.3 GB in their message.
+
+Each line is one run, and none of 54 checked answers was wrong. The machines' speeds differed more than the builds did, so these compare behaviour and not cost. The first had a profiler on.
+
+| sites, commit | µs for a fixed piece of work | steady: p50, p99, s | surge: answers a second | 429s, refusals | CPU ms an answer |
+| --- | --- | --- | --- | --- | --- |
+| 48, cdb32c379 | 1,850 | 2.0, 6.3 | 6.6 | 196, 179 of 719 | 38.8 |
+| [768, cc495678b](../bench/results/hunt-768-cc495678.txt) | 1,150 | 2.6, 13.3 | 9.6 | 1, 113 of 739 | 19.2 |
+| [768, 1614ad92a](../bench/results/hunt-768-1614ad92.txt) | 1,530 | 3.1, 10.6 | 8.5 | 97, 121 of 781 | 21.6 |
+
+They found two faults of [the window](a-window-at-the-sites.md#what-real-machines-showed), one of [the last call](the-last-call.md#how-slow-is-too-slow), and that [ticks](ticks.md) hardly ran on such machines. The simulator had shown none of them.
+I wrote no prediction before the full run.
+
+## The answer: the steady load is carried, and the surge is not
+
+This is [one run](../bench/results/hunt-3000-b0d2811d.txt) of b0d2811d2, with the usual phases of 40, 180 and 90 s, and here is [its timeline](../bench/results/hunt-3000-b0d2811d-timeline.md). None of 24 answers whose rows were checked was wrong, and 500 IDs gave the same bytes.
+The machines were as quick as those of 9ff28a996: 1,463 µs for the fixed piece of work, against 1,451. That run checked only a sample of the steps, and its surge was half as long. The limits are counted as at the top.
+
+| | first 40 s | steady | surge | the limit | at 9ff28a996: first, steady, surge |
+| --- | --- | --- | --- | --- | --- |
+| p50, s | 3.5 | **3.5** | 17.2 | 1.1 | 8.0, 5.4, 18.7 |
+| p99 but for the heavy, s | 7.1 | **7.9** | a miss | | 19.5, 18.1, a miss |
+| missed, % | 0 | 0.1 | **34** | 0 | 0.4, 0.6, 39 |
+| of which refused at the deadline | 0 | 0.1 | 19 | 0 | 0.4, 0.6, 39 |
+| answers a second | 6.4 | 6.8 | **8.5** | 16; 170 by CPU alone | 6.0, 6.4, 6.2 |
+| CPU ms for a site and answer | 21.8 | 19.1 | 24.5 | 2 | 24.5, 20.8, 28.6 |
+| MB for an answer | 704 | 669 | 887 | 660, with every step checked | 392, 380, 582 |
+| healthy rows covered, % | 100.00 | 99.98 | **99.59** | 100 | 100.00, 99.97, 99.66 |
+
+No site was left out of those figures for its host. The hosts took 47% of the worst machine in the steady phase.
+
+| s after sending: half, 90%, last | steady, typical | steady, slowest 1% | surge, typical | surge, slowest 1% |
+| --- | --- | --- | --- | --- |
+| asked | 0.10 | 0.37 | 2.9 | 5.3 |
+| an aggregator has it | 0.29, 0.34, 0.43 | 0.57, 2.4, 4.5 | 3.3, 3.5, 5.2 | 6.6, 6.8, 11.9 |
+| the request is at a site | 0.37, 0.44, 1.47 | 0.64, 0.75, 5.4 | 3.4, 3.7, 10.0 | 6.1, 6.4, 15.7 |
+| the site's stage is done | 0.39, 0.51, 1.34 | 0.69, 1.09, 5.3 | 3.7, 4.4, 10.0 | 6.5, 7.6, 15.7 |
+| **the contribution has arrived** | **0.48, 0.65, 1.60** | 0.83, 1.32, 5.9 | **3.9, 4.9, 10.2** | 6.8, 8.1, 15.5 |
+| the cell is sealed | 0.97, 1.25, 1.70 | 2.4, 3.9, 6.4 | 6.5, 9.0, 10.3 | 10.5, 14.4, 15.6 |
+| the manifest is chosen | 1.9 | 6.5 | 10.6 | 16.1 |
+| the rows are computed | 2.2 | 7.7 | 11.3 | 16.7 |
+| every step is checked | 2.6 | 8.0 | 12.0 | 17.8 |
+| the asker has checked it | 2.9 | 8.2 | 12.3 | 18.5 |
+| it is stored | 3.4 | 9.1 | 13.2 | 19.9 |
+
+| % of the mean machine | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| **computing** | **53** | **51** | **84** |
+| the engine; the event loop | 20; 14 | 16; 13 | 33; 20 |
+| storing batches; commits and the tripwire | | 1.1; 2.9 | 1.2; 3.1 |
+| the collector; compilers | | 1.8; 2.3 | 5.0; 2.7 |
+| peers in their first 30 s | | 3.8 | 3.8 |
+| the virtual machine's tunnel, relay and kernel threads | 8.6 | 8.7 | 13 |
+| **taken by the host** | 4.2; at most 40 | 4.9; at most 47 | 4.7; at most 27 |
+| **idle, awaiting the disk** | 1.0 | 1.1 | 0.4 |
+| **idle** | 42; the fullest machine 15 | 43; 14 | 11; 4 |
+| **sending**: the use of the median thin link, and of the busiest | 11, 37 | 11, 38 | 19, 66 |
+| **on disk**: the time for which it was busy | 17 | 19 | 21 |
+
+| why the last site was last, % of the tail | first 40 s | steady | surge |
+| --- | --- | --- | --- |
+| waiting for others: its aggregator came late | 15 | 11 | 9 |
+| a fault: struck or started in the 40 s before | 0 | **35** | **52** |
+| its JVM, or its aggregator's, was paused | 29 | 20 | **32** |
+| more work, or a thin link | 6 | 4 | 3 |
+| a slower machine: the fullest tenth | **35** | 13 | 0 |
+| none of these | 14 | 15 | 3 |
+
+### What each change gave by itself
+
+Each was measured in its own way, on a crowded machine, so they do not add up. [The corner](the-corner-again.md#a-last-call-a-window-and-a-cheaper-question) has them together.
+
+| change | its own gain | measured on |
+| --- | --- | --- |
+| [The last call](the-last-call.md) | a steady median of 2.6 s for 15.5, with one slow machine | the simulator |
+| [The window](a-window-at-the-sites.md) | 39 refusals for 69, at the same rate | the simulator |
+| [Inlining in the kernels](inlining-in-the-kernels.md) | merging and reducing 21% less, and a site's stage 15% | recorded rows, with a peer's options |
+| [Ticks that follow the loop's waiting](ticks.md) | the loop and commits 28% less in a surge | ten real peers |
+| [Reviews that do not redo their work](counting-frames.md) | 30% and 19% of the roles' reviews | the simulator's profile |
+| [Rows that stay home](rows-that-stay-home.md) | 7% fewer rows | counted |
+| [Fewer reducers](fewer-reducers.md) | 24% fewer blocks | counted |
+| [A checker beside its reducer](checking-beside-the-reducer.md) | 3 to 15% of the wait for the checks | the simulator |
+| [Lighter restarts](lighter-restarts.md) | an eighth to a quarter of a start's CPU | real peers |
+| [Keeping a scout's work](between-passes.md) | 0 to 2% of a site's stage | recorded plans |
+
+### What stands in the way now
+
+- **The processors.** The surge started 1,202 questions, which is 19 ms of a site's CPU for each. The machines had 11% to spare. So with nothing wasted they would answer about 12 a second, and the analysts need 15.
+  That takes a fifth less of everything, or by the same proportion 0.42 of a core, and more to keep the slower machines covered. The engine's and the loop's profiles are flat, and the network's tunnel takes an eighth of a machine.
+- **A question that starts does not always finish**: 272 did not. The line starts one as late as 11 s, and a pass then takes 7 to 8 s to choose its manifest and 2 to 4 s more.
+- **Wide passes are reduced again.** Of the surge's 564 slow wide passes that began a round, 258 had more than one. They took 4.3 s after their collecting, against 2.4.
+  Roots replaced 1,659 stalled aggregators, and gave backups to 1,258 aggregators and 929 reducers. Each change of one of a pass's 64 aggregators starts all of its reducers and checkers afresh. This is the largest piece of waste that is left. How many of those holders had really been struck was not counted.
+- **Some peer is always paused.** A peer stands still for 3.9% of a surge, and [a full collection](full-collections.md) takes over a second on a third of a core. So about 120 of 3,000 are stopped at any moment, and a wide pass has 128 holders and checkers.
+- **A start needs [6 to 13 s of CPU](lighter-restarts.md)**, and a third of a core gives 5 in the 15 s that are allowed. Of the healthy sites that the surge's answers lacked, 37% were `recovering` and 59% `late`. No rule for waiting reaches 99.9% with that.
+- **The steady p99.** One answer in six took over 5 s. The slowest hundredth lose 4 s before their last aggregator has the question, as when a holder has stalled. From the manifest to the stored answer takes 1.5 s, and took 2.2.
+
+One steady answer lacked 4% of the sites, and 113 sites were `declined` under no rule of their own. That is probably [the bound on collusion](bugs/busy-source-overloads-its-reducer.md), which was not confirmed.

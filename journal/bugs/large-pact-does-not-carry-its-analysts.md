@@ -2,10 +2,12 @@
 
 **Open.** Owed answer. An independent model reviewer listed it in an audit of 6c7137c4, from the project's own runs.
 
-**How it shows.** In [the last run at that size](../where-the-time-goes.md#what-stands-in-the-way), 39% of the surge's questions got no answer, and in a later one at 1,410 sites 35%.
+**How it shows.** In [the last run at that size](../where-the-time-goes.md#the-answer-the-steady-load-is-carried-and-the-surge-is-not), 34% of the surge's questions got no answer. Of 1,402, 192 were turned away, and 272 were started and then refused at their deadlines.
 
-**Cause.** Every pass waits for its slowest site, and some site has always just started or has a slow machine. An answer also takes 21 to 29 ms of each site's CPU, where about 10 would be needed.
+**Cause.** A question takes 19 ms of each site's CPU, where about 12 would be needed. On full machines some holders are always paused, so the last steps of a wide pass are slow and are often repeated.
 
 **Test.** `SurgeTest.norOnTheCoresThatALargePactHasOnOneMachine` gives 48 simulated sites the same share of a machine. Only a run at full size can show the bug to be gone.
+
+**Tried.** The line used to start all of a burst, whose questions then reached their ceilings together. [A window at the sites](../a-window-at-the-sites.md) and [a last call](../the-last-call.md) took the corner's misses from 15 to 29% to under 1%, and the refusals at 3,000 sites from 39% to 19%. `LineTest.aBurstReachesTheSitesAFewSecondsWorthAtATime` tests the window.
 
 **Still open.** It needs a faster engine and protocol.
