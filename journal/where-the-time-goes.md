@@ -366,7 +366,7 @@ The last two runs lost their checks of rows, so two smaller ones come first. Two
 
 **The reference had been given a small disk.** The machines have a volume of 8 GB beside one with 24 GB free, and the peers and the check together took up to 7. On the larger one it has not failed. We infer that the earlier runs used the smaller, from the 5.3 GB in their message.
 
-Each line is one run, and none of 54 checked answers was wrong. The machines' speeds differed more than the builds did, so these compare behaviour and not cost. The first had a profiler on.
+Each line is one run, and none of 42 checked answers was wrong. The machines' speeds differed more than the builds did, so these compare behaviour and not cost. The first had a profiler on.
 
 | sites, commit | µs for a fixed piece of work | steady: p50, p99, s | surge: answers a second | 429s, refusals | CPU ms an answer |
 | --- | --- | --- | --- | --- | --- |
@@ -452,7 +452,7 @@ Each was measured in its own way, on a crowded machine, so they do not add up. [
 ### What stands in the way now
 
 - **The processors.** The surge started 1,202 questions, which is 19 ms of a site's CPU for each. The machines had 11% to spare. So with nothing wasted they would answer about 12 a second, and the analysts need 15.
-  That takes a fifth less of everything, or by the same proportion 0.42 of a core, and more to keep the slower machines covered. The engine's and the loop's profiles are flat, and the network's tunnel takes an eighth of a machine.
+  That takes a fifth less of everything, or by the same proportion 0.41 of a core, and more to keep the slower machines covered. The engine's and the loop's profiles are flat, and the network's tunnel takes an eighth of a machine.
 - **A question that starts does not always finish**: 272 did not. The line starts one as late as 11 s, and a pass then takes 7 to 8 s to choose its manifest and 2 to 4 s more.
 - **Wide passes are reduced again.** Of the surge's 564 slow wide passes that began a round, 258 had more than one. They took 4.3 s after their collecting, against 2.4.
   Roots replaced 1,659 stalled aggregators, and gave backups to 1,258 aggregators and 929 reducers. Each change of one of a pass's 64 aggregators starts all of its reducers and checkers afresh. This is the largest piece of waste that is left. How many of those holders had really been struck was not counted.
