@@ -55,6 +55,18 @@ Two runs at 768 sites, whose machines could serve 8 or 9 questions a second besi
 
 The simulator's machines show 330 to 550% in every surge, so it cannot say whether 350 is the best value.
 
+At 3,000 sites, b0d2811d2 had a steady p50 of 3.5 s and a p99 of 7.9. Its surge gave 8.5 answers a second on machines that were 84% busy, and missed 34%: 192 429s and **272 refusals**.
+Most of those had started 4 to 10 s after they were sent, and were lost in their last steps, often over several rounds. So at that size the window has not ended the waste.
+
+On 72 real sites with a slow machine, three runs each:
+
+| | answers a second | missed, % | 429s | rows, % | steady p50, s |
+| --- | --- | --- | --- | --- | --- |
+| cdb32c379 | 12.6, 13.3, 12.8 | 29, 15, 28 | 243, 77, 232 | 98.6, 99.2, 99.4 | 1.44, 1.35, 1.39 |
+| 1614ad92a, with all of that day's changes | 15.4, 17.1, 16.2 | 1, 0, 1 | none | 99.2, 99.7, 98.9 | 1.75, 1.69, 1.75 |
+
+How much of the slower steady median is the keeper's round trip was not measured.
+
 ## Smaller changes, whose own gains were not measured
 
 - A busy pact's aggregator seals once five sixths of its sites are in, and not at each pause. Half way to its ceiling it seals what it has, since a large merge that began at the ceiling lost the whole cell.
@@ -81,4 +93,5 @@ The simulator's machines show 330 to 550% in every surge, so it cannot say wheth
 - I averaged the rates of most sites and of all, to be kinder to a burst. Each start then raised the rate at once: a model of 7 a second lost 85 started questions, against 3.
 - I left the last steps three times their mean. That refused no fewer, and turned away more.
 - Short deadlines waited for the window too. 60 questions of 3 s on an idle pact then got 44 429s, so those under 5 s start at once.
+- Long scans filled the window. A model tester ran 18, and a count with a deadline of 60 s then waited 24 s for its trial. A patient question now leaves the window after 4 s.
 - With 13 starts a second on trust, `SurgeTest` lost a site from five answers when aggregators stalled. With 16 and with 26 it lost none. Why it is so sensitive was not traced.

@@ -32,6 +32,9 @@ The last one was built, with four changes.
 | cdb32c379 | 15.5 | 18.7 | 99.95 |
 | with the last call, and the other changes of that day | 3.0 | 7.3 | 99.95 |
 
+On 40 real processes and seven full cores, two sites got a third of the processor time that they needed. The median went from 3.3 s to 3.7, where the earlier code had gone from 1.3 to 11.4 on ten cores.
+The flooded site was in every answer. The 90th percentile went from 4.2 s to 6.5, which misses the aim of 5, and 2 questions of 350 were refused.
+
 ## How slow is too slow
 
 These are surges at 188 sites in cells of 47 and a cost factor of 0.4, about 11 ms an answer, with [the window](a-window-at-the-sites.md). Each is one run of each seed, and other rules changed between them.

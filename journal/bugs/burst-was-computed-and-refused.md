@@ -6,7 +6,7 @@
 
 **Cause.** The line started every question until some had been late. It also took a queue that stood only at the largest sites for a fault of those sites.
 
-**Fix.** [A window at the sites](../a-window-at-the-sites.md). A pact that lacks the processors [still misses the excess](large-pact-does-not-carry-its-analysts.md).
+**Fix.** [A window at the sites](../a-window-at-the-sites.md). That holds in the simulator and at 72 sites. At 3,000, whose machines are too slow for the load, [a fifth of the questions are still computed and refused](large-pact-does-not-carry-its-analysts.md).
 
 **Test.** `LineTest.aBurstReachesTheSitesAFewSecondsWorthAtATime` and `aBacklogAtTheLargestSitesOfFullMachinesCostsHardlyAnyStartedQuestion`.
 

@@ -71,7 +71,11 @@ public final class Patience {
 
   /** Whether the asker would rather wait for slow sites than go on without them. */
   public static boolean isPatient(Query query) {
-    return query.getTerms().getDeadlineMillis() >= PATIENT_MILLIS;
+    return isPatient(query.getTerms().getDeadlineMillis());
+  }
+
+  public static boolean isPatient(long allowedMillis) {
+    return allowedMillis >= PATIENT_MILLIS;
   }
 
   /**

@@ -178,9 +178,9 @@ final class Line {
       // another in the time that is left, and keeps its place.
       int end = Precedence.isHurried(seat.allowedMillis) ? seat.ahead : queue.size();
       if (now < seat.trialAt) {
-        Work work = workBefore(seat, end, Seat::isRunning);
-        return throughput.hasRoomBeside(work, isTrusted)
-            && (!isOverloaded || fits(seat, work, RESERVE));
+        Work inWindow = workBefore(seat, end, other -> other.isInWindow(now));
+        return throughput.hasRoomBeside(inWindow, isTrusted)
+            && (!isOverloaded || fits(seat, workBefore(seat, end, Seat::isRunning), RESERVE));
       }
       if (isOverloaded) {
         return fits(seat, workBefore(seat, end, Seat::isRunning), RESERVE);

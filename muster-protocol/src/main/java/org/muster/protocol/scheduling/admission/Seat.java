@@ -40,6 +40,7 @@ final class Seat {
   Seat(String asker, Loop loop, long ageMillis, SeatRequest request, int cellBits) {
     this.asker = asker;
     this.askedAt = loop.now() - ageMillis;
+    this.startedAt = askedAt;
     this.request = request;
     this.allowedMillis = Math.clamp(request.getRemainingMillis(), 0, Timetable.LONGEST_MILLIS);
     this.presumedPlace = Precedence.at(loop.wallClock() - ageMillis, allowedMillis);
@@ -70,9 +71,21 @@ final class Seat {
     return needsSites() && awaits(Awaited.MANY_SITES);
   }
 
+  /**
+   * Whether it takes a place in the window. One that has much time and takes long may be a long
+   * scan, which the sites run behind all others.
+   */
+  boolean isInWindow(long now) {
+    return isRunning()
+        && !(Patience.isPatient(allowedMillis) && now - startedAt > Throughput.WINDOW_MILLIS);
+  }
+
   /** Whether many sites have had it for a fifth of its time, and have not finished it. */
   boolean lags(long now) {
-    return verdict == Verdict.GO && needsManySites() && now - startedAt > allowedMillis / 5;
+    return verdict == Verdict.GO
+        && isInWindow(now)
+        && needsManySites()
+        && now - startedAt > allowedMillis / 5;
   }
 
   boolean isOnTrial(long now) {

@@ -280,6 +280,15 @@ class LineTest {
     assertThat(pact.takeTurnedAway()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"18, 45000, 60000", "18, 45000, 20000", "18, 6000, 60000", "100, 15000, 20000"})
+  void longScansHoldUpNoOtherQuestion(int scans, long ranMillis, long allowedMillis) {
+    pact.beginLongScans(scans);
+    pact.runFor(ranMillis);
+
+    assertThat(pact.startsAtOnce(allowedMillis)).isTrue();
+  }
+
   @Test
   void longScansDoNotMakeAFloodOfTheNextBurst() {
     pact.beginLongScans(10);

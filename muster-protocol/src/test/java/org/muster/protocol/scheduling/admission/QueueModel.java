@@ -97,6 +97,14 @@ final class QueueModel {
     }
   }
 
+  /** Whether a question with that much time would be started within the next review. */
+  boolean startsAtOnce(long millis) {
+    Seat seat = seat(millis);
+    line.join(seat);
+    runFor(2 * REVIEW_GAP_MILLIS);
+    return seat.verdict == Verdict.GO;
+  }
+
   /** One member keeps so many tickets for questions that it never asks, and says each was late. */
   void feignLateness(int tickets) {
     feignLateness(tickets, SeatRequest.newBuilder().setRemainingMillis(DEADLINE_MILLIS));
