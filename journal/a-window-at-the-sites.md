@@ -84,7 +84,7 @@ How much of the slower steady median is the keeper's round trip was not measured
 
 | test | was | is |
 | --- | --- | --- |
-| `LineTest.aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers` | some questions are started and lost, and none gets a 429 | at most the 60 that cannot be served miss, in either way |
+| `LineTest.aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers` | some questions are started and lost, and none gets a 429 | at most the 60 that cannot be served miss, in either way, and no later question does |
 | `BurstTest.aggregatorsThatOnlySeemSilentHaveTheirStandInsReleased` | over 200 failovers, and under 100 stand-ins left | over 40, and under 20 at each of six looks, since far fewer questions are running. It leaves 2, and 48 with the rule turned off. With one look, it passed without the rule |
 
 ## Wrong guesses

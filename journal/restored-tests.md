@@ -115,3 +115,16 @@ All 49 compared answers were exact, and all 112 forgeries were caught. The deman
 **One refusal of 231 replies came 1.83 s after its deadline,** from an unharmed peer, while no core was idle. That breaks promises 22, 28, 158 and 208, which share the check.
 It fits the stated limit for a peer that is starved of CPU, but was not traced.
 The run lost no disk and met no `not_noted`, and its cores were too busy to try the rule on thin links.
+
+## The first full run of that judge
+
+A model tester ran seed 7193 at b0d2811d2, on 14 cores of a crowded machine. **It failed: 100 promises held and 48 did not.** One of 150 forgeries was not caught, which was of records from after the instant.
+
+| breach | what is known |
+| --- | --- |
+| `sequences`, `ledger` and `held`, from 335 s on | One site held 55 posted rows as `possibly_erased`. The two that we looked at were of an erased address, and older than what retention had left. [The manual says so](../docs/corrections.md), and since 0.5.0 that holds of posts too. The judge does not know it, and a batch that holds a row takes a further sequence |
+| 523 of 2,092 answers differ from PostgreSQL's, from 540 s on | They begin 3 s after a withdrawal at that site took 35 rows, where the judge expected none. Each sample that names a site names that one. So the judge has probably lost count there. **That is inferred**, and the record was not judged again |
+| A named list had 49 rows for 50, four times | Not traced |
+| Six replies came 1.0 to 1.45 s after their deadlines, four of them from starting peers | Not traced |
+
+Those held rows had expired already, so holding them is needless. Either they should count as expired, or the judge must learn the rule.

@@ -62,6 +62,7 @@ A site's rate is taken over 4 s, or over 8 s if that is higher. With the first a
 
 - A machine whose sites cannot serve about ten queries a second is left out of most answers of a busy pact, though nothing is wrong with it but its speed.
 - Such a site still serves the earliest deadline first, and so mostly works on what is about to be given up. It was in 1% of the answers of 40 real processes. Serving the newest first would help it, but would be ruinous where more than a twentieth are slow, and a site cannot tell which holds.
+- A model tester gave 20 equal sites on four cores bursts of 40 to 60 questions, which all ended within 14 s. Ten of 200 answers named a sound site `late`, and none had before the last call, at the same speed. That is open.
 - A member that claims a flood, or a short queue, can hold passes until the ceiling, as any could before.
 
 ## Wrong guesses

@@ -186,10 +186,15 @@ class LineTest {
     pact.startAnalysts(ANALYSTS, ANALYSTS);
     pact.runFor(6_000);
     pact.serve(13, 1);
-    pact.runFor(60_000);
+    pact.runFor(14_000);
 
     // The pact can answer 140 of the first questions in time.
-    assertThat(pact.lostLate() + pact.takeTurnedAway()).isBetween(1, ANALYSTS - 140);
+    int lost = pact.lostLate();
+    assertThat(lost + pact.takeTurnedAway()).isBetween(1, ANALYSTS - 140);
+
+    pact.runFor(46_000);
+    assertThat(pact.takeTurnedAway()).isZero();
+    assertThat(pact.lostLate()).isEqualTo(lost);
   }
 
   @ParameterizedTest
