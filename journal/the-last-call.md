@@ -32,8 +32,15 @@ The last one was built, with four changes.
 | cdb32c379 | 15.5 | 18.7 | 99.95 |
 | with the last call, and the other changes of that day | 3.0 | 7.3 | 99.95 |
 
-On 40 real processes and seven full cores, two sites got a third of the processor time that they needed. The median went from 3.3 s to 3.7, where the earlier code had gone from 1.3 to 11.4 on ten cores.
-The flooded site was in every answer. The 90th percentile went from 4.2 s to 6.5, which misses the aim of 5, and 2 questions of 350 were refused.
+On 40 real processes, two sites got a third of the processor time that they needed. The aim is a 90th percentile under 5 s. The earlier code had a median of 11.4 s.
+
+| run | median before, s | then: median, 90%, s | missed, of 350 | other sites, % | the flooded site, % |
+| --- | --- | --- | --- | --- | --- |
+| seven cores, which were full | 3.3 | 3.7, 6.5 | 2 | 99.99 | 100 |
+| twelve cores | 1.4 | **7.8, 13.7** | 6 | 99.39 | 99.7 |
+| the same build again | 1.3 | 2.7, 3.1 | 0 | 100 | 100 |
+
+**The second run is not explained**, and its logs were not kept. The host was shared. It may also be that a site whose loop is starved leaves its requests unread in the socket, and so reports a short queue.
 
 ## How slow is too slow
 
@@ -62,6 +69,7 @@ A site's rate is taken over 4 s, or over 8 s if that is higher. With the first a
 
 - A machine whose sites cannot serve about ten queries a second is left out of most answers of a busy pact, though nothing is wrong with it but its speed.
 - Such a site still serves the earliest deadline first, and so mostly works on what is about to be given up. It was in 1% of the answers of 40 real processes. Serving the newest first would help it, but would be ruinous where more than a twentieth are slow, and a site cannot tell which holds.
+- Where all sites are slow, the last of them can be left out for little gain. A model tester put bursts of 40 to 60 questions to 20 equal sites on four cores. 10 of 200 answers named a sound site `late`, against none before, and were no quicker.
 - A member that claims a flood, or a short queue, can hold passes until the ceiling, as any could before.
 
 ## Wrong guesses
