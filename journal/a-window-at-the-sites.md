@@ -37,6 +37,7 @@ Gone are the count of late questions, which any member could feign, and the mark
 | now, 0.4, seeds 1 to 3 | 13.3, 13.9, 14.8 | 1.1, 9.2, 0.7 | 6, 4, 3 | 99.94, 99.83, 99.88 | 90, 92, 100 |
 | now, 0.5, seed 1 | 12.3 | 12.0 | 7 | 99.61 | 92 |
 | now, 0.8, seed 1 | 9.5 | 37 | 14 | 99.71 | 86 |
+| 2185030af, 0.8, seeds 1 to 3 | | 37, 36, 40 | | | |
 
 The later rows have other changes of the same day in them, such as fewer reviews and larger blocks. **The goal of under 1% missed with 99.9% of the rows is not met** at this size, even at 0.4. Nearly all misses of the worse runs are 429s.
 

@@ -39,8 +39,9 @@ On 40 real processes, two sites got a third of the processor time that they need
 | seven cores, which were full | 3.3 | 3.7, 6.5 | 2 | 99.99 | 100 |
 | twelve cores | 1.4 | **7.8, 13.7** | 6 | 99.39 | 99.7 |
 | the same build again | 1.3 | 2.7, 3.1 | 0 | 100 | 100 |
+| 2185030af, twice on twelve cores | 1.4, 1.4 | 2.7, 3.5 and 2.7, 3.2 | 0, 0 | 100 | 100 |
 
-**The second run is not explained**, and its logs were not kept. The host was shared. It may also be that a site whose loop is starved leaves its requests unread in the socket, and so reports a short queue.
+One more run had no verdict, since its machine was too crowded even without slow sites. **The second run is not explained**, and its logs were not kept. The host was shared. It may also be that a site whose loop is starved leaves its requests unread in the socket, and so reports a short queue.
 
 ## How slow is too slow
 

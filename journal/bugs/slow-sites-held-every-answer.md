@@ -8,6 +8,6 @@
 
 **Fix.** [The last call](../the-last-call.md).
 
-**Test.** `LastCallTest`. Of two runs of the final code on 40 processes, one had a median of 2.7 s, and one of 7.8 s, which is not explained.
+**Test.** `LastCallTest`. Of four runs on 40 processes and twelve cores, three had a median of 2.7 s. One had 7.8 s, which is not explained and is among the known issues.
 
 **Cost.** A busy pact leaves such sites out, and names them `late`, unless the question's terms need them.
