@@ -248,3 +248,21 @@ Another host ran these, with the held-out shapes as a second surge. In the first
 - **The surge gives a quarter more answers, each a fifth cheaper, and turns none away.** The steady phase's cost fell by only 5%, which is inside the old range. So most of the gain is batching, and work that is no longer wasted.
 - **The steady median is a third of a second longer.** A question now waits for a keeper's word, and ticks begin sooner. Their shares were not separated.
 - Coverage is no better, and 12 ms is missed. The rules for waiting changed again after this commit, by [what 768 sites showed](a-window-at-the-sites.md#what-real-machines-showed).
+
+### Against 0.4.0
+
+The hunt alone, on a third host, with those later rules. Only 60b111a6d checks every step. The cores waited 51 s for their host in the first run of 0.4.0, and under 4 in the others.
+
+| | 0.4.0 (4152a8b68) | 60b111a6d |
+| --- | --- | --- |
+| steady: p50, s; none missed | 1.56, 1.31, 1.29 | 1.75, 1.64, 1.65 |
+| p99, s | 3.44, 2.86, 3.37 | 3.25, 2.94, 3.27 |
+| CPU ms, mean site | 20.0, 17.9, 17.6 | 20.3, 19.2, 19.9 |
+| **surge: answers a second** | 14.4, 17.4, 17.8 | 16.6, 16.5, 16.8 |
+| missed, % | 13, 9, 7 | 0, 0.5, 0.4 |
+| healthy rows, % | 98.35, 99.62, 99.63 | 99.92, 99.77, 99.49 |
+| CPU ms, mean site | 16.7, 14.2, 14.1 | 15.8, 15.6, 16.1 |
+| MB an answer | 10.5, 10.7, 11.2 | 15.9, 16.4, 16.5 |
+| wrong, of those checked | 0 of 6, 8, 6 | 0 of 7, 6, 5 |
+
+**An answer still costs a tenth more than in 0.4.0**, and the rate is 5% lower. So about half of what the checks cost has been won back. What is better is that nearly nothing is missed.
