@@ -680,6 +680,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [A test of the console typed before its form had come](test-typed-before-the-form-came.md)
 - [Long scans kept a short question waiting](long-scans-filled-the-window.md)
 - [A few slow sites held every answer until its ceiling](slow-sites-held-every-answer.md)
 - [A ranking by several distinct counts overloads the reducers of its busiest sources](busy-source-overloads-its-reducer.md)

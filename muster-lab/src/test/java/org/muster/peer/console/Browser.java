@@ -135,13 +135,13 @@ final class Browser implements AutoCloseable {
   }
 
   void fill(String selector, CharSequence... keys) {
-    find(selector).clear();
+    eventually(() -> find(selector).clear());
     find(selector).sendKeys(keys);
   }
 
   /** Sets an input whose keys depend on the locale, such as one for a date. */
   void set(String selector, String value) {
-    run("arguments[0].value = arguments[1]", find(selector), value);
+    eventually(() -> run("arguments[0].value = arguments[1]", find(selector), value));
   }
 
   void click(String selector) {
