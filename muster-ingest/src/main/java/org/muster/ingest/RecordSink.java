@@ -1,5 +1,6 @@
 package org.muster.ingest;
 
+import org.muster.core.schema.Flow;
 import java.util.function.Supplier;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.FileSpan;
@@ -70,6 +71,12 @@ public interface RecordSink {
   default void runningTotal(RunningTotal total) {
     throw new UnsupportedOperationException("this takes no running totals");
   }
+
+  /**
+   * Takes one direction of a connection that goes on, with its totals and its duration so far. A
+   * mere start has no duration. The connection's end will be an ordinary row.
+   */
+  default void openFlow(Flow report) {}
 
   /** Says that a record is held or in doubt for want of a setting. An import may throw. */
   default void lacks(String sender, Setting setting) {}

@@ -38,6 +38,7 @@ public final class Findings implements RecordSink {
   public final List<Remark> remarks = new ArrayList<>();
   public final List<String> problems = new ArrayList<>();
   public final List<RunningTotal> totals = new ArrayList<>();
+  public final List<Flow> open = new ArrayList<>();
   public final Set<Setting> lacked = EnumSet.noneOf(Setting.class);
   public int skipped;
 
@@ -109,6 +110,11 @@ public final class Findings implements RecordSink {
   public void runningTotal(RunningTotal total) {
     totals.add(total);
     rows.addAll(total.rows());
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    open.add(report);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.store.repeats.WaitingStarts;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -73,6 +74,7 @@ public final class SiteStore implements Closeable {
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
 
   private final UnstoredGaps unstoredGaps;
+  private final WaitingStarts waitingStarts = new WaitingStarts();
   private final Losses losses = new Losses();
   private final BackdatedBatches backdated = new BackdatedBatches();
 
@@ -181,6 +183,10 @@ public final class SiteStore implements Closeable {
 
   void addBars(List<Bar> bars, boolean areErased) throws StoreException {
     commit(null, false, transaction -> Bars.add(transaction.connection(), bars, areErased));
+  }
+
+  public WaitingStarts waitingStarts() {
+    return waitingStarts;
   }
 
   public RecentErasures recentErasures() {

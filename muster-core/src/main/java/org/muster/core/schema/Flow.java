@@ -123,17 +123,22 @@ public record Flow(
   }
 
   public Flow withCounts(long otherPackets, long otherBytes) {
-    return with(timeMillis, otherPackets, otherBytes);
+    return with(timeMillis, durationMillis, otherPackets, otherBytes);
   }
 
   public Flow startingAt(long millis) {
-    return with(millis, packets, bytes);
+    return during(millis, durationMillis);
   }
 
-  private Flow with(long otherMillis, long otherPackets, long otherBytes) {
+  public Flow during(long startMillis, @Nullable Integer otherDuration) {
+    return with(startMillis, otherDuration, packets, bytes);
+  }
+
+  private Flow with(
+      long otherMillis, @Nullable Integer otherDuration, long otherPackets, long otherBytes) {
     return new Flow(
         otherMillis,
-        durationMillis,
+        otherDuration,
         source,
         destination,
         sourcePort,

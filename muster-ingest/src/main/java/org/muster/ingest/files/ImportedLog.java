@@ -1,5 +1,8 @@
 package org.muster.ingest.files;
 
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import org.muster.core.schema.Flow;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -16,12 +19,16 @@ import org.muster.store.batches.Remarks;
 final class ImportedLog extends RecordDraft {
   private static final int BATCH_BYTES = 6 << 20;
 
+  /** With a full batch of records, so many still fit in a request. */
+  private static final int MOST_OPEN_FLOWS = 30_000;
+
   interface Sender {
     Admitted send(RecordBatch batch) throws IOException;
   }
 
   private final RecordBatch.Builder batch;
   private final Sender site;
+  private final List<Flow> openFlows = new ArrayList<>();
   private long formerRows;
   private int bytes;
   private SentRecord names = SentRecord.getDefaultInstance();
@@ -51,6 +58,18 @@ final class ImportedLog extends RecordDraft {
     names = SentRecord.newBuilder().setOwnText(own).setTextWithoutCopies(withoutCopies).build();
   }
 
+  @Override
+  public void openFlow(Flow report) {
+    if (openFlows.size() == MOST_OPEN_FLOWS) {
+      try {
+        sendOpenFlowsAlone();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    openFlows.add(report);
+  }
+
   /** Ends the present record. A full batch waits for the next, so that the last is never empty. */
   void endRecord(boolean cut) throws IOException {
     FileRecord record = end(cut);
@@ -75,10 +94,29 @@ final class ImportedLog extends RecordDraft {
 
   void finish(boolean cut) throws IOException {
     endRecord(cut);
+    batch.setEnds(true);
     if (batch.getRecordsCount() > 0) {
-      batch.setEnds(true);
       send();
+    } else if (!openFlows.isEmpty()) {
+      sendOpenFlowsAlone();
     }
+  }
+
+  private void sendOpenFlowsAlone() throws IOException {
+    site.send(
+        withOpenFlows(
+            batch
+                .clone()
+                .clearRecords()
+                .setOfFormerLog(false)
+                .setLog(UUID.randomUUID().getLeastSignificantBits())));
+  }
+
+  private RecordBatch withOpenFlows(RecordBatch.Builder some) {
+    RecordBatch whole = some.setOpenFlows(Remarks.encodeRows(openFlows).toByteString()).build();
+    some.clearOpenFlows();
+    openFlows.clear();
+    return whole;
   }
 
   /** Call it once the log is finished. Its file was last written at that time. */
@@ -101,7 +139,7 @@ final class ImportedLog extends RecordDraft {
   }
 
   private void send() throws IOException {
-    Admitted outcome = site.send(batch.build());
+    Admitted outcome = site.send(withOpenFlows(batch));
     batch.setMayHaveOtherTimes(outcome.getChangedRecords() + outcome.getHeldRecords() > 0);
     if (outcome.getSkippedRows() == 0) {
       doubtfulCopies += presumedCopies;

@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import org.muster.core.schema.Flow;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.CountingInputStream;
@@ -399,6 +400,12 @@ public final class Importer implements RecordSink {
       rowsOfDatagram++;
     }
     present().row(row);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    rowsRead++;
+    log.openFlow(report);
   }
 
   private void noteTime(Row row) {

@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.muster.store.batches.HoldCause;
 /**
  * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM, and an FTD's own events.
  *
- * <p>A connection gives one flow, when it is torn down. That message lists the less trusted side
+ * <p>A connection's bytes come when it is torn down. That message lists the less trusted side
  * first, whichever side began. Only the earlier message that the connection was built tells who
  * began, so the parser remembers those.
  */
@@ -99,8 +100,12 @@ public final class AsaParser extends LineParser {
 
   private final SyslogTime times;
 
+  /** A start is no record, so it must not settle the times of those that are held. */
+  private final SyslogTime timesOfStarts;
+
   public AsaParser(LineOptions options) {
     times = new SyslogTime(options);
+    timesOfStarts = new SyslogTime(options);
   }
 
   @Override
@@ -132,11 +137,14 @@ public final class AsaParser extends LineParser {
     switch (number) {
       case "302013", "302015" -> {
         Fields built = match(BUILT, number, text, parsed);
-        memory().connections.built(built, built.text("way").equals("in"));
+        boolean firstBegan = built.text("way").equals("in");
+        memory().connections.built(built, firstBegan);
+        parsed.started(
+            start -> List.of(flow(built, timesOfStarts.millis(line, tag.start(), start), firstBegan)));
         parsed.skipped();
       }
       case "302014", "302016" -> {
-        Flow flow = flow(time, match(TEARDOWN, number, text, parsed));
+        Flow flow = teardown(time, match(TEARDOWN, number, text, parsed));
         if (isOfFtd && !claim(List.of(flow), Kind.ASA_MESSAGE, parsed)) {
           return;
         }
@@ -153,8 +161,13 @@ public final class AsaParser extends LineParser {
             event(time, hit, hit.text("verdict").equals("denied") ? "deny" : "allow");
         countHits(event, text, isOfFtd, parsed);
       }
-      case "430002" ->
-          claim(new FtdEvent(text, time.getAsLong()).verdict(), Kind.START_EVENT, parsed);
+      case "430002" -> {
+        FtdEvent start = new FtdEvent(text, time.getAsLong());
+        claim(start.verdict(), Kind.START_EVENT, parsed);
+        if (start.isAllowed()) {
+          parsed.started(_ -> List.of(start.request()));
+        }
+      }
       case "430003" -> {
         FtdEvent end = new FtdEvent(text, time.getAsLong());
         if (end.isAllowed()) {
@@ -290,22 +303,29 @@ public final class AsaParser extends LineParser {
     return !start.endsWith(" FirstPacketSecond: ") && mayBeCut(start);
   }
 
-  private Flow flow(LongSupplier time, Fields teardown) {
-    int protocol = Protocols.number(teardown.text("protocol"));
+  private Flow teardown(LongSupplier time, Fields teardown) {
     long minutes = 60 * teardown.number("hours") + teardown.number("minutes");
     long millis = 1000 * (60 * minutes + teardown.number("seconds"));
     Boolean firstBegan = memory().connections.tornDown(teardown);
+    long start = time.getAsLong() - millis;
+    return flow(teardown, start, firstBegan)
+        .during(start, Flow.duration(millis))
+        .withCounts(0, teardown.number("bytes"));
+  }
+
+  private static Flow flow(Fields message, long startMillis, @Nullable Boolean firstBegan) {
+    int protocol = Protocols.number(message.text("protocol"));
     boolean swap = Boolean.FALSE.equals(firstBegan);
     return new Flow(
-        time.getAsLong() - millis,
-        Flow.duration(millis),
-        teardown.address(swap ? "destination" : "source"),
-        teardown.address(swap ? "source" : "destination"),
-        teardown.port(swap ? "to" : "from", protocol),
-        teardown.port(swap ? "from" : "to", protocol),
+        startMillis,
+        null,
+        message.address(swap ? "destination" : "source"),
+        message.address(swap ? "source" : "destination"),
+        message.port(swap ? "to" : "from", protocol),
+        message.port(swap ? "from" : "to", protocol),
         protocol,
         0,
-        teardown.number("bytes"),
+        0,
         null,
         null,
         firstBegan == null ? null : Boolean.FALSE,

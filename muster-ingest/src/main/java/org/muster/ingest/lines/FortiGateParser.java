@@ -35,6 +35,9 @@ public final class FortiGateParser extends LineParser {
    */
   private static final Pattern INTERIM_LOG_ID = Pattern.compile("\\d*0002[016]");
 
+  /** Its counts are of one transaction, and are no totals. */
+  private static final String HTTP_LOG_ID = "00026";
+
   /** Every field that is read comes before the counters. */
   private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
 
@@ -45,8 +48,12 @@ public final class FortiGateParser extends LineParser {
 
   private final SyslogTime times;
 
+  /** An open session is no record, so it must not settle the times of those that are held. */
+  private final SyslogTime timesOfOpenSessions;
+
   public FortiGateParser(LineOptions options) {
     times = new SyslogTime(options);
+    timesOfOpenSessions = new SyslogTime(options);
   }
 
   @Override
@@ -77,8 +84,16 @@ public final class FortiGateParser extends LineParser {
     }
     if (!"traffic".equals(fields.find("type"))
         || SyslogTag.isQuotedByAProcess(
-            line.substring(0, line.lastIndexOf(' ', line.indexOf('=')) + 1))
-        || INTERIM_LOG_ID.matcher(fields.text("logid")).matches()) {
+            line.substring(0, line.lastIndexOf(' ', line.indexOf('=')) + 1))) {
+      parsed.skipped();
+      return;
+    }
+    if (INTERIM_LOG_ID.matcher(fields.text("logid")).matches()) {
+      if (!fields.text("logid").endsWith(HTTP_LOG_ID)
+          && !"deny".equals(fields.find("action"))
+          && fields.find("duration") != null) {
+        parsed.open(report -> session(fields, timesOfOpenSessions, report));
+      }
       parsed.skipped();
       return;
     }
@@ -98,10 +113,14 @@ public final class FortiGateParser extends LineParser {
         if (mayBeCut(line)) {
           CutMessages.checkSession(line);
         }
-        session(fields, parsed).forEach(parsed::row);
+        session(fields, times, parsed).forEach(parsed::row);
       }
-      // These announce a session, or a failure within one. Its end is logged separately.
-      case "start", "dns", "ip-conn" -> parsed.skipped();
+      case "start" -> {
+        parsed.started(report -> session(fields, timesOfOpenSessions, report));
+        parsed.skipped();
+      }
+      // These announce a failure within a session. Its end is logged separately.
+      case "dns", "ip-conn" -> parsed.skipped();
       default ->
           throw new MalformedException(DropReason.NO_VERDICT, "unknown action '" + action + "'");
     }
@@ -121,7 +140,7 @@ public final class FortiGateParser extends LineParser {
     int protocol = Protocols.number(fields.text("proto"));
     String name = fields.find("policyname");
     return new FirewallEvent(
-        time(fields, parsed),
+        time(fields, times, parsed),
         fields.address("srcip"),
         fields.address("dstip"),
         fields.port("srcport", protocol),
@@ -132,12 +151,12 @@ public final class FortiGateParser extends LineParser {
         direction(fields));
   }
 
-  private List<Flow> session(Fields fields, ParsedRecord parsed) {
+  private static List<Flow> session(Fields fields, SyslogTime times, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     long millis = Math.multiplyExact(fields.numberOrZero("duration"), 1000);
     Flow out =
         new Flow(
-            time(fields, parsed) - millis,
+            time(fields, times, parsed) - millis,
             fields.find("duration") == null ? null : Flow.duration(millis),
             fields.address("srcip"),
             fields.address("dstip"),
@@ -154,7 +173,7 @@ public final class FortiGateParser extends LineParser {
   }
 
   /** Returns when the record was written. Versions before 5.6 give only the local time. */
-  private long time(Fields fields, ParsedRecord parsed) {
+  private static long time(Fields fields, SyslogTime times, ParsedRecord parsed) {
     String exact = fields.find("eventtime");
     return times.ofField(
         exact == null ? fields.text("date") + " " + fields.text("time") : exact,

@@ -81,23 +81,27 @@ final class FtdEvent {
     if (hasCounterTwice) {
       throw new MalformedException(DropReason.AMBIGUOUS, "a counter is given twice");
     }
-    Flow out =
-        new Flow(
-            startMillis(),
-            fields.find("ConnectionDuration") == null ? null : Flow.duration(durationMillis()),
-            fields.address("SrcIP"),
-            fields.address("DstIP"),
-            fields.port("SrcPort", protocol),
-            fields.port("DstPort", protocol),
-            protocol,
-            fields.numberOrZero("InitiatorPackets"),
-            fields.number("InitiatorBytes"),
-            null,
-            null,
-            false,
-            null);
-    return out.withReply(
-        fields.numberOrZero("ResponderPackets"), fields.number("ResponderBytes"), null);
+    return request()
+        .withCounts(fields.numberOrZero("InitiatorPackets"), fields.number("InitiatorBytes"))
+        .withReply(fields.numberOrZero("ResponderPackets"), fields.number("ResponderBytes"), null);
+  }
+
+  /** Returns the initiator's row, without its counts. */
+  Flow request() {
+    return new Flow(
+        startMillis(),
+        fields.find("ConnectionDuration") == null ? null : Flow.duration(durationMillis()),
+        fields.address("SrcIP"),
+        fields.address("DstIP"),
+        fields.port("SrcPort", protocol),
+        fields.port("DstPort", protocol),
+        protocol,
+        0,
+        0,
+        null,
+        null,
+        false,
+        null);
   }
 
   /** Releases before 6.5 do not state it. */

@@ -166,6 +166,9 @@ public final class NfdumpParser extends LineParser {
       // An ASA's events have no end time, and the one that deletes a connection has its total.
       flows(fields, start, protocol, true, parsed);
     } else if (!event.isEmpty()) {
+      if (event.equals("CREATE") || event.equals("UPDATE")) {
+        parsed.started(_ -> List.of(request(fields, start, protocol, true)));
+      }
       parsed.skipped();
     } else if (fields.find("last") != null && hasTime(fields, "first")) {
       throw new MalformedException(
@@ -188,22 +191,9 @@ public final class NfdumpParser extends LineParser {
     long outBytes = fields.numberOrZero("out_bytes");
     boolean onlyOut = !teardown && packets == 0 && bytes == 0;
     boolean equal = !teardown && packets == outPackets && bytes == outBytes;
-    Integer flags = teardown ? null : fields.tcpFlags("tcp_flags", protocol);
     Flow flow =
-        new Flow(
-            start,
-            duration(fields, start),
-            fields.address("src4_addr"),
-            fields.address("dst4_addr"),
-            fields.port("src_port", protocol),
-            fields.port("dst_port", protocol),
-            protocol,
-            onlyOut ? outPackets : packets,
-            onlyOut ? outBytes : bytes,
-            flags,
-            null,
-            teardown ? Boolean.FALSE : TcpFlags.replyOfFlow(flags),
-            null);
+        request(fields, start, protocol, teardown)
+            .withCounts(onlyOut ? outPackets : packets, onlyOut ? outBytes : bytes);
     if (!onlyOut && !equal) {
       flow.withReply(outPackets, outBytes, null).forEach(parsed::row);
       return;
@@ -217,6 +207,25 @@ public final class NfdumpParser extends LineParser {
           "equal counters may be a reply, or one direction twice, so only one row was stored;"
               + " if they are replies, import the file again with --two-way");
     }
+  }
+
+  /** Returns the record's own direction, without its counts. */
+  private Flow request(Fields fields, long start, int protocol, boolean isEvent) {
+    Integer flags = isEvent ? null : fields.tcpFlags("tcp_flags", protocol);
+    return new Flow(
+        start,
+        duration(fields, start),
+        fields.address("src4_addr"),
+        fields.address("dst4_addr"),
+        fields.port("src_port", protocol),
+        fields.port("dst_port", protocol),
+        protocol,
+        0,
+        0,
+        flags,
+        null,
+        isEvent ? Boolean.FALSE : TcpFlags.replyOfFlow(flags),
+        null);
   }
 
   /** Version 1.6, whose times are t_first and t_last, prints 7 milliseconds as ".7". */

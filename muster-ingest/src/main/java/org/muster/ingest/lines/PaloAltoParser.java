@@ -71,10 +71,15 @@ public final class PaloAltoParser extends LineParser {
   private static final int MOST_REPEATS = 1_000;
 
   private final SyslogTime times;
+
+  /** A start is no record, so it must not settle the times of those that are held. */
+  private final SyslogTime timesOfStarts;
+
   private final ZoneId given;
 
   public PaloAltoParser(LineOptions options) {
     times = new SyslogTime(options);
+    timesOfStarts = new SyslogTime(options);
     given = options.clock().getZone();
   }
 
@@ -111,10 +116,12 @@ public final class PaloAltoParser extends LineParser {
     Fields fields = fields(line.substring(type));
     String action = fields.text("action");
     if (fields.text("subtype").equals("start")) {
-      // The session's end is logged too, with all its bytes.
+      if (action.equals("allow")) {
+        parsed.started(start -> session(fields, statedOffset(line, fields), timesOfStarts, start));
+      }
       parsed.skipped();
     } else if (action.equals("allow")) {
-      session(fields, statedOffset(line, fields), parsed).forEach(parsed::row);
+      session(fields, statedOffset(line, fields), times, parsed).forEach(parsed::row);
     } else {
       FirewallEvent denial = denial(fields, verdict(action), statedOffset(line, fields), parsed);
       long repeats = Math.max(1, fields.numberOrZero("repeatcnt"));
@@ -141,7 +148,7 @@ public final class PaloAltoParser extends LineParser {
       Fields fields, String verdict, @Nullable String offset, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     return new FirewallEvent(
-        generated(fields, offset, parsed),
+        generated(fields, offset, times, parsed),
         fields.address("src"),
         fields.address("dst"),
         fields.port("sport", protocol),
@@ -151,11 +158,11 @@ public final class PaloAltoParser extends LineParser {
         fields.find("rule"));
   }
 
-  private List<Flow> session(Fields fields, @Nullable String offset, ParsedRecord parsed) {
+  private List<Flow> session(Fields fields, @Nullable String offset, SyslogTime clock, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     long millis = Math.multiplyExact(fields.numberOrZero("elapsed"), 1000);
     return new Flow(
-            start(fields, offset, generated(fields, offset, parsed), millis),
+            start(fields, offset, generated(fields, offset, clock, parsed), millis),
             Flow.duration(millis),
             fields.address("src"),
             fields.address("dst"),
@@ -194,7 +201,7 @@ public final class PaloAltoParser extends LineParser {
         });
   }
 
-  private long generated(Fields fields, @Nullable String offset, ParsedRecord parsed) {
+  private static long generated(Fields fields, @Nullable String offset, SyslogTime times, ParsedRecord parsed) {
     return times.ofField(fields.text("time_generated").replace('/', '-'), offset, parsed);
   }
 

@@ -1,5 +1,7 @@
 package org.muster.ingest.lines;
 
+import java.util.function.Function;
+import org.muster.core.schema.Flow;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -78,6 +80,32 @@ final class ParsedRecord {
 
   void row(Row row) {
     rows.add(row);
+  }
+
+  /**
+   * Passes on a report of an open connection. One that is malformed or in doubt is left out, since
+   * the connection's end repeats it.
+   */
+  void open(Function<ParsedRecord, List<Flow>> reading) {
+    ParsedRecord report = unused();
+    List<Flow> flows;
+    try {
+      flows = reading.apply(report);
+    } catch (MalformedException | IllegalArgumentException | ArithmeticException _) {
+      return;
+    }
+    if (doubt == null && report.doubt == null) {
+      flows.forEach(sink::openFlow);
+    }
+  }
+
+  /** Likewise for a mere start, which the first of the rows describes. */
+  void started(Function<ParsedRecord, List<Flow>> reading) {
+    open(
+        report -> {
+          Flow flow = reading.apply(report).getFirst();
+          return List.of(flow.during(flow.timeMillis(), null).withCounts(0, 0));
+        });
   }
 
   /** See {@link RecordSink#supplement}. */

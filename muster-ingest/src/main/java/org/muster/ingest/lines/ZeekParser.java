@@ -17,14 +17,17 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 
 /**
- * Zeek's conn.log, as TSV or as JSON. Records that name another log as their path are skipped. That
- * includes {@code conn_long}, which reports the running totals of connections that conn.log will
- * report again when they end.
+ * Zeek's conn.log, as TSV or as JSON, and {@code conn_long}, which has the running totals of open
+ * connections. Records that name another log as their path are skipped.
  */
 public final class ZeekParser extends LineParser {
   private static final Splitter TABS = Splitter.on('\t');
   private static final String FIELDS = "#fields\t";
   private static final String PATH = "#path\t";
+  private static final String CONN_LONG = "conn_long";
+
+  /** One line that stands for both headers of that log, if its columns follow. */
+  private static final String LONG_FIELDS = PATH + CONN_LONG + "\t" + FIELDS;
 
   /** A site may split its conn.log, into paths such as {@code conn-inbound}. */
   private static final Pattern CONN = Pattern.compile("conn([-.].*)?");
@@ -40,6 +43,7 @@ public final class ZeekParser extends LineParser {
   private static final int MOST_COLUMNS = 500;
 
   private final Map<String, Integer> columns = new HashMap<>();
+  private final Map<String, Integer> longColumns = new HashMap<>();
 
   /** The {@code #fields} line of a conn.log, or the {@code #path} line of another log. */
   private @Nullable String header;
@@ -55,8 +59,8 @@ public final class ZeekParser extends LineParser {
 
   public ZeekParser(String fileName, boolean live) {
     this.live = live;
-    namedAsAnotherLog = fileName.contains("conn_long");
-    header = namedAsAnotherLog ? PATH + "conn_long" : null;
+    namedAsAnotherLog = fileName.contains(CONN_LONG);
+    header = namedAsAnotherLog ? PATH + CONN_LONG : null;
   }
 
   @Override
@@ -73,25 +77,35 @@ public final class ZeekParser extends LineParser {
   @Override
   void parse(String line, ParsedRecord parsed) {
     boolean inAnotherLog = header != null && header.startsWith(PATH);
-    if (line.startsWith(PATH)) {
+    boolean inLongLog = header != null && header.startsWith(PATH + CONN_LONG);
+    if (line.startsWith(LONG_FIELDS) || (inLongLog && line.startsWith(FIELDS))) {
+      String names = line.substring(line.indexOf(FIELDS) + FIELDS.length());
+      header = LONG_FIELDS + names;
+      readNames(names, longColumns);
+    } else if (line.startsWith(PATH)) {
       header = isConn(line.substring(PATH.length())) ? null : line;
       connIsDistinct = live && !line.startsWith(PATH + "conn");
     } else if (line.startsWith(FIELDS) && inAnotherLog) {
       connIsDistinct &= TABS.splitToList(line).size() - 1 != columns.size();
     } else if (line.startsWith(FIELDS)) {
       header = line;
-      columns.clear();
-      TABS.splitToStream(line.substring(FIELDS.length()))
-          .limit(MOST_COLUMNS)
-          .forEach(name -> columns.put(name, columns.size()));
+      readNames(line.substring(FIELDS.length()), columns);
     } else if (!line.startsWith("#")) {
       boolean json = line.indexOf('\t') < 0 && line.indexOf('{') >= 0;
       if (json ? namedAsAnotherLog : inAnotherLog && !isOfConn(line)) {
+        if (json || inLongLog) {
+          parsed.open(_ -> openFlows(fields(line, json, longColumns)));
+        }
         parsed.skipped();
       } else {
-        emit(json ? Fields.of(Fields.jsonObject(line)) : tabSeparated(line), parsed);
+        emit(fields(line, json, columns), parsed);
       }
     }
+  }
+
+  private static void readNames(String names, Map<String, Integer> into) {
+    into.clear();
+    TABS.splitToStream(names).limit(MOST_COLUMNS).forEach(name -> into.put(name, into.size()));
   }
 
   private boolean isOfConn(String line) {
@@ -107,28 +121,42 @@ public final class ZeekParser extends LineParser {
         && COLUMNS_READ.matcher(header.substring(header.lastIndexOf('\t') + 1)).matches();
   }
 
-  private Fields tabSeparated(String line) {
+  private Fields fields(String line, boolean json, Map<String, Integer> names) {
+    if (json) {
+      return Fields.of(Fields.jsonObject(line));
+    }
     if (header == null) {
       throw new MalformedException(DropReason.NO_HEADER, "neither JSON nor after a #fields line");
     }
     List<String> values = TABS.splitToList(line);
-    if (values.size() != columns.size()) {
+    if (values.size() != names.size()) {
       throw new MalformedException(
-          DropReason.BAD_SYNTAX, values.size() + " fields, but #fields names " + columns.size());
+          DropReason.BAD_SYNTAX, values.size() + " fields, but #fields names " + names.size());
     }
     return name -> {
-      Integer column = columns.get(name);
+      Integer column = names.get(name);
       return column == null || values.get(column).equals("-") ? null : values.get(column);
     };
   }
 
-  /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */
   private static void emit(Fields fields, ParsedRecord parsed) {
     String path = fields.find("_path");
-    if (path != null && !isConn(path)) {
-      parsed.skipped();
+    if (path == null || isConn(path)) {
+      flows(fields).forEach(parsed::row);
       return;
     }
+    if (path.equals(CONN_LONG)) {
+      parsed.open(_ -> openFlows(fields));
+    }
+    parsed.skipped();
+  }
+
+  private static List<Flow> openFlows(Fields fields) {
+    return fields.find("duration") == null ? List.of() : flows(fields);
+  }
+
+  /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */
+  private static List<Flow> flows(Fields fields) {
     // Zeek's other logs have the same first columns, and would pass for empty flows.
     if (fields.find("conn_state") == null && fields.find("orig_pkts") == null) {
       throw new MalformedException(DropReason.MISSING_FIELD, "no conn_state: is this a conn.log?");
@@ -154,11 +182,10 @@ public final class ZeekParser extends LineParser {
             direction(fields),
             false,
             null);
-    out.withReply(
+    return out.withReply(
             fields.numberOrZero("resp_pkts"),
             fields.numberOrZero("resp_ip_bytes"),
-            history == null ? null : history.responderFlags())
-        .forEach(parsed::row);
+            history == null ? null : history.responderFlags());
   }
 
   private static boolean isConn(String path) {

@@ -137,6 +137,9 @@ final class DataSets {
       RecordSink sink,
       Consumer<HeldRecord> awaiting) {
     boolean isRepeated = FlowRecords.isRepeatedAtTeardown(record);
+    if (isRepeated && applied.awaited() == null) {
+      FlowRecords.openFlows(message.header(), record, applied).forEach(sink::openFlow);
+    }
     if (isRepeated && record.get(Element.FIREWALL_EVENT) == 0) {
       sink.skippedInPlace();
       return;

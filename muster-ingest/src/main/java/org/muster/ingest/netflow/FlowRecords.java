@@ -19,8 +19,13 @@ import org.muster.ingest.netflow.ExporterOptions.Applied;
 /** Gives records their meaning in the common schema. */
 final class FlowRecords {
   // Values of firewallEvent.
+  private static final int FLOW_CREATED = 1;
   static final int FLOW_DELETED = 2;
   private static final int FLOW_DENIED = 3;
+  private static final int FLOW_UPDATED = 5;
+
+  /** The values of natEvent that begin a session. */
+  private static final ImmutableSet<Long> NAT_SESSION_CREATED = ImmutableSet.of(1L, 4L, 6L);
 
   /** The values of natEvent that end a session, by RFC 8158. */
   private static final ImmutableSet<Long> NAT_SESSION_DELETED = ImmutableSet.of(2L, 5L, 7L);
@@ -62,7 +67,7 @@ final class FlowRecords {
   /**
    * Returns whether a later report will repeat this one's volume. A firewall such as Cisco's ASA
    * reports a connection when it is created, now and then while it lasts, and when it is deleted.
-   * The last report has the whole volume, so only that one counts. Firewalls that use the ordinary
+   * The last report has the whole volume, so only that one is a record. Firewalls that use the ordinary
    * delta counters report each byte once, in whichever event. A NAT's events are read likewise.
    */
   static boolean isRepeatedAtTeardown(DataRecord record) {
@@ -73,6 +78,34 @@ final class FlowRecords {
             ? event != FLOW_DELETED && event != FLOW_DENIED
             : ofNat != 0 && !NAT_SESSION_DELETED.contains(ofNat);
     return isInterim && !Counters.havePlainDeltas(record);
+  }
+
+  /** Returns what such an earlier report says of its connection; nothing if it is malformed. */
+  static List<Flow> openFlows(Header header, DataRecord record, Applied options) {
+    long event = record.get(Element.FIREWALL_EVENT);
+    if (event != FLOW_CREATED
+        && event != FLOW_UPDATED
+        && !NAT_SESSION_CREATED.contains(record.get(Element.NAT_EVENT))) {
+      return List.of();
+    }
+    try {
+      Meaning meaning = read(header, record, options, false);
+      long start = meaning.flow().timeMillis();
+      // Without its start, nothing would show that the connection's end has come first.
+      return event == FLOW_UPDATED && FlowTimes.startAsSent(record) != 0
+          ? meaning
+              .counters()
+              .deltas()
+              .rowsOf(
+                  meaning
+                      .flow()
+                      .during(
+                          start, Math.clamp(header.exportMillis() - start, 0, Integer.MAX_VALUE)),
+                  null)
+          : List.of(meaning.flow().during(start, null));
+    } catch (MalformedException | IllegalArgumentException _) {
+      return List.of();
+    }
   }
 
   /** Returns whether its template has nothing of IP, as that of a switch's ARP frames has not. */

@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import org.muster.core.schema.Flow;
 import com.google.common.collect.Streams;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -69,6 +70,15 @@ public final class Admission {
             ? ErasedRows.ofAnyAge(transaction, undated)
             : ErasedRows.atAnyTime(transaction, undated);
     return new Admission(erased::includes, isLikeAnErasedOne.or(erased::mayInclude));
+  }
+
+  /** For reports of open connections, whose times differ from those of the erased rows. */
+  static Admission ofOpenFlows(List<Flow> reports, Transaction transaction) throws SQLException {
+    ErasedRows erased = ErasedRows.among(transaction, reports.stream());
+    return new Admission(
+        erased::includes,
+        ErasedRows.atAnyTime(transaction, reports.stream().map(Row.class::cast))
+            .or(erased::mayInclude));
   }
 
   /** For the rows that an import has worked out from running totals. */

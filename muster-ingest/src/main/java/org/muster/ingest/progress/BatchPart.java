@@ -21,6 +21,10 @@ final class BatchPart {
   final List<Remark> remarks = new ArrayList<>();
   final List<RecordHash> hashes = new ArrayList<>();
 
+  boolean isEmpty() {
+    return rows.isEmpty() && remarks.isEmpty();
+  }
+
   /** A cut line's hash stays in its own batch, which the grown line withdraws. */
   void add(FileRecord record) {
     rows.addAll(record.rows());

@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import org.muster.core.schema.Flow;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -74,9 +75,11 @@ public record ImportedRecords(
     TotalsBatch totals = TotalsBatch.parse(batch.getTotals());
     List<Gap> gaps =
         ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
+    List<Row> open = Remarks.decodeRows(EncodedRows.parseFrom(batch.getOpenFlows()));
+    checkArgument(open.stream().allMatch(Flow.class::isInstance), "an open flow is no flow");
     checkArgument(
         Booleans.countTrue(
-                batch.getRecordsCount() > 0,
+                batch.getRecordsCount() > 0 || !open.isEmpty(),
                 !totals.isEmpty(),
                 !gaps.isEmpty(),
                 batch.hasSampledExporter() || batch.hasCaptures())
@@ -115,6 +118,7 @@ public record ImportedRecords(
             Offer.Reader.ofImport(batch.getMayHaveOtherTimes(), batch.getMayBeReworded()),
             timeSettings(batch),
             records,
+            open.stream().map(Flow.class::cast).toList(),
             batch.getEnds()),
         new RawSamples(batch.getRecordsList()),
         totals,

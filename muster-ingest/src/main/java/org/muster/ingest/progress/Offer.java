@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import org.muster.core.schema.Flow;
 import java.util.List;
 import java.util.Set;
 import org.muster.store.batches.Origin;
@@ -13,6 +14,7 @@ import org.muster.store.writing.RecordHash.Fate;
  * @param kind records of different kinds are never compared, though they may share a file
  * @param device nor are those of different devices; empty if the operator has named none
  * @param log names this reading of the file
+ * @param openFlows the reports of open connections among them. There may be only these
  * @param ends the file is finished, and has no further records
  */
 public record Offer(
@@ -23,6 +25,7 @@ public record Offer(
     Reader reader,
     TimeSettings timeSettings,
     List<FileRecord> records,
+    List<Flow> openFlows,
     boolean ends) {
   /** The kind of every log that is a table, whichever format reads it. */
   public static final String TABLES = "records";
@@ -105,11 +108,11 @@ public record Offer(
             mayHaveOtherTimes,
             true,
             reader.mayBeReworded());
-    return new Offer(kind, device, log, origin, informed, timeSettings, records, ends);
+    return new Offer(kind, device, log, origin, informed, timeSettings, records, openFlows, ends);
   }
 
   Offer with(List<FileRecord> others) {
-    return new Offer(kind, device, log, origin, reader, timeSettings, others, ends);
+    return new Offer(kind, device, log, origin, reader, timeSettings, others, openFlows, ends);
   }
 
   long scope() {

@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import org.muster.core.schema.Flow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.muster.store.batches.Remark;
 public class RecordDraft implements RecordSink {
   private final List<Row> rows = new ArrayList<>();
   private final List<Remark> remarks = new ArrayList<>();
+  private final List<Flow> openFlows = new ArrayList<>();
   private @Nullable String text;
   private boolean keepsItsNumber;
   private long number;
@@ -57,6 +59,18 @@ public class RecordDraft implements RecordSink {
   @Override
   public void remark(Remark remark) {
     remarks.add(remark);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    openFlows.add(report);
+  }
+
+  /** Removes the reports of open connections, which belong to no record. */
+  public final List<Flow> takeOpenFlows() {
+    List<Flow> taken = List.copyOf(openFlows);
+    openFlows.clear();
+    return taken;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package org.muster.ingest.progress;
 
+import org.muster.store.batches.Origin;
+import com.google.common.collect.Iterables;
+import org.muster.core.schema.Flow;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -78,6 +81,24 @@ public final class RecordIntake {
     return outcome.build();
   }
 
+  /** Stores a follower's reports of open connections, if no record came with them. */
+  public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
+    if (!openFlows.isEmpty()) {
+      store.transact(null, transaction -> appendAlone(openFlows, kind, origin, false, transaction));
+    }
+  }
+
+  private Receipt appendAlone(
+      List<Flow> openFlows, String kind, Origin origin, boolean isLast, Transaction transaction)
+      throws SQLException, StoreException {
+    LogBatch batch =
+        new OpenFlows(store, transaction, kind, origin)
+            .count(LogBatch.withoutRows().from(origin), openFlows, isLast);
+    return Iterables.isEmpty(batch.rows())
+        ? Receipt.unchanged(transaction.head())
+        : transaction.append(batch);
+  }
+
   /** Stores an import's records. A dry run does all that a real one does, and is rolled back. */
   public Admitted take(ImportedRecords request) throws StoreException {
     Admitted.Builder outcome = Admitted.newBuilder();
@@ -106,6 +127,11 @@ public final class RecordIntake {
           LogBatch.withoutRows()
               .withBookmark(new Bookmark(request.sampledExporter(), "sampled"))
               .from(request.offer().origin()));
+    } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
+      Offer offer = request.offer();
+      count(
+          appendAlone(offer.openFlows(), offer.kind(), offer.origin(), offer.ends(), transaction),
+          outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(
@@ -146,7 +172,10 @@ public final class RecordIntake {
       throws SQLException, StoreException {
     RecordHashes site = new RecordHashes(transaction);
     Judgement judgement = new Judgement(offer, site);
+    long changedBefore = outcome.getChangedRecords();
     describeOriginals(judgement, outcome);
+    // The records are stored with other times, and so would not be taken for these reports' ends.
+    List<Flow> open = outcome.getChangedRecords() > changedBefore ? List.of() : offer.openFlows();
     new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
     Set<Long> former =
         FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);
@@ -154,6 +183,7 @@ public final class RecordIntake {
     List<Gap> leftOver = new ArrayList<>();
     write(
         offer,
+        open,
         sort(offer, dating, judgement, barred, leftOver, transaction, outcome),
         bookmarks,
         transaction,
@@ -329,8 +359,9 @@ public final class RecordIntake {
         original.batch(), sequence -> CopiedBatch.newBuilder().setSequence(sequence));
   }
 
-  private static void write(
+  private void write(
       Offer offer,
+      List<Flow> open,
       Map<Destination, BatchPart> parts,
       List<Bookmark> bookmarks,
       Transaction transaction,
@@ -338,15 +369,24 @@ public final class RecordIntake {
       throws SQLException, StoreException {
     RecordHashes site = new RecordHashes(transaction);
     List<Bookmark> waiting = new ArrayList<>(bookmarks);
+    boolean isLast = offer.ends() && !offer.reader().follows();
+    BatchPart flows = parts.get(new Destination(Table.FLOWS, null));
+    if (flows == null || flows.isEmpty()) {
+      count(appendAlone(open, offer.kind(), offer.origin(), isLast, transaction), outcome);
+    }
     for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
       BatchPart part = each.getValue();
-      if (!part.rows.isEmpty() || !part.remarks.isEmpty()) {
+      if (!part.isEmpty()) {
         LogBatch batch =
             part.enter(each.getKey().table(), offer.origin(), transaction)
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         FileRecord line = each.getKey().cutLine();
+        OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
         if (line != null) {
+          batch = counter.countCut(batch);
           new CutLines(transaction).keep(batch, line.text(), line.possibleRows());
+        } else if (batch.table() == Table.FLOWS) {
+          batch = counter.count(batch, open, isLast);
         }
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

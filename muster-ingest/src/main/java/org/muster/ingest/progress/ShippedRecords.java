@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import org.muster.core.schema.Flow;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -47,6 +48,10 @@ public final class ShippedRecords {
     Stream<Row> restampedRows() {
       return isRestamped ? record.possibleRows().stream() : Stream.empty();
     }
+  }
+
+  private interface Counting {
+    LogBatch applyTo(LogBatch flows) throws SQLException;
   }
 
   private record Line(int recordsBefore, int rows) {}
@@ -196,8 +201,16 @@ public final class ShippedRecords {
     return !records.isEmpty();
   }
 
-  /** Stores the records, but holds one for each equal record that the sender has sent before. */
-  public void admit(Transaction transaction, Origin origin) throws SQLException, StoreException {
+  /**
+   * Stores the records, but holds one for each equal record that the sender has sent before.
+   *
+   * @param open the batch's reports of open connections
+   */
+  public void admit(Transaction transaction, Origin origin, OpenFlows counter, List<Flow> open)
+      throws SQLException, StoreException {
+    if (!open.isEmpty() && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
+      transaction.append(counter.count(LogBatch.withoutRows().from(origin), open, false));
+    }
     if (records.isEmpty()) {
       return;
     }
@@ -219,12 +232,12 @@ public final class ShippedRecords {
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
     }
-    write(earlier, transaction, origin);
+    write(earlier, transaction, origin, batch -> counter.count(batch, open, false));
   }
 
   /** Holds all the records. */
   public void hold(Transaction transaction, Origin origin) throws SQLException, StoreException {
-    write(counts(Integer.MAX_VALUE), transaction, origin);
+    write(counts(Integer.MAX_VALUE), transaction, origin, batch -> batch);
   }
 
   private Long2IntMap counts(int ofEachHash) {
@@ -237,7 +250,7 @@ public final class ShippedRecords {
     return records.stream().flatMap(each -> each.marks().stream());
   }
 
-  private void write(Long2IntMap earlier, Transaction transaction, Origin origin)
+  private void write(Long2IntMap earlier, Transaction transaction, Origin origin, Counting counting)
       throws SQLException, StoreException {
     Map<Table, List<Shipped>> byTable = new EnumMap<>(Table.class);
     records.forEach(
@@ -281,7 +294,8 @@ public final class ShippedRecords {
         new ShippedHashes(transaction, groups.getKey() ? anyToken : sender)
             .add(transaction.nextSequence(), groups.getValue());
       }
-      transaction.append(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin));
+      LogBatch batch = LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin);
+      transaction.append(batch.table() == Table.FLOWS ? counting.applyTo(batch) : batch);
     }
   }
 

@@ -123,6 +123,12 @@ final class Delivery extends ForwardingSink {
   }
 
   @Override
+  public void openFlow(Flow report) {
+    part().records++;
+    super.openFlow(report);
+  }
+
+  @Override
   public void skipped() {
     part().skipped++;
     super.skipped();

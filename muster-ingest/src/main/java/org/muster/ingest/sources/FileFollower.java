@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.core.schema.Flow;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
@@ -313,7 +314,7 @@ final class FileFollower implements Closeable {
     if (record != null && !file.wasStoredCut(record)) {
       try {
         file.noteCut(record);
-        store(file, List.of(record), false);
+        store(file, List.of(record), List.of(), false);
       } catch (StaleBookmarkException followedTwice) {
         startOver();
         return false;
@@ -636,9 +637,9 @@ final class FileFollower implements Closeable {
     }
     boolean goesOn = batch.atEnd() && log.hasNewMembers();
     boolean finished = ending && batch.atEnd() && !goesOn;
-    if (!batch.records().isEmpty()) {
-      store(file, batch.records(), finished);
-    } else if (isLive && !file.progress().hasLast() && !history.position().hasFile()) {
+    store(file, batch.records(), batch.openFlows(), finished);
+    if (batch.records().isEmpty()
+        && isLive && !file.progress().hasLast() && !history.position().hasFile()) {
       history.recognize(log);
       history.watch(log.start().fingerprint());
     }
@@ -707,14 +708,15 @@ final class FileFollower implements Closeable {
       FollowedFile.Batch batch = file.read(ending, history, status, writer);
       // Only a record moves the bookmark, from which the next step goes on.
       while (batch.records().isEmpty() && !batch.atEnd()) {
+        store(file, List.of(), batch.openFlows(), false);
         batch = file.read(ending, history, status, writer);
       }
       if (log.wasRewritten()) {
         return true;
       }
       boolean finished = batch.atEnd() && (ending || log.restSoFar() == null);
+      store(file, batch.records(), batch.openFlows(), finished);
       if (!batch.records().isEmpty()) {
-        store(file, batch.records(), finished);
         noteSignOfLife(log, batch);
       }
       if (finished) {
@@ -742,8 +744,12 @@ final class FileFollower implements Closeable {
     return idleMillis >= quietTime.toMillis() * QUIET_TIMES_OF_A_LAST_LINE;
   }
 
-  private void store(FollowedFile file, List<FileRecord> records, boolean finished)
+  private void store(FollowedFile file, List<FileRecord> records, List<Flow> open, boolean finished)
       throws IOException {
+    if (records.isEmpty()) {
+      intake.take(open, opener.format().kindOfLog(), Origin.source(status.name()));
+      return;
+    }
     memory.flush();
     if (hasLostAWriter()) {
       // Its gap begins at the newest record, which is about to change.
@@ -797,6 +803,7 @@ final class FileFollower implements Closeable {
                     opener.options().clock().getZone(),
                     opener.format().timeFields(opener.options())),
                 mapping.judge(records, file.mappingMatches(), store),
+                open,
                 finished),
             bookmarks);
     noteCommit();

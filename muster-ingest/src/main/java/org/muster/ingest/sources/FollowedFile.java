@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.core.schema.Flow;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ final class FollowedFile implements Closeable {
    *
    * @param atEnd they reach to the end of what has been written
    */
-  record Batch(List<FileRecord> records, boolean atEnd, Delivery delivery) {}
+  record Batch(List<FileRecord> records, List<Flow> openFlows, boolean atEnd, Delivery delivery) {}
 
   private final LogReading reading;
   private final FileProgress.Builder progress;
@@ -102,7 +103,7 @@ final class FollowedFile implements Closeable {
         if (!records.isEmpty()) {
           records.add(reading.checkZone(records.removeLast()));
         }
-        return new Batch(records, true, delivery);
+        return new Batch(records, reading.takeOpenFlows(), true, delivery);
       }
       FileRecord record = line.record();
       if (line.place().getOffset() < gapsFrom) {
@@ -122,7 +123,7 @@ final class FollowedFile implements Closeable {
         advance(line, record);
       }
     }
-    return new Batch(records, false, delivery);
+    return new Batch(records, reading.takeOpenFlows(), false, delivery);
   }
 
   private static boolean begins(HalfLine half, Line line) {

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.core.schema.Flow;
 import java.util.function.Supplier;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
@@ -40,6 +41,11 @@ class ForwardingSink implements RecordSink {
   @Override
   public void runningTotal(RunningTotal total) {
     target.get().runningTotal(total);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    target.get().openFlow(report);
   }
 
   @Override

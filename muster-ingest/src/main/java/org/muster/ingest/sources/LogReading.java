@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.core.schema.Flow;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -127,6 +128,13 @@ final class LogReading implements Closeable {
     }
 
     @Override
+    public void openFlow(Flow report) {
+      if (status != null) {
+        super.openFlow(report);
+      }
+    }
+
+    @Override
     public void skipped() {
       if (status != null) {
         status.tally().addSkipped();
@@ -223,6 +231,11 @@ final class LogReading implements Closeable {
 
   boolean lastLineWasHalf() {
     return lacksNewline && draft.lostInLine == 1;
+  }
+
+  /** See {@link RecordDraft#takeOpenFlows}. */
+  List<Flow> takeOpenFlows() {
+    return draft.takeOpenFlows();
   }
 
   /** See {@link RecordDraft#takeGaps}. */

@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.progress.OpenFlows;
+import org.muster.ingest.files.LogFormat;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -84,7 +86,9 @@ final class RowQueue implements RecordSink, Closeable {
 
   private final SiteStore store;
   private final SourceStatus status;
+  private final String kind;
   private final long sequenceAtStart;
+  private final BlockingQueue<Flow> openFlows = new LinkedBlockingQueue<>(CAPACITY);
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(CAPACITY);
   private final BlockingQueue<RunningTotal> totals = new LinkedBlockingQueue<>(CAPACITY_FOR_TOTALS);
   private final BlockingQueue<Remark> remarks = new LinkedBlockingQueue<>(LARGEST_BATCH);
@@ -101,7 +105,8 @@ final class RowQueue implements RecordSink, Closeable {
   private volatile boolean isRetired;
   private long committedAtNanos = System.nanoTime();
 
-  RowQueue(SiteStore store, SourceStatus status) {
+  RowQueue(SiteStore store, SourceStatus status, LogFormat format) {
+    kind = format.kindOfLog();
     this.store = store;
     this.status = status;
     sequenceAtStart = store.head().sequence();
@@ -112,6 +117,11 @@ final class RowQueue implements RecordSink, Closeable {
   @Override
   public void row(Row row) {
     offered(row, rows.offer(row));
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    offered(report, openFlows.offer(report));
   }
 
   @Override
@@ -206,7 +216,7 @@ final class RowQueue implements RecordSink, Closeable {
 
   /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
-    return rows.size() > CAPACITY / 2
+    return Math.max(rows.size(), openFlows.size()) > CAPACITY / 2
         || remarks.size() > LARGEST_BATCH / 2
         || weightOfRemarks.get() > CAPACITY / 2;
   }
@@ -241,7 +251,17 @@ final class RowQueue implements RecordSink, Closeable {
         work.run(
             transaction,
             origin,
-            batch -> appender.append(Admission.ofCollector(store).applyTo(batch)));
+            batch -> appender.append(admitted(batch, List.of(), transaction, origin)));
+  }
+
+  private LogBatch admitted(LogBatch batch, List<Flow> open, Transaction transaction, Origin origin)
+      throws SQLException {
+    Admission admission = Admission.ofCollector(store);
+    return new OpenFlows(store, transaction, kind, origin)
+        .count(
+            admission.applyTo(batch),
+            open.stream().filter(report -> !admission.keepsOut(report)).toList(),
+            false);
   }
 
   /** Says that the source is being removed, so that no gap can be left to the next start. */
@@ -304,7 +324,7 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private int backlog() {
-    return rows.size() + totals.size() + Math.max(remarks.size(), weightOfRemarks.intValue());
+    return rows.size() + openFlows.size() + totals.size() + Math.max(remarks.size(), weightOfRemarks.intValue());
   }
 
   private void takeRound() {
@@ -314,9 +334,11 @@ final class RowQueue implements RecordSink, Closeable {
     lost.forEach(status::lost);
     List<Remark> made = new ArrayList<>(lost);
     List<Row> taken = new ArrayList<>();
+    List<Flow> open = new ArrayList<>();
     // These go with their requests, so that withdrawing that batch takes them too.
     List<Remark> equalReplies;
     synchronized (arrival) {
+      openFlows.drainTo(open);
       remarks.drainTo(made);
       equalReplies = made.stream().filter(RowQueue::isOfEqualCounts).toList();
       rows.drainTo(taken, equalReplies.isEmpty() ? LARGEST_BATCH : CAPACITY);
@@ -324,14 +346,14 @@ final class RowQueue implements RecordSink, Closeable {
     weightOfRemarks.addAndGet(-made.stream().mapToLong(RowQueue::weightOf).sum());
     made.removeIf(RowQueue::isOfEqualCounts);
     for (List<Remark> part : Parts.of(made, RowQueue::weightOf, LARGEST_BATCH)) {
-      enqueueBatch(LogBatch.withoutRows().withRemarks(part));
+      enqueueBatch(LogBatch.withoutRows().withRemarks(part), List.of());
     }
     Map<Table, List<Row>> tables = new HashMap<>(taken.stream().collect(groupingBy(Row::table)));
-    if (!equalReplies.isEmpty()) {
-      List<Row> requests = requireNonNullElse(tables.remove(Table.FLOWS), List.of());
-      enqueueBatch(LogBatch.of(Table.FLOWS, requests).withRemarks(equalReplies));
+    List<Row> flows = requireNonNullElse(tables.remove(Table.FLOWS), List.of());
+    if (!flows.isEmpty() || !equalReplies.isEmpty() || !open.isEmpty()) {
+      enqueueBatch(LogBatch.of(Table.FLOWS, flows).withRemarks(equalReplies), open);
     }
-    tables.forEach((table, some) -> enqueueBatch(LogBatch.of(table, some)));
+    tables.forEach((table, some) -> enqueueBatch(LogBatch.of(table, some), List.of()));
     // What follows up may read again what any of the present totals holds.
     int owed = afterRemarks.isEmpty() ? 0 : totals.size();
     TotalsBatch reports;
@@ -373,10 +395,10 @@ final class RowQueue implements RecordSink, Closeable {
         || store.head().sequence() > sequenceAtStart;
   }
 
-  private void enqueueBatch(LogBatch batch) {
+  private void enqueueBatch(LogBatch batch, List<Flow> open) {
     enqueue(
-        (_, origin, appender) ->
-            appender.append(Admission.ofCollector(store).applyTo(batch).from(origin)));
+        (transaction, origin, appender) ->
+            appender.append(admitted(batch, open, transaction, origin).from(origin)));
   }
 
   private void commitWaiting() throws IOException {

@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.progress.OpenFlows;
+import org.muster.core.schema.Flow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -85,6 +87,7 @@ public final class Shipment {
   private final RecordDraft sink = new Sink();
   private final Delivery delivery;
   private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
+  private final Supplier<List<Flow>> openFlows = Suppliers.memoize(sink::takeOpenFlows);
   private final List<String> problems = new ArrayList<>();
   private long malformed;
 
@@ -187,6 +190,7 @@ public final class Shipment {
     List<ShippedRecords> parts = records.inParts(ROWS_OF_A_PART);
     AtomicBoolean isNew = new AtomicBoolean();
     List<Receipt> receipts = new ArrayList<>();
+    List<Flow> open = openFlows.get();
     for (ShippedRecords part : parts) {
       int after = parts.size() - receipts.size() - 1;
       RequestKey own = after == 0 ? key : new RequestKey(key.text() + " " + after, key.request());
@@ -199,7 +203,11 @@ public final class Shipment {
                 long first = transaction.nextSequence();
                 // The last number stands for them all, so the gaps come first, to be ended alone.
                 transaction.appendGaps(after == 0 ? lastGaps.get() : List.of(), origin);
-                part.admit(transaction, origin);
+                part.admit(
+                    transaction,
+                    origin,
+                    new OpenFlows(store, transaction, shipper.format().kindOfLog(), origin),
+                    receipts.isEmpty() ? open : List.of());
                 if (transaction.nextSequence() == first) {
                   // Otherwise the reply would name the batch before, which is somebody else's.
                   transaction.append(LogBatch.withoutRows().from(origin));

@@ -1,5 +1,8 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.progress.OpenFlows;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -58,6 +61,7 @@ public final class Sources implements Closeable {
   private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
+  private final AtomicBoolean watchesStarts = new AtomicBoolean();
 
   /** The listeners and the watches of shippers, with the oldest first. */
   private final List<Closeable> running = new CopyOnWriteArrayList<>();
@@ -101,6 +105,9 @@ public final class Sources implements Closeable {
    * among them are not followed, and are only kept from being taken for rotations.
    */
   public void follow(List<FollowedPath> files) {
+    if (!files.isEmpty()) {
+      watchStarts();
+    }
     followers.follow(files);
   }
 
@@ -110,7 +117,22 @@ public final class Sources implements Closeable {
     return new Shipper(name, format, status, memories.of(format + " from " + name));
   }
 
+  /** A site without a running source needs no thread for this. */
+  private void watchStarts() {
+    if (!watchesStarts.getAndSet(true)) {
+      running.add(
+          new Poller(
+              new SourceStatus("waiting starts"),
+              Duration.ofMillis(500),
+              () -> {
+                OpenFlows.storeDueStarts(store, System.currentTimeMillis());
+                return false;
+              }));
+    }
+  }
+
   private SourceStatus watchShippers(LogFormat format) {
+    watchStarts();
     SourceStatus status = add(nameOfShippers(format), true);
     running.add(new ExporterFile(exporters, status, store));
     return status;
@@ -137,7 +159,7 @@ public final class Sources implements Closeable {
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     AtomicReference<RowQueue> source = new AtomicReference<>();
     return listen(
-        "netflow " + listener,
+        LogFormat.NETFLOW,
         listener,
         (queue, name) -> {
           source.set(queue);
@@ -159,7 +181,7 @@ public final class Sources implements Closeable {
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
   public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
     return listen(
-        "sflow " + listener,
+        LogFormat.SFLOW,
         listener,
         (queue, name) ->
             new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
@@ -169,7 +191,7 @@ public final class Sources implements Closeable {
   public Listener serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
     return listen(
-        format + " " + listener,
+        format,
         listener,
         (queue, name) ->
             new SyslogServer(listener, name, format, options, memories.of(name), queue),
@@ -201,10 +223,12 @@ public final class Sources implements Closeable {
   }
 
   private <T extends Closeable> Listener listen(
-      String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
+      LogFormat format, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
+    watchStarts();
+    String name = format + " " + listener;
     SourceStatus status = add(name, true);
-    RowQueue queue = new RowQueue(store, status);
+    RowQueue queue = new RowQueue(store, status, format);
     Closer parts = Closer.create();
     parts.register(new ExporterFile(exporters, status, store));
     Closeable whole =

@@ -37,25 +37,25 @@ public record Volume(long packets, long bytes, long packetsBack, long bytesBack)
         : both;
   }
 
-  Volume plus(Volume other) {
+  public Volume plus(Volume other) {
     return combine(other, LongMath::saturatedAdd);
   }
 
   /** Subtracts, but not below zero. */
-  Volume beyond(Volume other) {
+  public Volume beyond(Volume other) {
     return combine(other, (mine, theirs) -> Math.max(0, mine - theirs));
   }
 
-  Volume min(Volume other) {
+  public Volume min(Volume other) {
     return combine(other, Math::min);
   }
 
-  Volume max(Volume other) {
+  public Volume max(Volume other) {
     return combine(other, Math::max);
   }
 
   /** Returns whether any counter is above the other's. */
-  boolean exceeds(Volume other) {
+  public boolean exceeds(Volume other) {
     return packets > other.packets
         || bytes > other.bytes
         || packetsBack > other.packetsBack
@@ -63,7 +63,7 @@ public record Volume(long packets, long bytes, long packetsBack, long bytesBack)
   }
 
   /** Returns a number that rises whenever any counter does. */
-  long size() {
+  public long size() {
     return LongMath.saturatedAdd(
         LongMath.saturatedAdd(packets, bytes), LongMath.saturatedAdd(packetsBack, bytesBack));
   }

@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import org.muster.ingest.progress.OpenFlows;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -506,7 +507,7 @@ class CorrectedImportsTest {
       String line = isKnown || arrival % 10_000 == 0 ? "line" : "rewrapped line";
       batch.add(new FileRecord(0, line, false, List.of(row), List.of()), line, line);
       store.withdraw(Withdrawal.ofAddress(address));
-      store.transact(null, transaction -> batch.admit(transaction, Origin.HTTP));
+      store.transact(null, transaction -> batch.admit(transaction, Origin.HTTP, new OpenFlows(store, transaction, "", Origin.HTTP), List.of()));
     }
     assertThat(store.held())
         .extracting(HeldGroup::cause)

@@ -123,14 +123,11 @@ class LineParsersTest {
   }
 
   @Test
-  @ExpectedFailure(value = "open-connection-is-in-no-answer", showing = "rows and gaps")
-  void aConnectionThatIsReportedAsOpenIsARowOrAGap() {
+  void aConnectionThatIsReportedAsOpenIsPassedOn() {
     Findings found =
         ofAsa(
             "%ASA-6-302013: Built inbound TCP connection 7 for a:192.0.2.1/9 (192.0.2.1/9) to b:192.0.2.2/22 (192.0.2.2/22)");
-    assertThat(found.rows.size() + found.remarks.size() + found.totals.size())
-        .as("rows and gaps")
-        .isPositive();
+    assertThat(found.open).singleElement().returns(22, Flow::destinationPort);
   }
 
   private static Findings ofAsa(String message) {

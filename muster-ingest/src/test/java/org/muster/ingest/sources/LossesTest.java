@@ -102,7 +102,7 @@ class LossesTest {
       mode = EnumSource.Mode.EXCLUDE)
   void aListenersLossIsAGapUnlessAStrangerCanCauseIt(DropReason reason) throws Exception {
     long began = 1_000 * (System.currentTimeMillis() - Duration.ofMinutes(30).toMillis());
-    try (RowQueue queue = new RowQueue(store, new SourceStatus("test"))) {
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("test"), LogFormat.NETFLOW)) {
       queue.malformed("here", new MalformedException(reason, null));
     }
     assertThat(gaps(new Period(began, began + 1)))
@@ -190,7 +190,7 @@ class LossesTest {
   @Test
   void droppedDatagramsMayHaveHadFlowsThatBeganLongBefore() throws Exception {
     long now = System.currentTimeMillis();
-    try (RowQueue queue = new RowQueue(store, new SourceStatus("test"))) {
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("test"), LogFormat.NETFLOW)) {
       queue.remark(new Gap(null, now, now, GapCause.SOCKET_FULL, null));
     }
     assertThat(gaps(new Period(0, 1_000 * (now - Duration.ofMinutes(30).toMillis())))).hasSize(1);

@@ -352,7 +352,7 @@ class NetflowCollectorTest {
   }
 
   private void start() {
-    queue = new RowQueue(store, new SourceStatus("netflow"));
+    queue = new RowQueue(store, new SourceStatus("netflow"), LogFormat.NETFLOW);
     collector = new NetflowCollector(disk, "templates").handlerFor(queue);
   }
 

@@ -580,7 +580,7 @@ class RemovalHistoriesTest {
     long start = System.currentTimeMillis() - 1_000;
     erase();
     take(Step.RESTORE);
-    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"), LogFormat.NETFLOW)) {
       queue.row(new Flow(start, 5, address, address, 1, 2, 6, 1, 1, null));
     }
     assertThat(SampleRows.count(store, Table.FLOWS)).isZero();
@@ -769,7 +769,7 @@ class RemovalHistoriesTest {
   void anErasureReachesWhatWaitsInACollector() throws Exception {
     IpAddress address = IpAddress.parse("::7");
     long now = System.currentTimeMillis();
-    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"), LogFormat.NETFLOW)) {
       erase();
       for (long time : new long[] {now - 1_000, now + 60_000}) {
         queue.row(new Flow(time, 5, address, address, 1, 2, 6, 1, 1, null));

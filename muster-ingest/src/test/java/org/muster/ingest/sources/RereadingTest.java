@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.files.LogFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.store.SampleRows.count;
 
@@ -35,7 +36,7 @@ class RereadingTest {
                 into.row(new Flow(1, 5, host, host, null, null, 1, 1, 1, null));
               });
 
-      try (RowQueue queue = new RowQueue(store, new SourceStatus("syslog"))) {
+      try (RowQueue queue = new RowQueue(store, new SourceStatus("syslog"), LogFormat.NETFILTER)) {
         queue.followUpWith(rereading::due);
         rereading.settled("fw");
       }

@@ -210,7 +210,7 @@ class SenderHistoriesTest {
   @Test
   void aHeldFloodIsCommittedInPartsAndReadAgainInParts() throws Exception {
     try (SiteHistory site = new SiteHistory(top, 1)) {
-      queue = new RowQueue(site.store(), new SourceStatus("syslog"));
+      queue = new RowQueue(site.store(), new SourceStatus("syslog"), LogFormat.NETFILTER);
       LineParser parser =
           LogFormat.NETFILTER.newParser("", options(ZoneOffset.UTC, LateLines.HELD, null).asLive());
       String line =
@@ -250,7 +250,7 @@ class SenderHistoriesTest {
               LogBatch.of(Table.FLOWS, List.of())
                   .withRemarks(Collections.nCopies(256, other))
                   .from(Origin.source("syslog")));
-      queue = new RowQueue(site.store(), new SourceStatus("syslog"));
+      queue = new RowQueue(site.store(), new SourceStatus("syslog"), LogFormat.NETFILTER);
       LogFormat.NETFILTER
           .newParser("", options(ZoneOffset.UTC, LateLines.HELD, null).asLive())
           .accept(happen(site, 1, 0, ZoneOffset.ofHours(-5), "fw"), () -> "", queue);
@@ -329,13 +329,13 @@ class SenderHistoriesTest {
 
   private SyslogServer serve(SiteHistory site, ListeningAddress address, LineOptions options)
       throws IOException {
-    queue = new RowQueue(site.store(), new SourceStatus("syslog"));
+    queue = new RowQueue(site.store(), new SourceStatus("syslog"), LogFormat.NETFILTER);
     return new SyslogServer(
         address, "syslog", LogFormat.NETFILTER, options, new SenderMemory(), queue);
   }
 
   private void collect(SiteHistory site, Disk disk, ExporterSettings settings) {
-    queue = new RowQueue(site.store(), new SourceStatus("netflow"));
+    queue = new RowQueue(site.store(), new SourceStatus("netflow"), LogFormat.NETFLOW);
     NetflowCollector netflow = new NetflowCollector(disk, "templates");
     netflow.configure(
         queue,

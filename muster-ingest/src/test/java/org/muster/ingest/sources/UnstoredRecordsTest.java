@@ -162,7 +162,7 @@ class UnstoredRecordsTest {
   void rowsThatAreDroppedShowWhileTheDiskIsStillFull() throws Exception {
     stop();
     open(folder, FULL_DISK);
-    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"), LogFormat.NETFLOW)) {
       SampleRows.flows(0, 300_000).rows().forEach(queue::row);
       // Until its first commit has failed, the queue may yet make room for the last row.
       await().until(() -> causesAt(299_999).contains("not_stored"));
@@ -421,7 +421,7 @@ class UnstoredRecordsTest {
     AtomicBoolean isFull = new AtomicBoolean(true);
     try (SiteStore full = SiteStore.open(folder.resolve("full"), "site", FULL_DISK, List.of());
         Leftovers leftovers = new Leftovers()) {
-      RowQueue queue = new RowQueue(store, new SourceStatus("netflow"));
+      RowQueue queue = new RowQueue(store, new SourceStatus("netflow"), LogFormat.NETFLOW);
       queue.enqueue(
           (_, _, _) -> {
             if (isFull.get()) {

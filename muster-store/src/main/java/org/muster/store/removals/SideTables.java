@@ -1,5 +1,6 @@
 package org.muster.store.removals;
 
+import org.muster.store.repeats.WaitingStarts;
 import com.google.common.collect.ImmutableList;
 import org.muster.store.database.SideTable;
 import org.muster.store.erasures.ErasedFormerFlows;
@@ -25,6 +26,7 @@ public final class SideTables {
           new ReleasedRecords(),
           new ErasedFormerFlows(),
           new TotalsTable.Upkeep(),
+          WaitingStarts.TABLE,
           RecordHashes.TABLE,
           ShippedHashes.TABLE,
           new TimeSettingsTable(),
@@ -38,7 +40,7 @@ public final class SideTables {
    * so they must be small.
    */
   public static final ImmutableList<String> WITH_RECORDS =
-      ImmutableList.of("cut_lines", "former_list_doubts");
+      ImmutableList.of("cut_lines", "former_list_doubts", WaitingStarts.NAME);
 
   private SideTables() {}
 }

@@ -134,6 +134,11 @@ public final class TotalsTable {
         listOf(buckets));
   }
 
+  boolean hasAnyOf(long exporter) throws SQLException {
+    String sql = "SELECT 1 FROM running_totals WHERE exporter = %d LIMIT 1".formatted(exporter);
+    return Database.number(connection, sql).isPresent();
+  }
+
   /** Returns the flow of each of the records that has an entry. */
   public Map<Long, Long> flowsOf(Collection<Long> records) throws SQLException {
     Map<Long, Long> flows = new HashMap<>();

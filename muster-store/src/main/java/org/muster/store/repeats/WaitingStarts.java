@@ -1,0 +1,153 @@
+package org.muster.store.repeats;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.store.batches.Origin;
+import org.muster.store.batches.RemarkMessages.EncodedRows;
+import org.muster.store.batches.Remarks;
+import org.muster.store.database.Database;
+import org.muster.store.database.SideTable;
+import org.muster.store.database.Sql;
+import org.muster.store.writing.Transaction;
+
+/**
+ * The starts of connections that wait a few seconds for their ends, after which they need no row.
+ * An instance knows when a store need not be asked. Thread-safe.
+ */
+public final class WaitingStarts {
+  public static final String NAME = "waiting_starts";
+  public static final SideTable TABLE = new Definition();
+
+  /** Some starts of one kind of log. */
+  public record Group(long kind, Origin origin, List<Flow> starts) {}
+
+  private final Map<Long, Boolean> kindsWithTotals = new ConcurrentHashMap<>();
+  private volatile boolean mayHaveAny = true;
+
+  /**
+   * @param dueMillis null for an import's, which wait for the end of their file
+   */
+  public void add(Transaction transaction, Group group, @Nullable Long dueMillis)
+      throws SQLException {
+    mayHaveAny |= dueMillis != null;
+    Sql.update(
+        transaction.connection(),
+        "INSERT INTO waiting_starts VALUES (?, ?, ?, ?, ?, ?, ?)",
+        transaction.nextSequence(),
+        group.kind(),
+        group.origin().source(),
+        group.origin().importId(),
+        dueMillis,
+        group.starts().stream().mapToLong(Flow::timeMillis).max().orElseThrow(),
+        Remarks.encodeRows(group.starts()).toByteArray());
+  }
+
+  /** Returns at once. Those of imports do not count. */
+  public boolean mayHaveAny() {
+    return mayHaveAny;
+  }
+
+  /** Removes those that are not due within a span of time. It may be the clock that has moved. */
+  public List<Group> takeUnlessDueIn(Transaction transaction, long fromMillis, long toMillis)
+      throws SQLException {
+    mayHaveAny =
+        Database.number(transaction.connection(), "SELECT max(due) FROM " + NAME).isPresent();
+    return take(transaction, "due NOT BETWEEN ? AND ?", fromMillis, toMillis);
+  }
+
+  public static List<Group> takeOfImport(Transaction transaction, String importId)
+      throws SQLException {
+    return take(transaction, "import_id = ?", importId);
+  }
+
+  /** Returns false only if the {@link TotalsTable} has no entry that is filed under this kind. */
+  public boolean mayHaveTotals(Transaction transaction, long kind) throws SQLException {
+    Boolean known = kindsWithTotals.get(kind);
+    if (known == null) {
+      known = new TotalsTable(transaction).hasAnyOf(kind);
+      // A withdrawal may yet be rolled back.
+      if (transaction.head().withdrawalSequence() == transaction.before().withdrawalSequence()) {
+        kindsWithTotals.put(kind, known);
+      }
+    }
+    return known;
+  }
+
+  public void noteTotals(long kind) {
+    kindsWithTotals.put(kind, true);
+  }
+
+  private static List<Group> take(Transaction transaction, String condition, Object... values)
+      throws SQLException {
+    List<Group> groups =
+        Sql.list(
+            transaction.connection(),
+            "SELECT kind, source, import_id, starts FROM waiting_starts WHERE " + condition,
+            row ->
+                new Group(
+                    row.getLong(1),
+                    new Origin(row.getString(2), row.getString(3)),
+                    decode(row.getBytes(4))),
+            values);
+    if (!groups.isEmpty()) {
+      Sql.update(transaction.connection(), "DELETE FROM waiting_starts WHERE " + condition, values);
+    }
+    return groups;
+  }
+
+  private static List<Flow> decode(byte[] starts) throws SQLException {
+    try {
+      return Remarks.decodeRows(EncodedRows.parseFrom(starts)).stream()
+          .map(Flow.class::cast)
+          .toList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new SQLException("a connection's stored start is damaged", e);
+    }
+  }
+
+  private static final class Definition implements SideTable {
+    @Override
+    public String name() {
+      return NAME;
+    }
+
+    @Override
+    public String columns() {
+      return "batch BIGINT, kind BIGINT, source TEXT, import_id TEXT, due BIGINT, dated BIGINT, starts BLOB";
+    }
+
+    @Override
+    public void eraseAddress(Connection connection, IpAddress address) throws SQLException {
+      for (Map.Entry<Long, List<Flow>> group :
+          Sql.list(
+              connection,
+              "SELECT rowid, starts FROM waiting_starts",
+              row -> Map.entry(row.getLong(1), decode(row.getBytes(2))))) {
+        List<Flow> others =
+            group.getValue().stream()
+                .filter(flow -> !flow.source().equals(address))
+                .filter(flow -> !flow.destination().equals(address))
+                .toList();
+        if (others.size() < group.getValue().size()) {
+          Sql.update(
+              connection,
+              "UPDATE waiting_starts SET starts = ? WHERE rowid = ?",
+              Remarks.encodeRows(others).toByteArray(),
+              group.getKey());
+        }
+      }
+    }
+
+    @Override
+    public void dropBefore(Connection connection, long millis) throws SQLException {
+      Database.execute(connection, "DELETE FROM waiting_starts WHERE dated < " + millis);
+    }
+  }
+}
