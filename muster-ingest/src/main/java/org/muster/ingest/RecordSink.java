@@ -1,7 +1,7 @@
 package org.muster.ingest;
 
-import org.muster.core.schema.Flow;
 import java.util.function.Supplier;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.RunningTotal;

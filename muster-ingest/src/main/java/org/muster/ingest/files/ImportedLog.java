@@ -1,11 +1,11 @@
 package org.muster.ingest.files;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import org.muster.core.schema.Flow;
-import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.ImportedRecords;

@@ -1,6 +1,5 @@
 package org.muster.ingest.files;
 
-import org.muster.core.schema.Flow;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.CountingInputStream;
@@ -26,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;

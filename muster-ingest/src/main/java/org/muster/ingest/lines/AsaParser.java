@@ -1,6 +1,5 @@
 package org.muster.ingest.lines;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
@@ -140,7 +140,8 @@ public final class AsaParser extends LineParser {
         boolean firstBegan = built.text("way").equals("in");
         memory().connections.built(built, firstBegan);
         parsed.started(
-            start -> List.of(flow(built, timesOfStarts.millis(line, tag.start(), start), firstBegan)));
+            start ->
+                List.of(flow(built, timesOfStarts.millis(line, tag.start(), start), firstBegan)));
         parsed.skipped();
       }
       case "302014", "302016" -> {

@@ -158,7 +158,8 @@ public final class PaloAltoParser extends LineParser {
         fields.find("rule"));
   }
 
-  private List<Flow> session(Fields fields, @Nullable String offset, SyslogTime clock, ParsedRecord parsed) {
+  private List<Flow> session(
+      Fields fields, @Nullable String offset, SyslogTime clock, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     long millis = Math.multiplyExact(fields.numberOrZero("elapsed"), 1000);
     return new Flow(
@@ -201,7 +202,8 @@ public final class PaloAltoParser extends LineParser {
         });
   }
 
-  private static long generated(Fields fields, @Nullable String offset, SyslogTime times, ParsedRecord parsed) {
+  private static long generated(
+      Fields fields, @Nullable String offset, SyslogTime times, ParsedRecord parsed) {
     return times.ofField(fields.text("time_generated").replace('/', '-'), offset, parsed);
   }
 

@@ -183,9 +183,9 @@ public final class ZeekParser extends LineParser {
             false,
             null);
     return out.withReply(
-            fields.numberOrZero("resp_pkts"),
-            fields.numberOrZero("resp_ip_bytes"),
-            history == null ? null : history.responderFlags());
+        fields.numberOrZero("resp_pkts"),
+        fields.numberOrZero("resp_ip_bytes"),
+        history == null ? null : history.responderFlags());
   }
 
   private static boolean isConn(String path) {

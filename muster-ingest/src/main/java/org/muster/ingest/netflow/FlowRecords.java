@@ -67,8 +67,9 @@ final class FlowRecords {
   /**
    * Returns whether a later report will repeat this one's volume. A firewall such as Cisco's ASA
    * reports a connection when it is created, now and then while it lasts, and when it is deleted.
-   * The last report has the whole volume, so only that one is a record. Firewalls that use the ordinary
-   * delta counters report each byte once, in whichever event. A NAT's events are read likewise.
+   * The last report has the whole volume, so only that one is a record. Firewalls that use the
+   * ordinary delta counters report each byte once, in whichever event. A NAT's events are read
+   * likewise.
    */
   static boolean isRepeatedAtTeardown(DataRecord record) {
     long event = record.get(Element.FIREWALL_EVENT);

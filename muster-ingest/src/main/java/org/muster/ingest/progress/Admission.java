@@ -1,12 +1,12 @@
 package org.muster.ingest.progress;
 
-import org.muster.core.schema.Flow;
 import com.google.common.collect.Streams;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.HeldRecord;

@@ -1,6 +1,5 @@
 package org.muster.ingest.progress;
 
-import org.muster.core.schema.Flow;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.batches.Bookmark;

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.muster.core.schema.Flow;
 import org.muster.store.batches.TimeSettings;
 import org.muster.store.writing.RecordHash;
 import org.muster.store.writing.RecordHash.Fate;
@@ -182,6 +183,10 @@ final class Matches {
   /** Returns periods that cover the records, split at the longest breaks. */
   static List<Range<Long>> periods(List<RecordHash> records) {
     return ranges(records.stream().mapToLong(RecordHash::seconds), SHORTEST_BREAK_SECONDS);
+  }
+
+  static List<Range<Long>> startsOf(List<Flow> flows) {
+    return ranges(flows.stream().mapToLong(Flow::timeMillis), 1_000 * SHORTEST_BREAK_SECONDS);
   }
 
   /** Covers one or more times with a few ranges, which leave out the longest breaks. */

@@ -1,8 +1,8 @@
 package org.muster.ingest.progress;
 
-import org.muster.core.schema.Flow;
 import java.util.List;
 import java.util.Set;
+import org.muster.core.schema.Flow;
 import org.muster.store.batches.Origin;
 import org.muster.store.batches.TimeSettings;
 import org.muster.store.writing.RecordHash;

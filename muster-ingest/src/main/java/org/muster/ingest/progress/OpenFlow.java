@@ -2,6 +2,7 @@ package org.muster.ingest.progress;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,10 @@ final class OpenFlow {
   private static final long JITTER_MILLIS = 5_000;
 
   /** A start that is worked out from a duration is late by as long as the flow has been idle. */
-  static final long LATEST_START_MILLIS = Duration.ofMinutes(3).toMillis();
+  private static final long LATEST_START_MILLIS = Duration.ofMinutes(3).toMillis();
+
+  /** How much later than a report the row of its connection's end may begin. */
+  static final Range<Long> SHIFT_MILLIS = Range.closed(-2 * JITTER_MILLIS, LATEST_START_MILLIS);
 
   /** After a longer time without a row, a report also gives an empty one at its own time. */
   private static final long LONGEST_PAUSE_MILLIS = Duration.ofMinutes(5).toMillis();

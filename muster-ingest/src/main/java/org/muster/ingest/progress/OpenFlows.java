@@ -241,9 +241,7 @@ public final class OpenFlows {
   private Set<Flow> thoseWithRows(List<Flow> reports) throws SQLException {
     Set<Flow> found = new HashSet<>();
     if (!reports.isEmpty()) {
-      long margin = OpenFlow.LATEST_START_MILLIS;
-      var starts = Matches.ranges(reports.stream().mapToLong(Flow::timeMillis), 2 * margin);
-      StoredFlows.like(transaction, reports, starts, margin)
+      StoredFlows.like(transaction, reports, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS)
           .forEach(
               (index, row) -> {
                 if (OpenFlow.reaches(row.flow(), reports.get(index))) {

@@ -1,8 +1,6 @@
 package org.muster.ingest.progress;
 
-import org.muster.store.batches.Origin;
 import com.google.common.collect.Iterables;
-import org.muster.core.schema.Flow;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.progress.Admission.Known;
 import org.muster.ingest.progress.BarredLines.Verdict;
@@ -25,6 +24,7 @@ import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
+import org.muster.store.batches.Origin;
 import org.muster.store.errors.RefusedException;
 import org.muster.store.errors.StoreException;
 import org.muster.store.ledger.Receipt;

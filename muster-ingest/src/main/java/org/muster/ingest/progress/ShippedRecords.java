@@ -1,6 +1,5 @@
 package org.muster.ingest.progress;
 
-import org.muster.core.schema.Flow;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -23,6 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.Parts;
 import org.muster.ingest.RecordSink;
@@ -208,7 +208,8 @@ public final class ShippedRecords {
    */
   public void admit(Transaction transaction, Origin origin, OpenFlows counter, List<Flow> open)
       throws SQLException, StoreException {
-    if (!open.isEmpty() && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
+    if (!open.isEmpty()
+        && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
       transaction.append(counter.count(LogBatch.withoutRows().from(origin), open, false));
     }
     if (records.isEmpty()) {

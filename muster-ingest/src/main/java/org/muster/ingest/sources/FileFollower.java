@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.core.schema.Flow;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.Closeable;
@@ -22,6 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.LogFormat;
@@ -639,7 +639,9 @@ final class FileFollower implements Closeable {
     boolean finished = ending && batch.atEnd() && !goesOn;
     store(file, batch.records(), batch.openFlows(), finished);
     if (batch.records().isEmpty()
-        && isLive && !file.progress().hasLast() && !history.position().hasFile()) {
+        && isLive
+        && !file.progress().hasLast()
+        && !history.position().hasFile()) {
       history.recognize(log);
       history.watch(log.start().fingerprint());
     }

@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.core.schema.Flow;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.KnownLog;

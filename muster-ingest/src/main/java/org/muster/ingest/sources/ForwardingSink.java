@@ -1,7 +1,7 @@
 package org.muster.ingest.sources;
 
-import org.muster.core.schema.Flow;
 import java.util.function.Supplier;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;

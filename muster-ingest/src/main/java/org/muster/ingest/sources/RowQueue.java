@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.progress.OpenFlows;
-import org.muster.ingest.files.LogFormat;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -34,7 +32,9 @@ import org.muster.ingest.Parts;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
+import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.progress.Admission;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.SiteStore;
@@ -324,7 +324,10 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private int backlog() {
-    return rows.size() + openFlows.size() + totals.size() + Math.max(remarks.size(), weightOfRemarks.intValue());
+    return rows.size()
+        + openFlows.size()
+        + totals.size()
+        + Math.max(remarks.size(), weightOfRemarks.intValue());
   }
 
   private void takeRound() {

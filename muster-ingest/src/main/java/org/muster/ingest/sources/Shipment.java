@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.progress.OpenFlows;
-import org.muster.core.schema.Flow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -22,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
@@ -33,6 +32,7 @@ import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.SiteStore;

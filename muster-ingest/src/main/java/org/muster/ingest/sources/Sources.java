@@ -1,8 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.progress.OpenFlows;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -11,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,11 +16,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.Outage;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package org.muster.ingest.files;
 
-import org.muster.ingest.progress.OpenFlows;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +44,7 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.ingest.progress.ReplacementPart;
@@ -507,7 +507,14 @@ class CorrectedImportsTest {
       String line = isKnown || arrival % 10_000 == 0 ? "line" : "rewrapped line";
       batch.add(new FileRecord(0, line, false, List.of(row), List.of()), line, line);
       store.withdraw(Withdrawal.ofAddress(address));
-      store.transact(null, transaction -> batch.admit(transaction, Origin.HTTP, new OpenFlows(store, transaction, "", Origin.HTTP), List.of()));
+      store.transact(
+          null,
+          transaction ->
+              batch.admit(
+                  transaction,
+                  Origin.HTTP,
+                  new OpenFlows(store, transaction, "", Origin.HTTP),
+                  List.of()));
     }
     assertThat(store.held())
         .extracting(HeldGroup::cause)

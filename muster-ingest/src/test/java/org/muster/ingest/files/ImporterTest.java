@@ -217,8 +217,13 @@ class ImporterTest {
     List<String> lines = Files.readAllLines(Findings.SAMPLES.resolve("asa.log"));
     load(LogFormat.ASA, Files.write(folder.resolve("asa"), lines.subList(0, 3)));
     load(LogFormat.ASA, Files.write(folder.resolve("asa"), lines));
+    // One connection was open when the shorter file ended.
     assertThat(count(store, Table.FLOWS) + count(store, Table.FIREWALL))
-        .isEqualTo(Findings.of(LogFormat.ASA, "asa.log").rows.size());
+        .isEqualTo(Findings.of(LogFormat.ASA, "asa.log").rows.size() + 1);
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "bytes", Table.FLOWS))
+          .containsExactlyInAnyOrder("0", "200", "42800");
+    }
   }
 
   @ParameterizedTest

@@ -8,17 +8,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 
 /** Following a log of any format stores the rows that reading it whole gives. */
 class FollowedFormatsTest {
@@ -33,8 +36,11 @@ class FollowedFormatsTest {
   void storesEveryRowOfTheSamples(LogFormat format) throws Exception {
     Path live = folder.resolve("live.log");
     Files.write(live, Files.readAllLines(SAMPLES.resolve(sample(format))));
-    List<Row> wanted = Findings.of(format, sample(format)).rows;
+    Findings found = Findings.of(format, sample(format));
+    List<Row> wanted = new ArrayList<>(found.rows);
     assertThat(wanted).isNotEmpty();
+    // An interim report gives a row too, and the connection's end then lacks its bytes.
+    found.open.stream().filter(report -> report.bytes() > 0).forEach(wanted::add);
 
     try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
       follow(live, format, store);
@@ -42,6 +48,13 @@ class FollowedFormatsTest {
       for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
         assertThat(SampleRows.count(store, table))
             .isEqualTo(wanted.stream().filter(row -> row.table() == table).count());
+      }
+      try (Snapshot snapshot = store.pin()) {
+        assertThat(
+                SampleRows.select(snapshot, "bytes", Table.FLOWS).stream()
+                    .mapToLong(Long::parseLong)
+                    .sum())
+            .isEqualTo(found.sum(Flow::bytes));
       }
     }
   }

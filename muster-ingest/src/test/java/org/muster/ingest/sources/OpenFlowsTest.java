@@ -197,7 +197,10 @@ class OpenFlowsTest {
         """
         {"_path":"%s","ts":%d,"id.orig_h":"192.0.2.1","id.orig_p":9,"id.resp_h":"10.0.0.5","id.resp_p":443,\
         "proto":"tcp","duration":%d,"conn_state":"S1","orig_pkts":1,"orig_ip_bytes":%d}""";
-    send(Way.SHIPPED, LogFormat.ZEEK, json.formatted("conn_long", START.getEpochSecond(), 200, 1_200));
+    send(
+        Way.SHIPPED,
+        LogFormat.ZEEK,
+        json.formatted("conn_long", START.getEpochSecond(), 200, 1_200));
     send(Way.SHIPPED, LogFormat.ZEEK, json.formatted("conn", START.getEpochSecond(), 250, 1_230));
     assertThat(rows()).containsExactly("0+100 1000", "100+100 200", "200+50 30");
   }

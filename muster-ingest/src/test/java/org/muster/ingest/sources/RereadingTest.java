@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.files.LogFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.store.SampleRows.count;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.ingest.files.LogFormat;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.HeldRecord;
 import org.muster.store.batches.HoldCause;

@@ -1,6 +1,5 @@
 package org.muster.store.removals;
 
-import org.muster.store.repeats.WaitingStarts;
 import com.google.common.collect.ImmutableList;
 import org.muster.store.database.SideTable;
 import org.muster.store.erasures.ErasedFormerFlows;
@@ -10,6 +9,7 @@ import org.muster.store.quarantine.ReleasedRecords;
 import org.muster.store.repeats.ImportedReports;
 import org.muster.store.repeats.ShippedHashes;
 import org.muster.store.repeats.TotalsTable;
+import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.writing.Bars;
 import org.muster.store.writing.RecordHashes;
 import org.muster.store.writing.SharedBatches;

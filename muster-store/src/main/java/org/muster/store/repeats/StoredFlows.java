@@ -31,16 +31,17 @@ public final class StoredFlows {
    * that flow's index. The transaction's own are not among them.
    *
    * @param starts cover the flows' starts. Only the rows near these are read
+   * @param shiftMillis how much later than a flow a row may begin
    */
   public static ListMultimap<Integer, Found> like(
-      Transaction transaction, List<Flow> flows, List<Range<Long>> starts, long marginMillis)
+      Transaction transaction, List<Flow> flows, List<Range<Long>> starts, Range<Long> shiftMillis)
       throws SQLException {
     TableReader reader = TableReader.ofWriter(transaction.connection(), transaction.before());
     List<String> parts = new ArrayList<>();
     long readUntil = Long.MIN_VALUE;
     for (Range<Long> range : starts) {
-      long from = Math.max(readUntil, range.lowerEndpoint() - marginMillis);
-      readUntil = range.upperEndpoint() + marginMillis + 1;
+      long from = Math.max(readUntil, range.lowerEndpoint() + shiftMillis.lowerEndpoint());
+      readUntil = range.upperEndpoint() + shiftMillis.upperEndpoint() + 1;
       Period period = new Period(from * 1_000, readUntil * 1_000);
       parts.add("FROM " + reader.rows(Table.FLOWS, new Restriction(period, null)));
     }
@@ -52,8 +53,12 @@ public final class StoredFlows {
             unnest($6::BIGINT[]) AS start, unnest(range(%d)) AS place) AS sought
           ON src_ip_low = b AND dst_ip_low = d AND src_ip_high = a AND dst_ip_high = c
             AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports
-        WHERE abs(epoch_ms(ts) - start) <= %d"""
-            .formatted(TableReader.balancedUnion(parts), flows.size(), marginMillis);
+        WHERE epoch_ms(ts) - start BETWEEN %d AND %d"""
+            .formatted(
+                TableReader.balancedUnion(parts),
+                flows.size(),
+                shiftMillis.lowerEndpoint(),
+                shiftMillis.upperEndpoint());
     ListMultimap<Integer, Found> found = ArrayListMultimap.create();
     Sql.list(
             transaction.connection(),
