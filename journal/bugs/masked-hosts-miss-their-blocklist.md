@@ -1,11 +1,27 @@
 # A site's masked hosts miss its own blocklist
 
-**Open.** A wrong answer, which has the warning `masked`. A model found it by reading the code and the manual.
+**Partly fixed.** A wrong answer, which has the warning `masked`. A model found it by reading the code and the manual.
 
-**How it shows.** A site blocks a part of its own network. A question that joins its events with its blocklist finds none of those hosts. The manual says the same of a wider network.
+**How it showed.** A site blocked a part of its own network, or a wider network. A question that joined its events with its blocklist found none of those hosts.
 
 **Cause.** Both tables are masked before the join, and pseudonyms keep no subnets.
 
-**Likeliest fix.** Match a site's own blocklist on real addresses, or show such an entry as its hosts' pseudonyms.
+**Fix.** A site notes once, for each version of its blocklist, whether masking changes what any entry holds (`MaskedBlocklist`). If so, `BlocklistTests` rewrites its stage:
+each `<<=` or `<<` whose network is an unchanged entry compares both sides unmasked. Only the test's result is seen, and no plan from outside may hold that operator.
 
-**Test.** `MaskedViewTest.anOwnHostMatchesAPartOfItsNetworkOnTheSitesBlocklist`, which is expected to fail.
+The first design unmasked the address and nothing more. Then `'10.1.2.3' <<= network` would have picked the entry that shows that host's pseudonym.
+So a real own address, which only the asker can have brought, is tested as a network just wider than the own one. It matches the wider entries, as before, and no others.
+
+| option, on paper | why it lost |
+| --- | --- |
+| show an entry as one row for each host's pseudonym | An IPv6 /64 has no such list, and `count(*)` of the blocklist would be wrong |
+| add the blocks as further rows of a wider entry | The same count, and it leaves the narrower entries |
+| pseudonyms that keep the subnets of the entries | They would change with each version of the list |
+
+**What is left.** A join that runs after the rows have left the site: one with all members' lists, or one after a `LIMIT` across sites. A reducer has no key, and to ship the matches would need the first option.
+
+**Test.** `OwnBlocklistTest` holds 16 shapes of question under five lists to a site that does not mask, in memory and from the store. Its first case was the test that had been expected to fail.
+`MaskedViewTest` has the probes that must learn nothing, and `MaskingIT` has real processes. `OwnBlocklistTest.norOneThatIsMadeAfterTheRowsHaveLeft` is expected to fail.
+
+**Cost.** A site with such an entry does the join in DuckDB. With 300,000 records, 30,000 sources and 5,000 entries, a ranking with the test took 66 to 129 ms in place of 11 to 14, and a join of each record 70 to 89 ms in place of 6 to 11
+(medians of 15, three rounds alternately). Any other masking site reads its list once more for each version. An answer now shows which pseudonyms lie in an entry.

@@ -147,6 +147,8 @@ class PlanMeaningsTest {
                     Measure.Function.getDescriptor(),
                     WindowCall.Function.getDescriptor())
                 .flatMap(kind -> kind.getValues().stream())
+                // PlanCheckerTest shows that no plan may have it.
+                .filter(part -> !part.equals(Call.Operator.UNMASKED.getValueDescriptor()))
                 .map(part -> part.getFullName())
                 .filter(part -> pinned.stream().noneMatch(parts -> parts.includes(part))))
         .as("Use each in one of the SQL files, and record again")

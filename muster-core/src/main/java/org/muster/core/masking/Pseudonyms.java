@@ -144,6 +144,40 @@ public final class Pseudonyms {
     return new IpNetwork(shown, shown.width());
   }
 
+  /** Whether the network, as it is shown, holds other pseudonyms than those of its own hosts. */
+  boolean changesMembersOf(IpNetwork network) {
+    for (Block block : blocks) {
+      if (overlap(network, block.own())) {
+        return hostBits(network) > 0 && !network.equals(block.own());
+      }
+    }
+    return masks() && overlap(network, RANGE) && network.bits() < RANGE.bits();
+  }
+
+  /** The host behind a pseudonym, and the own network behind more of its block. */
+  IpNetwork behind(IpNetwork shown) {
+    for (Block block : blocks) {
+      if (block.shown().contains(shown.address()) && shown.bits() >= block.shown().bits()) {
+        IpAddress host = block.hostOf(shown.address());
+        return hostBits(shown) == 0 ? new IpNetwork(host, host.width()) : block.own();
+      }
+    }
+    return shown;
+  }
+
+  /**
+   * For a real address or part of an own network, which only a question can have brought: a network
+   * that lies in all that are wider than the own one, and in no other. Any other stays as it is.
+   */
+  IpNetwork blurred(IpNetwork network) {
+    IpAddress first = network.address();
+    Block block = blockOf(first.family(), first.high(), first.low());
+    if (block == null || network.bits() < block.own().bits()) {
+      return network;
+    }
+    return block.own().bits() == 0 ? RANGE : IpNetwork.holding(first, block.own().bits() - 1);
+  }
+
   /** The text, with a pseudonym for each own address that is written in it. */
   public String show(String text) {
     return AddressesInText.replace(text, this::pseudonymOf);

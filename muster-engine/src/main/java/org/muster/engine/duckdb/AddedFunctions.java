@@ -10,6 +10,7 @@ import static org.muster.engine.duckdb.RowFunctions.scalar;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Function;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBDriver;
@@ -49,8 +50,14 @@ public final class AddedFunctions {
     }
     // These are volatile so that a kept statement cannot remember what they gave another site.
     try (var siteName = scalar("site_name", VARCHAR);
+        var unmasked =
+            scalar("unmasked_network", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
         var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
       siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
+      unmasked
+          .withVolatile()
+          .withVectorizedFunction(AddedFunctions::unmaskedPart)
+          .register(connection);
       listed.withVolatile().withVectorizedFunction(ListedFunction::apply).register(connection);
     }
     // These are called only in a site's own database, where their results never change.
@@ -74,9 +81,23 @@ public final class AddedFunctions {
 
   /** Takes the number of the part that is wanted, and then all the parts of the stored value. */
   private static void maskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    writePart(arguments, result, AddedFunctions::masked);
+  }
+
+  private static void unmaskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    writePart(
+        arguments,
+        result,
+        shown -> Masking.unmask(shown.vectors(), Execution.current().blocklist()));
+  }
+
+  private static void writePart(
+      DuckDBDataChunkReader arguments,
+      DuckDBWritableVector result,
+      Function<Rows, List<Vector>> change) {
     if (arguments.rowCount() > 0) {
       List<Field> fields = NETWORK_FIELDS.subList(0, (int) arguments.columnCount() - 1);
-      Vector part = masked(read(arguments, 1, fields)).get(arguments.vector(0).getInt(0));
+      Vector part = change.apply(read(arguments, 1, fields)).get(arguments.vector(0).getInt(0));
       Vector wide = new Vector(Field.UBIGINT);
       wide.append(part, 0, part.size());
       VectorMemory.write(wide, 0, wide.size(), result, 0);

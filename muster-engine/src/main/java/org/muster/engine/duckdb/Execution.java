@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.MaskedBlocklist;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.BucketSet;
 import org.muster.core.query.Problem;
@@ -87,6 +88,7 @@ public final class Execution {
   private final List<Output> outputByPosition = new ArrayList<>();
   private final RunRoom runRoom;
   private @Nullable Pseudonyms pseudonyms;
+  private @Nullable MaskedBlocklist blocklist;
   private StatementMemory memory = new StatementMemory(0, null);
   private @Nullable RuntimeException thrownInFunction;
 
@@ -103,7 +105,8 @@ public final class Execution {
   }
 
   /** For a statement that calls the masking functions. */
-  public Execution masking(Pseudonyms sitePseudonyms) {
+  public Execution masking(Pseudonyms sitePseudonyms, @Nullable MaskedBlocklist siteBlocklist) {
+    blocklist = siteBlocklist;
     pseudonyms = sitePseudonyms;
     return this;
   }
@@ -268,6 +271,10 @@ public final class Execution {
 
   Pseudonyms pseudonyms() {
     return Objects.requireNonNull(pseudonyms);
+  }
+
+  MaskedBlocklist blocklist() {
+    return Objects.requireNonNull(blocklist);
   }
 
   NetworkSet networkSet(int number) {

@@ -49,7 +49,7 @@ record AtSite(
           new HomeSite(site.kind(), site.region(), site.pseudonyms(), StoredLogs.UNREAD);
       inputs
           .execution(site.name(), targets)
-          .masking(site.pseudonyms())
+          .masking(site.pseudonyms(), site.blocklist())
           .run(workspace, inputs.statement(shared, targets, home));
       return;
     }

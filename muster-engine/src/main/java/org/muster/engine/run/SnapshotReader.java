@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.muster.core.masking.MaskedBlocklist;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Plan;
@@ -45,7 +46,7 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
   @Override
   public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
     if (site.snapshot().head().sequence() > 0) {
-      read(new Period(fromMicros, untilMicros), 0, sink);
+      read(new Period(fromMicros, untilMicros), 0, masked(sink));
     }
   }
 
@@ -54,7 +55,7 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
   public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException {
     Optional<List<HeldBatch>> held = site.snapshot().batchesAfter(table, sequence);
     if (held.isEmpty()) {
-      read(new Period(fromMicros, Long.MAX_VALUE), sequence, sink);
+      read(new Period(fromMicros, Long.MAX_VALUE), sequence, masked(sink));
       return;
     }
     long retainedFromMillis = site.snapshot().head().retainedFromMillis();
@@ -88,6 +89,20 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     return reaches[0];
   }
 
+  /** For the blocklist, whose first column is its network. */
+  MaskedBlocklist blocklist() throws SQLException {
+    MaskedBlocklist blocklist = new MaskedBlocklist(site.pseudonyms());
+    if (site.snapshot().head().blocklistSequence() > 0) {
+      read(
+          Period.ALWAYS,
+          0,
+          run ->
+              IntStream.range(0, run.size())
+                  .forEach(row -> blocklist.add(Masking.networkAt(run.vectors(), row))));
+    }
+    return blocklist;
+  }
+
   private static void append(HeldBatch batch, Rows rows) {
     int first = rows.size();
     rows.vectors().forEach(vector -> vector.grow(batch.rows()));
@@ -106,7 +121,7 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     Scan.Builder scan = Scan.newBuilder().setTable(table);
     IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
     List<Target> targets =
-        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, masked(sink)));
+        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
     site.snapshot()
         .read(
             reader ->

@@ -63,7 +63,8 @@ final class StoreStatement {
 
   void run(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
       throws SQLException {
-    Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
+    Execution execution =
+        inputs.execution(site.name(), targets).masking(pseudonyms, site.blocklist());
     Logs logs =
         new Logs(site, inputs, (table, summary, wanted) -> rows(site, table, summary, wanted));
     Statements.Written statement = execution.call(() -> logs.write(pseudonyms, shared, targets));

@@ -78,9 +78,14 @@ class MaskingIT {
         %1$s,2001:db8::5,2a00::1,999,443,6,allow,
         """
             .formatted(Instant.now().truncatedTo(ChronoUnit.SECONDS));
-    String blocklist = "network,reason,added_at\n10.1.2.3/32,10.1.2.3 is infected,\n";
+    String guest =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n%s,10.1.77.5,203.0.113.9,6,1,60\n"
+            .formatted(Instant.now());
+    String blocklist =
+        "network,reason,added_at\n10.1.2.3/32,10.1.2.3 is infected,\n10.1.77.0/24,guests,\n";
     for (PactSite site : pact.sites()) {
       site.client().ingest("firewall", ofString(events), "events");
+      site.client().ingest("flows", ofString(guest), "guest");
       site.client().ingest("blocklist", ofString(blocklist), "blocklist");
     }
   }
@@ -129,6 +134,16 @@ class MaskingIT {
           .extracting(Answer.Warning::code)
           .containsExactly("partial_window", "masked");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {RECENT, WEEK})
+  void aHostMatchesAPartOfItsNetworkOnItsSitesBlocklist(String window) throws IOException {
+    String sql =
+        "SELECT f.site FROM flows f JOIN blocklist b ON b.site = f.site AND src_ip <<= network WHERE reason = 'guests' AND ";
+
+    assertThat(firstColumn(ask(carrier, sql + window)))
+        .containsExactlyInAnyOrder(hospital.site(), college.site(), carrier.site());
   }
 
   @ParameterizedTest

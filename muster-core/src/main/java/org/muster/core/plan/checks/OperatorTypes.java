@@ -65,6 +65,7 @@ final class OperatorTypes {
       case FAMILY, MASKLEN -> are(WHOLE, ADDRESS);
       case HOST -> are(TEXT, ADDRESS);
       case SITE_NAME -> are(TEXT);
+      case UNMASKED -> false;
       case BUCKET -> result == Kind.INTEGER && areKeyAfter(Kind.INTEGER);
       case IN_BUCKETS -> result == Kind.BOOLEAN && areKeyAfter(Kind.INTEGER, Kind.TEXT);
       case FAIL_IF -> are(BOOLEAN, BOOLEAN, TEXT);

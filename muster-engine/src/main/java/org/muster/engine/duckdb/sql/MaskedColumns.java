@@ -17,11 +17,15 @@ final class MaskedColumns {
     if (!stored.isAddress()) {
       return Value.cast("masked_text(" + stored.sql() + ")", stored.type());
     }
-    String function = stored.kind() == Type.Kind.CIDR ? "masked_network" : "masked_address";
-    String arguments = String.join(", ", stored.parts());
-    List<String> types = Value.sqlTypes(stored.type());
+    return partwise(stored.kind() == Type.Kind.CIDR ? "masked_network" : "masked_address", stored);
+  }
+
+  /** Calls a function that gives one part of an address or a network at a time. */
+  static Value partwise(String function, Value address) {
+    String arguments = String.join(", ", address.parts());
+    List<String> types = Value.sqlTypes(address.type());
     return new Value(
-        stored.type(),
+        address.type(),
         IntStream.range(0, types.size())
             .mapToObj(
                 part ->

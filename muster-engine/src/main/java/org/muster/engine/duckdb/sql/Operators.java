@@ -122,6 +122,8 @@ final class Operators {
       case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
       case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
+      case UNMASKED ->
+          MaskedColumns.partwise("unmasked_network", AddressSql.convert(argument(0), type));
       case BUCKET -> new Value(type, bucket(1));
       case IN_BUCKETS -> new Value(type, "in_buckets(%s, %s)".formatted(bucket(2), sql(1)));
       case CONCAT -> concatenation();

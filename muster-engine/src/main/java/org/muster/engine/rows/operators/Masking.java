@@ -2,6 +2,7 @@ package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.core.masking.MaskedBlocklist;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.schema.IpAddress;
@@ -48,8 +49,7 @@ public final class Masking {
         continue;
       }
       if (lengths != null) {
-        IpAddress first = new IpAddress((int) families[row], highs[row], lows[row]);
-        IpNetwork network = pseudonyms.show(new IpNetwork(first, (int) lengths[row]));
+        IpNetwork network = pseudonyms.show(networkAt(parts, row));
         shown = network.address();
         lengths[row] = network.bits();
       }
@@ -58,6 +58,27 @@ public final class Masking {
       lows[row] = shown.low();
     }
     return parts;
+  }
+
+  /** Changes a column of networks into what is tested against the site's blocklist. */
+  public static List<Vector> unmask(List<Vector> parts, MaskedBlocklist blocklist) {
+    for (int row = 0, rows = parts.getFirst().size(); row < rows; row++) {
+      if (!parts.getFirst().isNull(row)) {
+        IpNetwork network = blocklist.unmasked(networkAt(parts, row));
+        parts.get(0).values()[row] = network.address().family();
+        parts.get(1).values()[row] = network.address().high();
+        parts.get(2).values()[row] = network.address().low();
+        parts.get(3).values()[row] = network.bits();
+      }
+    }
+    return parts;
+  }
+
+  public static IpNetwork networkAt(List<Vector> parts, int row) {
+    IpAddress first =
+        new IpAddress(
+            (int) parts.get(0).value(row), parts.get(1).value(row), parts.get(2).value(row));
+    return new IpNetwork(first, (int) parts.get(3).value(row));
   }
 
   private static Vector showTexts(Vector stored, Pseudonyms pseudonyms) {

@@ -65,6 +65,17 @@ class PlanCheckerTest {
   }
 
   @Test
+  void noPlanMayUnmaskAnAddress() {
+    rejects(
+        Expression.class,
+        value ->
+            Expression.newBuilder()
+                .setType(value.getType())
+                .setCall(Call.newBuilder().setOperator(Call.Operator.UNMASKED).addArguments(value))
+                .build());
+  }
+
+  @Test
   void everyColumnMustExist() {
     for (int column : new int[] {-1, 50}) {
       rejects(Expression.class, value -> value.toBuilder().setColumn(column).build());
