@@ -185,7 +185,7 @@ def reversed_actions(data):
     return [[action[::-1], len(rows)] for action, rows in groups(data.firewall, lambda row: row.action)]
 
 
-# These use an operator whose meaning differs between the previous plan version and this one.
+# These use an operator whose meaning differs between an older plan version and this one.
 CHANGED_QUESTIONS = ("reversed_actions",)
 
 

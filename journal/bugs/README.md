@@ -174,6 +174,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Expired rows of an erased address were held](expired-rows-were-held.md)
 - [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)

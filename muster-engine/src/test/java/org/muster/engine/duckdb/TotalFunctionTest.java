@@ -80,6 +80,21 @@ class TotalFunctionTest {
   }
 
   @Test
+  void noTextOfACheckedStepHasTheSignOfAZero() {
+    assertThat(
+            run(
+                "SELECT DISTINCT z::text, concat(z) FROM (SELECT min(-x * 0) AS z FROM %s WHERE x > 0 GROUP BY part) t"
+                    .formatted(ROWS)))
+        .isEqualTo("[[\"0\",\"0\"]]");
+  }
+
+  @Test
+  void unlessTheCastItselfComputesThatZero() {
+    assertThat(run("SELECT round(-0.2::float8 * min(n * 0 + 1))::text FROM " + ROWS))
+        .isEqualTo("[[\"-0\"]]");
+  }
+
+  @Test
   void anOverflowIsTheQuestionsFault() {
     assertThatThrownBy(() -> run("SELECT sum(n * 1e304::float8) FROM " + ROWS))
         .isInstanceOf(QueryException.class)

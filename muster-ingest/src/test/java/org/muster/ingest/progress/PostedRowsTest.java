@@ -5,8 +5,10 @@ import static org.muster.store.SampleRows.count;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.Retention;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Withdrawal;
@@ -74,6 +77,20 @@ class PostedRowsTest {
 
     assertThat(count(store, Table.FLOWS)).isZero();
     assertThat(store.head().heldRecords()).isZero();
+  }
+
+  @Test
+  void aRowOfTheAddressThatIsOlderThanRetentionExpiresAndIsNotHeld() throws Exception {
+    long now = System.currentTimeMillis();
+    PostedRows.append(LogBatch.of(Table.FLOWS, flows(ERASED, now - HOUR, 3)), store);
+    new Retention(store, Duration.ofDays(1), OptionalLong.empty()).apply(now + 24 * HOUR);
+    store.withdraw(Withdrawal.ofAddress(ERASED));
+
+    Receipt receipt =
+        PostedRows.append(LogBatch.of(Table.FLOWS, flows(ERASED, now - 48 * HOUR, 7)), store);
+
+    assertThat(List.of(receipt.expiredRows(), receipt.heldRecords())).containsExactly(7L, 0L);
+    assertThat(count(store, Table.FLOWS)).isZero();
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.muster.testkit.SeededPact;
  * ask questions that both versions compute, so they demand every healthy site.
  */
 public record VersionsDrill(PactDesign design) implements Drill {
-  /** In the drills, one process in so many runs the previous plan version. */
+  /** In the drills, one process in so many runs an older plan version. */
   public static final int OLDER_EVERY = 4;
 
   private static final Question CHANGED =

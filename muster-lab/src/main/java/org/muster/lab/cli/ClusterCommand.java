@@ -97,7 +97,7 @@ public final class ClusterCommand {
     @Option(
         names = "--older-every",
         paramLabel = "<processes>",
-        description = "Run one process in so many on the previous plan version. Default: none.")
+        description = "Run one process in so many on an older plan version. Default: none.")
     private int olderEvery;
 
     @Option(names = "--per-process", paramLabel = "<sites>", description = "Default: 1.")

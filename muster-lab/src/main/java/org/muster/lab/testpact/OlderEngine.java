@@ -4,8 +4,8 @@ import org.muster.core.execution.Engine;
 import org.muster.core.plan.checks.PlanVersion;
 
 /**
- * Makes a peer of a test pact act as the previous release. It has that release's plan version but
- * still computes what this build computes, so it must never join a real pact.
+ * Makes a peer of a test pact act as an older release. It has that release's plan version but still
+ * computes what this build computes, so it must never join a real pact.
  */
 public final class OlderEngine extends ForwardingEngine {
   public OlderEngine(Engine engine) {
@@ -14,6 +14,6 @@ public final class OlderEngine extends ForwardingEngine {
 
   @Override
   public PlanVersion planVersion() {
-    return engine.planVersion().previous();
+    return PlanVersion.OLDEST;
   }
 }

@@ -15,7 +15,7 @@ import org.muster.testkit.synthetic.LogDesign;
  * @param network null for links as quick as the machine's
  * @param javaOptions for each peer process, after the usual ones
  * @param defaultPolicy whether each site has the policy that a real one gets, instead of no limits
- * @param olderEvery one process in so many runs the previous plan version; 0 for none
+ * @param olderEvery one process in so many runs an older plan version; 0 for none
  */
 public record PactDesign(
     String seed,
@@ -200,7 +200,7 @@ public record PactDesign(
         processes);
   }
 
-  /** Whether this one of the first sites runs the previous plan version. */
+  /** Whether this one of the first sites runs an older plan version. */
   public boolean runsOlderVersion(int siteNumber) {
     return olderEvery > 0 && siteNumber / sitesPerProcess % olderEvery == olderEvery - 1;
   }

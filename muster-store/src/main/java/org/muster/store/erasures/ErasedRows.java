@@ -114,9 +114,11 @@ public final class ErasedRows {
   }
 
   private final Map<Long, Long> barred;
+  private final long retainedFromMillis;
 
-  private ErasedRows(Map<Long, Long> barred) {
+  private ErasedRows(Map<Long, Long> barred, Transaction transaction) {
     this.barred = barred;
+    this.retainedFromMillis = transaction.head().retainedFromMillis();
   }
 
   /** The select list from which an {@link Event} is read. */
@@ -133,7 +135,7 @@ public final class ErasedRows {
       throws SQLException {
     long last = Bars.lastMillis(transaction.connection(), true);
     if (last == Head.NEVER) {
-      return new ErasedRows(Map.of());
+      return new ErasedRows(Map.of(), transaction);
     }
     return new ErasedRows(
         Bars.among(
@@ -141,7 +143,8 @@ public final class ErasedRows {
             rows.flatMap(Event::of)
                 .filter(event -> event.millis() <= last)
                 .flatMap(event -> Stream.concat(event.proofs(), event.likenesses()))
-                .toList()));
+                .toList()),
+        transaction);
   }
 
   /** Tests some rows that state no time, and so are dated anew at each reading, by all else. */
@@ -182,9 +185,13 @@ public final class ErasedRows {
     return isBarred(row, Event::proofs);
   }
 
-  /** Whether this is either an erased row that was read in another zone, or a similar one. */
+  /**
+   * Whether this is either an erased row that was read in another zone, or a similar one. Of a row
+   * that has expired there is nothing to decide, since no snapshot will have it.
+   */
   public boolean mayInclude(Row row) {
-    return isBarred(row, Event::likenesses);
+    return isBarred(
+        row, event -> event.millis() < retainedFromMillis ? Stream.empty() : event.likenesses());
   }
 
   private boolean isBarred(Row row, Function<Event, Stream<Long>> hashes) {

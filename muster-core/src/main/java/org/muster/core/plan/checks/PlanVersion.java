@@ -31,15 +31,14 @@ public record PlanVersion(int number) {
           new Change(1, "muster.plan.Call.Operator.PRODUCT_DIGITS"),
           new Change(1, "muster.plan.Call.Operator.INTERVAL_TEXT"),
           new Change(1, "cast TEXT to TIMESTAMP"),
-          new Change(1, "cast TEXT to INTERVAL"));
+          new Change(1, "cast TEXT to INTERVAL"),
+          new Change(2, "cast DOUBLE to TEXT"));
 
   /** What this build computes. */
   public static final PlanVersion CURRENT = new PlanVersion(HISTORY.getLast().version());
 
-  /** The version before this one. The tests run some of their sites on it. */
-  public PlanVersion previous() {
-    return new PlanVersion(number - 1);
-  }
+  /** The tests run some of their sites on it, since it differs from every later version. */
+  public static final PlanVersion OLDEST = new PlanVersion(0);
 
   /** The query, marked with the version that it needs when a peer of this version asks it. */
   public Query stamp(Query query) {

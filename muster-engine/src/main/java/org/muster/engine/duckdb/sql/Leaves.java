@@ -36,6 +36,10 @@ final class Leaves {
         .orElse(new Value(Value.typeOf(Type.Kind.TEXT), "site_name()"));
   }
 
+  boolean isAtSite() {
+    return home != null;
+  }
+
   Names names() {
     return names;
   }

@@ -42,7 +42,11 @@ final class Operators {
       case LITERAL -> Literals.render(expression.getLiteral(), expression.getType());
       case CALL -> {
         Call call = expression.getCall();
-        List<Value> arguments = render(call.getArgumentsList(), columns, leaves);
+        List<Value> read =
+            showsTheSignOfAZero(expression) && !leaves.isAtSite()
+                ? columns.stream().map(Operators::unsignedIfZero).toList()
+                : columns;
+        List<Value> arguments = render(call.getArgumentsList(), read, leaves);
         Value result =
             new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
         leaves.names().size().addCall(call, arguments, result);
@@ -284,5 +288,22 @@ final class Operators {
       parts.add(sql.apply(part));
     }
     return new Value(type, parts);
+  }
+
+  private static boolean showsTheSignOfAZero(Expression cast) {
+    return cast.getCall().getOperator() == Call.Operator.CAST
+        && cast.getType().getKind() == Type.Kind.TEXT
+        && cast.getCall().getArgumentsList().stream()
+            .anyMatch(operand -> operand.getType().getKind() == Type.Kind.DOUBLE);
+  }
+
+  /**
+   * Engines and checks take 0 and -0 in a column for one value, so no text of a checked step may
+   * tell them apart. A zero that is computed within the cast has the same sign at every peer.
+   */
+  private static Value unsignedIfZero(Value value) {
+    return value.kind() == Type.Kind.DOUBLE
+        ? new Value(value.type(), "(" + value.sql() + " + 0::DOUBLE)")
+        : value;
   }
 }

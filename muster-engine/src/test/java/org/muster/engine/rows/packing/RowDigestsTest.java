@@ -14,7 +14,6 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -67,19 +66,6 @@ class RowDigestsTest {
                   }
                 },
                 vector -> vector.setCarry(0, 1)))
-        .isFalse();
-  }
-
-  /** A later step's cast to text shows it. */
-  @Test
-  @ExpectedFailure(value = "sign-of-zero-is-not-checked", showing = "0 passes for -0")
-  void theSignOfAZeroIsADifference() {
-    assertThat(
-            goesUnnoticed(
-                Type.Kind.DOUBLE,
-                vector -> vector.values()[0] = Double.doubleToRawLongBits(-0.0),
-                vector -> vector.values()[0] = 0))
-        .as("0 passes for -0")
         .isFalse();
   }
 

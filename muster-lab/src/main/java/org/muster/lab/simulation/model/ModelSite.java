@@ -165,8 +165,8 @@ public final class ModelSite implements OwnBatches {
   }
 
   /** Call it before the site starts. */
-  public void runPreviousPlanVersion() {
-    planVersion = PlanVersion.CURRENT.previous();
+  public void runOlderPlanVersion() {
+    planVersion = PlanVersion.OLDEST;
   }
 
   /** Whether this site computes just what the asker means by a question of this shape. */

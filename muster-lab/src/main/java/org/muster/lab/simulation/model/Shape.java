@@ -94,7 +94,7 @@ public enum Shape implements ModelQuestion {
           fromStage(1, HASH, 16, 0.001),
           fromStage(2, GATHER, 16, 0.2)),
       List.of(everywhere(0, 1), everywhere(2), once(3))),
-  /** Uses an operator whose meaning differs between the previous plan version and this one. */
+  /** Uses an operator whose meaning differs between an older plan version and this one. */
   CHANGED_OPERATOR(
       0,
       4,

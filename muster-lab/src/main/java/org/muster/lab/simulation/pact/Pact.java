@@ -33,7 +33,7 @@ public final class Pact {
   private static final int START_SPREAD_MILLIS = 2_000;
   private static final int DRAWS = 100;
 
-  /** One site in this many runs the previous plan version. */
+  /** One site in this many runs an older plan version. */
   private static final int OLDER_EVERY = 7;
 
   private final World world;
@@ -236,7 +236,7 @@ public final class Pact {
                 .map(other -> details(other).getAddress())
                 .toList());
     if (number % OLDER_EVERY == OLDER_EVERY - 1) {
-      site.model().runPreviousPlanVersion();
+      site.model().runOlderPlanVersion();
     }
     deployment().ifPresent(machines -> machines.place(site));
     sites.add(site);
