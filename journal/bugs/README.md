@@ -495,10 +495,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
-- [An empty answer hides its coverage](empty-answer-hides-its-coverage.md)
-- [A question over an earlier answer shows a full coverage](earlier-answer-shows-full-coverage.md)
-- [A stored answer is shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
-- [An earlier answer's intervals compare as text](earlier-intervals-compare-as-text.md)
+- [An empty answer hid its coverage](empty-answer-hides-its-coverage.md)
+- [A question over an earlier answer showed a full coverage](earlier-answer-shows-full-coverage.md)
+- [A stored answer was shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
+- [An earlier answer's columns lost their types](earlier-intervals-compare-as-text.md)
 - [An attached list is saved in a feed's place](attached-list-is-saved-in-a-feeds-place.md)
 - [A pivot's menu names the wrong sites](pivot-names-the-wrong-sites.md)
 - [Asking the missing sites gives a false all-clear](missing-sites-alone-give-an-all-clear.md)

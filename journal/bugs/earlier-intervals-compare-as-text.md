@@ -1,11 +1,21 @@
-# An earlier answer's intervals compare as text
+# An earlier answer's columns lost their types
 
-**Open.** A wrong answer. A model tester showed it at 4152a8b68.
+**Fixed.** A wrong answer. A model tester showed it at 4152a8b68.
 
-**How it showed.** `span > '5 minutes'` over `muster_answer('ID')` counted 8 rows of 166, with no warning.
+**How it showed.** `span > '5 minutes'` over `muster_answer('ID')` counted 8 rows of 166, with no warning. A `timestamptz` column turned `AT TIME ZONE` the other way, and an array was the text of its JSON. An answer with two columns of one name could not be read at all.
 
-**Cause.** `AnswerTable.typeOf` makes an interval a text, since a list has no such type.
+**Cause.** An answer becomes a list, which has no intervals or arrays. And an answer calls every time a `timestamp`.
 
-**Likeliest fix.** Give lists that type, or have the binder cast the column back.
+**Fix.** `AnswerLists` gives the list its question's types, and the binder casts what is held as text.
 
-**Test.** `PartialAnswersIT.anEarlierAnswersIntervalsCompareByTheirLength`, which is expected to fail.
+- The intervals' own texts tell how they divide into days and hours.
+- An array is held as a plan holds one.
+- Which times had a zone is found by binding the answer's SQL again, with its lists' columns unknown. A time that came from such a list gets the type of `now()`, for which `AT TIME ZONE` asks for a cast and does not guess.
+
+**Options that lost.** Giving lists a type for intervals changes their bytes, and answers that were built on them name those bytes by hash. So intervals stay text. Arrays could not, so `verify` takes either form. Calling such columns `timestamptz` in answers would break programs that read the type's name, and mend no stored answer.
+
+**What stays.** A numeric with over 18 decimals is a double, as the manual says.
+
+**Test.** `PartialAnswersIT.anEarlierAnswerKeepsItsTypes` holds 20 uses to what the same question gives as a subquery, and 18 of them failed before. Also `anEarlierAnswersIntervalsCompareByTheirLength`, `aTimeIsConvertedAsInItsQuestionOrNotAtAll` and `AnswerListsTest`.
+
+**Cost.** Reading an answer with times binds one more statement, which was not timed. A site can replay a question of 0.4.0 over an answer with arrays only while it still has that list.

@@ -95,7 +95,7 @@ final class SqlFilesTest {
         SqlFile.Case::hasRows,
         each ->
             assertThat(planner.columns(each.sql(), Attachments.none(), SampleLogs.AS_OF))
-                .map(column -> column.getKey() + " " + column.getValue())
+                .map(column -> column.getKey() + " " + column.getValue().erased())
                 .isEqualTo(
                     planner.plan(each.sql(), SampleLogs.AS_OF).getColumnsList().stream()
                         .map(column -> column.getName() + " " + column.getTypeName())

@@ -5,6 +5,8 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How a plan holds an array: as one text, so that whatever packs, checks and bounds texts does the
@@ -29,6 +31,21 @@ public final class ArrayText {
         Splitter.on(SEPARATOR).omitEmptyStrings().split(array),
         element ->
             Optional.of(element).filter(text -> text.startsWith(VALUE)).map(ArrayText::unescape));
+  }
+
+  /** The array whose {@link #elements} these are. */
+  public static String of(Stream<Optional<String>> elements) {
+    return elements
+        .map(element -> element.map(ArrayText::escape).orElse(NULL))
+        .collect(Collectors.joining(SEPARATOR));
+  }
+
+  private static String escape(String value) {
+    String text = value;
+    for (Map.Entry<String, String> escape : ESCAPES.entrySet()) {
+      text = text.replace(escape.getKey(), escape.getValue());
+    }
+    return VALUE + text;
   }
 
   private static String unescape(String element) {

@@ -40,8 +40,7 @@ class PostgresClientsIT {
   private static final String NODE_POSTGRES = "pg@8.23.1";
 
   /** The script scripts/test-packages.sh installs it. */
-  private static final String PYTHON =
-      System.getenv("HOME") + "/.cache/muster/python-clients/bin/python";
+  static final String PYTHON = System.getenv("HOME") + "/.cache/muster/python-clients/bin/python";
 
   private static final String COVERAGE = "covers 4 of 5 sites (80.0%); 1 missing: site-0004";
 

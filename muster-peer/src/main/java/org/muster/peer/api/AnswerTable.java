@@ -1,17 +1,11 @@
 package org.muster.peer.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.core.query.Audience;
@@ -33,50 +27,21 @@ public record AnswerTable(
     Set<String> readers,
     List<Warning> warnings,
     AnswerBasis basis) {
-  /** Its rows take about ten times as much while they are read. */
-  private static final int MOST_BYTES = 4 << 20;
-
   /** Throws {@link InvalidQueryException} if the answer does not fit in a list. */
-  public static AnswerTable of(ByteString json) {
+  static AnswerTable of(ByteString json) {
     try {
-      Preconditions.checkArgument(json.size() <= MOST_BYTES, "It has more than 4 MB.");
-      Answer answer = Answer.parse(json.toStringUtf8());
-      List<AttachedList.Column> columns =
-          IntStream.range(0, answer.columns().size())
-              .mapToObj(
-                  at ->
-                      new AttachedList.Column(answer.columns().get(at).name(), typeOf(answer, at)))
-              .toList();
-      List<List<@Nullable String>> rows = new ArrayList<>();
-      answer.rows().forEach(row -> rows.add(texts(row)));
+      Answer answer = AnswerLists.parse(json);
+      SignedAnswer signed = SignedAnswer.parse(json);
       return new AnswerTable(
-          AttachedList.ofAnswer(answer.id(), columns, rows),
+          AnswerLists.typed(answer, signed.subject()),
           audienceOf(answer),
           readersOf(answer),
           warningsOf(answer),
-          new AnswerBasis(SignedAnswer.parse(json)));
+          new AnswerBasis(signed));
     } catch (IOException | IllegalArgumentException unusable) {
       throw new InvalidQueryException(
           "That answer cannot be read as a table. " + unusable.getMessage());
     }
-  }
-
-  private static String typeOf(Answer answer, int column) {
-    String type = answer.columns().get(column).type();
-    if (type.equals("numeric")
-        && !AttachedList.fitOneColumn(
-            Lists.transform(answer.rows(), row -> row.get(column).decimalValue()))) {
-      return "double precision";
-    }
-    return type.endsWith("[]") || type.equals("interval") ? "text" : type;
-  }
-
-  private static List<@Nullable String> texts(List<JsonNode> row) {
-    List<@Nullable String> texts = new ArrayList<>();
-    for (JsonNode value : row) {
-      texts.add(value.isArray() ? value.toString() : value.asText(null));
-    }
-    return texts;
   }
 
   private static Audience audienceOf(Answer answer) {
@@ -99,7 +64,7 @@ public record AnswerTable(
     List<String> codes =
         answer.warnings().stream()
             .map(Answer.Warning::code)
-            .filter(code -> !code.equals(AnswerBasis.WARNING))
+            .filter(code -> !code.equals(AnswerChain.WARNING))
             .distinct()
             .toList();
     return codes.isEmpty()

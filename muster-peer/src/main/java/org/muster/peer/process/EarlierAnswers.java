@@ -3,9 +3,8 @@ package org.muster.peer.process;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
+import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,11 +16,10 @@ import java.util.function.Supplier;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.query.Audience;
-import org.muster.core.query.Outcome.Refusal;
-import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.peer.api.AnswerBasis;
+import org.muster.peer.api.AnswerChain;
 import org.muster.peer.api.AnswerTable;
 import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
@@ -35,17 +33,6 @@ import org.muster.sql.lists.Attachments;
 /** Fetches the stored answers that a question reads, before the question is asked. */
 record EarlierAnswers(
     Questions pact, Supplier<Roster> roster, RollCall rollCall, Executor threads) {
-  private static final class UnmetTerms extends Exception {
-    private static final long serialVersionUID = 1;
-
-    private final Refusal refusal;
-
-    UnmetTerms(Refusal refusal) {
-      super(refusal.getMessage());
-      this.refusal = refusal;
-    }
-  }
-
   /** The time that fetching takes counts against the question's deadline. */
   CompletableFuture<Verdict> attachAndAsk(
       Question question, Function<Question, CompletableFuture<Verdict>> ask) {
@@ -82,7 +69,7 @@ record EarlierAnswers(
     if (!pact.isAnswerId(id)) {
       throw new InvalidQueryException("'" + id + "' is not an answer's ID.");
     }
-    return fetch(id, verdict)
+    return fetch(id, RecentTables::read, verdict)
         .thenCompose(
             table ->
                 mayReachOthers(table, question)
@@ -94,42 +81,19 @@ record EarlierAnswers(
               Question attached = confined(table, question).reading(table);
               Attachments.check(attached.lists());
               OpenQuestions.OF_THIS_PROCESS.hold(List.of(table.list()), 0, verdict);
-              Map<String, List<String>> chain = new LinkedHashMap<>();
-              return follow(table.basis(), question.terms(), chain, verdict)
-                  .thenApply(_ -> attached.warning(AnswerBasis.warnings(id, chain.values())));
+              return new AnswerChain(
+                      question.terms(), source -> fetch(source, AnswerBasis::of, verdict))
+                  .follow(table.basis())
+                  .thenApply(chain -> attached.warning(chain.warnings(id)));
             });
   }
 
-  private CompletableFuture<AnswerTable> fetch(String id, CompletableFuture<Verdict> verdict) {
-    CompletableFuture<Optional<AnswerTable>> fetched = pact.fetch(id, threads, RecentTables::read);
+  private <T> CompletableFuture<T> fetch(
+      String id, Function<ByteString, T> reader, CompletableFuture<Verdict> verdict) {
+    CompletableFuture<Optional<T>> fetched = pact.fetch(id, threads, reader);
     var _ = verdict.whenComplete((_, _) -> fetched.cancel(false));
     return fetched.thenApply(
-        table -> table.orElseThrow(() -> new CompletionException(new TimeoutException())));
-  }
-
-  /** Goes back through a chain, since one lenient question in it must not hide what is missing. */
-  private CompletableFuture<?> follow(
-      AnswerBasis basis,
-      Terms terms,
-      Map<String, List<String>> chain,
-      CompletableFuture<Verdict> verdict) {
-    Optional<Refusal> refusal = basis.refusalUnder(terms);
-    if (refusal.isPresent()) {
-      return CompletableFuture.failedFuture(new UnmetTerms(refusal.get()));
-    }
-    chain.put(basis.id(), basis.missingSites());
-    CompletableFuture<?> all = CompletableFuture.completedFuture(basis);
-    for (String id : basis.sources()) {
-      all = all.thenCompose(_ -> follow(id, terms, chain, verdict));
-    }
-    return all;
-  }
-
-  private CompletableFuture<?> follow(
-      String id, Terms terms, Map<String, List<String>> chain, CompletableFuture<Verdict> verdict) {
-    return chain.containsKey(id)
-        ? CompletableFuture.completedFuture(id)
-        : fetch(id, verdict).thenCompose(table -> follow(table.basis(), terms, chain, verdict));
+        found -> found.orElseThrow(() -> new CompletionException(new TimeoutException())));
   }
 
   private static boolean mayReachOthers(AnswerTable table, Question question) {
@@ -168,7 +132,7 @@ record EarlierAnswers(
 
   private static boolean fail(CompletableFuture<Verdict> verdict, Throwable trouble) {
     return switch (Throwables.getRootCause(trouble)) {
-      case UnmetTerms unmet -> verdict.complete(new Verdict.Refused(unmet.refusal));
+      case AnswerChain.UnmetTerms unmet -> verdict.complete(new Verdict.Refused(unmet.refusal));
       case InvalidQueryException problem -> verdict.complete(new Verdict.Invalid(problem));
       case IllegalArgumentException tooMany ->
           verdict.complete(

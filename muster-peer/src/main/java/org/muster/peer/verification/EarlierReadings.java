@@ -11,11 +11,10 @@ import java.util.Map;
 import org.muster.core.attestation.Subject;
 import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.query.Terms;
-import org.muster.peer.api.AnswerTable;
+import org.muster.peer.api.AnswerLists;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.verification.ManifestRules;
 import org.muster.protocol.verification.SignedAnswer;
-import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AnswerReferences;
 
 /** Checks the answers that one was built on, at any depth. Their IDs vouch for their texts. */
@@ -31,7 +30,7 @@ public final class EarlierReadings {
   private final Deque<Subject> waiting = new ArrayDeque<>();
 
   /** What each answer that has been fetched is as a list, by its ID. */
-  private final Map<String, UsedList> lists = new HashMap<>();
+  private final Map<String, List<UsedList>> lists = new HashMap<>();
 
   private EarlierReadings(Terms terms, Source source) {
     this.terms = terms;
@@ -56,13 +55,13 @@ public final class EarlierReadings {
       }
       if (reader.lists().stream()
           .filter(list -> list.name().equals(AnswerReferences.listName(id)))
-          .anyMatch(list -> !list.equals(lists.get(id)))) {
+          .anyMatch(list -> !lists.getOrDefault(id, List.of()).contains(list))) {
         problems.add("It builds on rows that pass for those of answer " + id + ", and are not.");
       }
     }
   }
 
-  private UsedList examine(String id) throws IOException {
+  private List<UsedList> examine(String id) throws IOException {
     ByteString text = ByteString.copyFromUtf8(source.fetch(id).stripTrailing());
     SignedAnswer earlier = SignedAnswer.parse(text);
     if (AnswerCodec.provenId(text).isEmpty() || !earlier.id().equals(id)) {
@@ -72,8 +71,8 @@ public final class EarlierReadings {
         .forEach(why -> problems.add("It builds on answer " + id + ". " + why));
     waiting.add(earlier.subject());
     try {
-      return UsedList.of(AnswerTable.of(text).list().reference());
-    } catch (InvalidQueryException unreadable) {
+      return AnswerLists.namesOf(text);
+    } catch (IllegalArgumentException unreadable) {
       throw new IOException(
           "It cannot have read answer " + id + ". " + unreadable.getMessage(), unreadable);
     }

@@ -2,6 +2,7 @@ package org.muster.sql.bind;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,24 +17,35 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 
 /** Tables that travel beside the plan: the analyst's lists, and networks by owner or country. */
 final class ListTables {
+  private static final QueryTree UNKNOWN = new QueryTree(Node.Values.ONE_ROW, List.of(), List.of());
+
   private ListTables() {}
 
   static QueryTree scan(AttachedList list) {
+    if (list.columnNames().isEmpty()) {
+      return UNKNOWN;
+    }
     Variety variety = list.reference().getRows() < 100 ? Variety.FEW : Variety.SOME;
     Map<Variable, Integer> columns = new LinkedHashMap<>();
+    List<Term> values = new ArrayList<>();
     for (String name : list.columnNames()) {
-      columns.put(
-          new Variable(name, list.columnTypes().get(columns.size()), variety), columns.size());
+      SqlType type = list.columnTypes().get(columns.size());
+      boolean isHeldAsText = type.isInterval() || type.element() != null;
+      Variable column = new Variable(name, isHeldAsText ? SqlType.TEXT : type, variety);
+      columns.put(column, columns.size());
+      values.add(Terms.cast(column, type));
     }
-    return new QueryTree(
-        new Node.ListScan(list.reference(), columns),
-        List.copyOf(columns.keySet()),
-        list.columnNames());
+    Node scan = new Node.ListScan(list.reference(), columns);
+    return values.equals(scan.outputs())
+        ? new QueryTree(scan, scan.outputs(), list.columnNames())
+        : new BoundQuery(scan, values, list.columnNames(), List.of()).close();
   }
 
   static QueryTree storedAnswer(List<Syntax> arguments, NameScope scope) {
@@ -41,8 +53,8 @@ final class ListTables {
         arguments.size() == 1
             ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value()
             : null;
-    if (id == null && scope.statement().lacksAnAnswer()) {
-      return new QueryTree(Node.Values.ONE_ROW, List.of(), List.of());
+    if (id == null && scope.statement().lacksColumns()) {
+      return UNKNOWN;
     }
     return scan(
         scope

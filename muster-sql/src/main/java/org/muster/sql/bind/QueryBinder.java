@@ -29,7 +29,7 @@ public final class QueryBinder {
     return Streams.zip(
             query.names().stream(),
             query.columns().stream(),
-            (name, column) -> Map.entry(name, column.type().erased()))
+            (name, column) -> Map.entry(name, column.type()))
         .toList();
   }
 

@@ -21,7 +21,7 @@ final class StatementContext {
   private final boolean typesOnly;
   private final Constant now;
 
-  private final boolean lacksAnAnswer;
+  private final boolean lacksColumns;
   private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
@@ -43,12 +43,13 @@ final class StatementContext {
         .forEach(argument -> countedNames.addAll(argument.texts("column_names")));
     now = new Constant(SqlType.FROM_NOW, Math.multiplyExact(asOf.toEpochMilli(), 1000));
 
-    lacksAnAnswer =
+    lacksColumns =
         typesOnly
-            && statement.findAll("function_name").stream()
-                .filter(call -> call.is("function_name", AnswerReferences.FUNCTION))
-                .flatMap(call -> call.children("children").stream())
-                .anyMatch(StatementContext::isYetToCome);
+            && (attachments.areUnknown()
+                || statement.findAll("function_name").stream()
+                    .filter(call -> call.is("function_name", AnswerReferences.FUNCTION))
+                    .flatMap(call -> call.children("children").stream())
+                    .anyMatch(StatementContext::isYetToCome));
   }
 
   private static boolean isYetToCome(Syntax value) {
@@ -69,9 +70,9 @@ final class StatementContext {
     return typesOnly;
   }
 
-  /** Whether types are sought before an answer's ID is known. What rests on its columns is NULL. */
-  boolean lacksAnAnswer() {
-    return lacksAnAnswer;
+  /** Whether types are sought without some list's columns. What rests on those is NULL. */
+  boolean lacksColumns() {
+    return lacksColumns;
   }
 
   Constant now() {

@@ -114,7 +114,7 @@ final class TermBinder {
         default -> throw new Rejection("this kind of expression is not supported");
       };
     } catch (Rejection rejection) {
-      if (scope.statement().lacksAnAnswer()) {
+      if (scope.statement().lacksColumns()) {
         syntax.markRead();
         return Constant.nullOf(SqlType.UNKNOWN);
       }

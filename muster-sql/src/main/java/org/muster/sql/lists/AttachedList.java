@@ -50,7 +50,22 @@ public record AttachedList(
         AnswerReferences.idOfList(name).isEmpty(),
         "\"%s\" is kept for the stored answer with that ID. Give the list another name.",
         name);
+    checkArgument(
+        Set.copyOf(Lists.transform(columns, Column::name)).size() == columns.size(),
+        "Two columns of \"%s\" have the same name.",
+        name);
     return named(name, columns, rows);
+  }
+
+  /** Stands for a list of which only the name is known, while a statement's types are sought. */
+  public static AttachedList unknown(String name) {
+    ListReference reference = ListReference.newBuilder().setName(name).build();
+    return new AttachedList(reference, ByteString.EMPTY, List.of(), List.of(), Set.of());
+  }
+
+  /** The same bytes under finer types. An interval or an array is held as its text. */
+  public AttachedList readAs(List<SqlType> types) {
+    return new AttachedList(reference, content, columnNames, types, pseudonymous);
   }
 
   /** The rows of a stored answer, under a name that no other list may have. */
@@ -134,10 +149,6 @@ public record AttachedList(
         name,
         MOST_COLUMNS);
     checkArgument(
-        Set.copyOf(Lists.transform(columns, Column::name)).size() == columns.size(),
-        "Two columns of \"%s\" have the same name.",
-        name);
-    checkArgument(
         rows.size() <= ListEncoding.MOST_ROWS,
         "\"%s\" has %s rows, and a list may have 100,000 at most.",
         name,
@@ -154,7 +165,8 @@ public record AttachedList(
     }
   }
 
-  private static SqlType typeNamed(String name) {
+  /** Throws {@link IllegalArgumentException} if no list can have that type. */
+  public static SqlType typeNamed(String name) {
     return switch (name.toLowerCase(Locale.ROOT)) {
       case "inet" -> SqlType.INET;
       case "cidr" -> SqlType.CIDR;

@@ -79,6 +79,11 @@ public final class Attachments {
     return given.stream().filter(list -> list.name().equals(name)).findFirst();
   }
 
+  /** Whether any of them is {@link AttachedList#unknown}. */
+  public boolean areUnknown() {
+    return given.stream().anyMatch(list -> list.columnNames().isEmpty());
+  }
+
   /** Whether the question sees no record that is dated after {@code now()}. */
   public boolean logsEndNow() {
     return logsEndNow;

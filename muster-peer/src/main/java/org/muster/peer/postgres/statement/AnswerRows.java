@@ -3,7 +3,6 @@ package org.muster.peer.postgres.statement;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.math.BigDecimal;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.display.CoverageText;
 import org.muster.client.display.DeclineText;
+import org.muster.core.schema.DoubleText;
 import org.muster.peer.postgres.wire.ArrayLiterals;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
@@ -111,19 +111,6 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
     return iso.endsWith("Z") ? iso.substring(0, end).replace('T', ' ') + "+00" : iso;
   }
 
-  /** As PostgreSQL writes it: with an exponent only below 0.0001, and from 10^15 on. */
-  private static String doubleText(BigDecimal value) {
-    BigDecimal digits = value.stripTrailingZeros();
-    int exponent = digits.precision() - digits.scale() - 1;
-    return exponent >= -4 && exponent < 15
-        ? digits.toPlainString()
-        : String.format(
-            Locale.ROOT,
-            "%se%+03d",
-            digits.movePointLeft(exponent).stripTrailingZeros().toPlainString(),
-            exponent);
-  }
-
   private static @Nullable String text(JsonNode value, ValueType type) {
     if (value.isNull()) {
       return null;
@@ -135,7 +122,7 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
       return value.asBoolean() ? "t" : "f";
     } else if (value.isBigDecimal()) {
       return type == ValueType.DOUBLE
-          ? doubleText(value.decimalValue())
+          ? DoubleText.POSTGRESQL.of(value.decimalValue())
           : value.decimalValue().toPlainString();
     }
     return type == ValueType.INSTANT ? timestamp(value.asText()) : value.asText();

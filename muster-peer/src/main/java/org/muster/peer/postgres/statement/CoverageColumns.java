@@ -2,16 +2,22 @@ package org.muster.peer.postgres.statement;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.muster.client.Answer;
+import org.muster.peer.api.AnswerChain;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.lists.AnswerReferences;
 
 /**
  * Calls such as {@code muster_coverage()} at the end of a question's select list, for dashboards,
@@ -35,16 +41,22 @@ final class CoverageColumns {
       return name().toLowerCase(Locale.ROOT);
     }
 
-    String of(Answer answer) {
-      Answer.Manifest manifest = answer.manifest();
+    String of(Answer answer, Set<String> members, Set<String> missing) {
       return switch (this) {
         case MUSTER_COVERAGE ->
-            Double.toString((double) manifest.covered().size() / manifest.members());
-        case MUSTER_MISSING ->
-            manifest.missing().stream().map(Answer.Missing::site).collect(joining(","));
+            Double.toString((double) (members.size() - missing.size()) / members.size());
+        case MUSTER_MISSING -> String.join(",", missing);
         case MUSTER_WARNINGS ->
             answer.warnings().stream().map(Answer.Warning::code).distinct().collect(joining(","));
         case MUSTER_ANSWER_ID -> answer.id();
+      };
+    }
+
+    boolean tellsOfALack(Answer answer, Set<String> missing) {
+      return switch (this) {
+        case MUSTER_COVERAGE, MUSTER_MISSING -> !missing.isEmpty();
+        case MUSTER_WARNINGS -> !answer.warnings().isEmpty();
+        case MUSTER_ANSWER_ID -> false;
       };
     }
   }
@@ -89,8 +101,35 @@ final class CoverageColumns {
     return fields;
   }
 
-  List<String> values(Answer answer) {
-    return facts.stream().map(fact -> fact.of(answer)).toList();
+  /** Whether the values depend on which sites the answer's sources lacked. */
+  boolean needsSourcesOf(Answer answer) {
+    return (facts.contains(Fact.MUSTER_COVERAGE) || facts.contains(Fact.MUSTER_MISSING))
+        && !AnswerReferences.idsIn(answer.sql()).isEmpty();
+  }
+
+  /**
+   * A site counts as missing if any of the sources lacks it. If no row could tell the client of a
+   * lack that it has asked about, an error does.
+   */
+  Result addTo(JsonTable rows, AnswerChain sources) throws SqlError {
+    Answer answer = rows.answer();
+    Set<String> missing = new TreeSet<>(sources.missing());
+    answer.manifest().missing().forEach(site -> missing.add(site.site()));
+    Set<String> members = new HashSet<>(Sets.union(sources.members(), missing));
+    answer.manifest().covered().forEach(site -> members.add(site.site()));
+    List<String> values = facts.stream().map(fact -> fact.of(answer, members, missing)).toList();
+    Result result = AnswerRows.of(rows, fields, values);
+    if (rows.count() == 0
+        && !question.has(question.size() - 2, "limit", "0")
+        && facts.stream().anyMatch(fact -> fact.tellsOfALack(answer, missing))) {
+      throw new SqlError(
+              State.EMPTY_AND_PARTIAL,
+              "No rows, but that is no all-clear: the answer %s. %s"
+                  .formatted(result.notice().orElse(""), String.join(" ", result.warnings()))
+                  .strip())
+          .withHint("To get an empty result all the same, do not select its coverage or warnings.");
+    }
+    return result;
   }
 
   /** Removes one call, and returns the index after the call and its alias. */

@@ -21,7 +21,10 @@ import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.core.runtime.Interruption;
+import org.muster.peer.api.AnswerBasis;
+import org.muster.peer.api.AnswerChain;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.OpenQuestions;
@@ -67,7 +70,7 @@ final class PactQuestions {
 
   /** Finds the question's columns, and does not ask it. */
   List<ResultColumn> describe(SqlText statement, List<AttachedList> lists) throws SqlError {
-    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    CoverageColumns coverage = new CoverageColumns(writtenOut(statement));
     String sql = coverage.question().toString();
     CompletableFuture<Boolean> planned = new CompletableFuture<>();
     try {
@@ -89,7 +92,7 @@ final class PactQuestions {
   Map<Integer, SqlType> parameterTypes(
       SqlText statement, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
-    String sql = new CoverageColumns(unqualified(statement)).question().toString();
+    String sql = new CoverageColumns(writtenOut(statement)).question().toString();
     CompletableFuture<Boolean> planned = new CompletableFuture<>();
     try {
       Attachments attachments = attachmentsOf(sql, lists, planned);
@@ -168,10 +171,11 @@ final class PactQuestions {
   }
 
   Result ask(SqlText statement, List<AttachedList> lists) throws SqlError {
+    SqlText whole = writtenOut(statement);
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
-    settings.checkCertain();
-    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    settings.checkCertain(_ -> true);
+    CoverageColumns coverage = new CoverageColumns(whole);
     String sql = coverage.question().toString();
     if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) {
       throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY);
@@ -191,12 +195,9 @@ final class PactQuestions {
       case Verdict.Answered(ByteString json) -> {
         PackedRows rows = parse(json);
         lastAnswerId = rows.answer().id();
-        yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+        yield covered(rows, coverage);
       }
-      case Verdict.Local(LocalAnswer answer) -> {
-        PagedRows rows = new PagedRows(answer);
-        yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
-      }
+      case Verdict.Local(LocalAnswer answer) -> covered(new PagedRows(answer), coverage);
       case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
       case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
       case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
@@ -208,6 +209,28 @@ final class PactQuestions {
               .withHint(why.advice());
       case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
     };
+  }
+
+  private Result covered(JsonTable rows, CoverageColumns coverage) throws SqlError {
+    List<String> sources =
+        coverage.needsSourcesOf(rows.answer())
+            ? AnswerReferences.idsIn(rows.answer().sql())
+            : List.of();
+    return coverage.addTo(rows, chainOf(sources, Terms.getDefaultInstance()));
+  }
+
+  private AnswerChain chainOf(List<String> ids, Terms terms) throws SqlError {
+    return await(new AnswerChain(terms, this::basisOf).follow(ids));
+  }
+
+  /** It blocks, as a cancel must reach the fetch. */
+  private CompletableFuture<AnswerBasis> basisOf(String id) {
+    try {
+      return CompletableFuture.completedFuture(
+          fetch(id, Questions.MAX_DEADLINE_MILLIS, AnswerBasis::of));
+    } catch (SqlError error) {
+      return CompletableFuture.failedFuture(error);
+    }
   }
 
   /**
@@ -247,10 +270,18 @@ final class PactQuestions {
     };
   }
 
-  /** Gives a stored answer's rows, and makes it this connection's last answer. */
+  /**
+   * Gives a stored answer's rows, and makes it this connection's last answer. The terms that the
+   * client has set hold for it, but not the default minimum: an ID always fetches its answer.
+   */
   Result show(Optional<String> id) throws SqlError {
     id.ifPresent(given -> lastAnswerId = given);
-    return AnswerRows.of(fetch(id), List.of(), List.of());
+    PackedRows rows = fetch(id);
+    Terms terms = settings.termsOfAFetch();
+    if (!terms.equals(Terms.getDefaultInstance())) {
+      var _ = chainOf(List.of(rows.answer().id()), terms);
+    }
+    return AnswerRows.of(rows, List.of(), List.of());
   }
 
   private static List<ResultColumn> fieldsOf(Plan plan) {
@@ -264,15 +295,8 @@ final class PactQuestions {
    * question.
    */
   PackedRows fetch(Optional<String> wanted) throws SqlError {
-    String id =
-        wanted
-            .or(() -> Optional.ofNullable(lastAnswerId))
-            .orElseThrow(
-                () ->
-                    new SqlError(
-                        State.INVALID_VALUE, "There is no last answer here, so give an ID."));
     return fetch(
-        id,
+        wanted.isPresent() ? wanted.get() : lastAnswerId(),
         Questions.MAX_DEADLINE_MILLIS,
         json -> {
           try {
@@ -295,6 +319,13 @@ final class PactQuestions {
             () ->
                 new SqlError(
                     State.ANSWER_UNAVAILABLE, "No copy of this answer can be reached just now."));
+  }
+
+  private String lastAnswerId() throws SqlError {
+    if (lastAnswerId == null) {
+      throw new SqlError(State.INVALID_VALUE, "There is no last answer here, so give an ID.");
+    }
+    return lastAnswerId;
   }
 
   /** Cancels the question that is under way. It may be called from any thread. */
@@ -327,6 +358,8 @@ final class PactQuestions {
             new SqlError(State.OVERLOADED, String.valueOf(full.getMessage()));
         case InvalidQueryException unusable ->
             new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
+        case AnswerChain.UnmetTerms unmet -> refused(unmet.refusal);
+        case SqlError error -> error;
         case null, default ->
             new SqlError(State.INTERNAL, "The peer failed: " + failure.getCause());
       };
@@ -335,13 +368,15 @@ final class PactQuestions {
 
   /**
    * Removes the schema's name, because clients that have read the catalogue write {@code
-   * public.flows}.
+   * public.flows}, and gives {@code muster_answer()} the last answer's ID.
    */
-  private static SqlText unqualified(SqlText statement) {
+  private SqlText writtenOut(SqlText statement) throws SqlError {
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); index++) {
       if (statement.has(index, "public", ".") && Catalogue.isTable(statement, index + 2)) {
         edit.replace(index, index + 2, "");
+      } else if (statement.has(index, AnswerReferences.FUNCTION, "(", ")")) {
+        edit.replace(index + 2, index + 3, SqlText.quote(lastAnswerId()) + ")");
       }
     }
     return edit.result();

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.text.similarity.LevenshteinDistance;
@@ -64,9 +65,15 @@ public final class Settings {
   private static final String TIMEOUT = "statement_timeout";
   private static final ImmutableSet<String> OF_AUDIENCE = ImmutableSet.of(SITES, KINDS, REGIONS);
 
+  private static final ImmutableSet<String> OF_A_FETCH =
+      ImmutableSet.of(MIN_COVERAGE, REQUIRE_SITES, MAX_LAG, CHECK_ALL);
+
+  /** Stands for the default minimum, which unlike one that was set does not hold for a fetch. */
+  private static final String UNSET = "\0";
+
   private static final ImmutableMap<String, String> DEFAULTS =
       ImmutableMap.<String, String>builder()
-          .put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
+          .put(MIN_COVERAGE, UNSET)
           .put(REQUIRE_SITES, "")
           .put(MAX_LAG, "")
           .put(AS_OF, "")
@@ -214,9 +221,9 @@ public final class Settings {
         Maps.difference(before, after).entriesDiffering().keySet(), Settings::isTerm);
   }
 
-  /** Throws unless the client knows all the terms on which a question would be asked. */
-  void checkCertain() throws SqlError {
-    Set<String> doubtful = Sets.union(doubtfulInForce, lostLocally);
+  /** Throws unless the client knows the value of each term that matters. */
+  void checkCertain(Predicate<String> matters) throws SqlError {
+    Set<String> doubtful = Sets.filter(Sets.union(doubtfulInForce, lostLocally), matters::test);
     if (!doubtful.isEmpty()) {
       throw new SqlError(
               State.SETTING_IN_DOUBT,
@@ -247,31 +254,45 @@ public final class Settings {
 
   String show(String name) throws SqlError {
     return fixed(name)
-        .or(() -> Optional.ofNullable(inForce.get(key(name))))
+        .or(() -> Optional.ofNullable(inForce.get(key(name))).map(Settings::shown))
         .or(() -> SettingNames.valueWhenUnset(key(name)))
         .orElseThrow(() -> unknown(name));
   }
 
   /** Returns the settings that can be set. */
   Map<String, String> all() {
-    return ImmutableMap.copyOf(inForce);
+    return ImmutableMap.copyOf(Maps.transformValues(inForce, Settings::shown));
+  }
+
+  private static String shown(String value) {
+    return value.equals(UNSET) ? Double.toString(Questions.DEFAULT_MIN_COVERAGE) : value;
+  }
+
+  /** What the client has demanded of any answer's sites, so of a stored one's too. */
+  Terms termsOfAFetch() throws SqlError {
+    checkCertain(OF_A_FETCH::contains);
+    Terms.Builder terms = demands();
+    return (UNSET.equals(inForce.get(MIN_COVERAGE)) ? terms.clearMinCoverage() : terms).build();
+  }
+
+  private Terms.Builder demands() throws SqlError {
+    Terms.Builder terms =
+        Terms.newBuilder()
+            .setMinCoverage(share(show(MIN_COVERAGE)))
+            .setAllChecked(isOn(show(CHECK_ALL)))
+            .addAllRequireSites(sites(show(REQUIRE_SITES)));
+    return show(MAX_LAG).isEmpty() ? terms : terms.setMaxLagMillis(millis(show(MAX_LAG)));
   }
 
   Terms terms() throws SqlError {
     // To PostgreSQL zero means no limit, but a question needs a deadline.
     long timeout = millis(show(TIMEOUT));
     Terms.Builder terms =
-        Terms.newBuilder()
-            .setMinCoverage(share(show(MIN_COVERAGE)))
+        demands()
             .setDeadlineMillis(
                 timeout == 0
                     ? Questions.DEFAULT_DEADLINE_MILLIS
-                    : Math.min(timeout, Questions.MAX_DEADLINE_MILLIS))
-            .setAllChecked(isOn(show(CHECK_ALL)))
-            .addAllRequireSites(sites(show(REQUIRE_SITES)));
-    if (!show(MAX_LAG).isEmpty()) {
-      terms.setMaxLagMillis(millis(show(MAX_LAG)));
-    }
+                    : Math.min(timeout, Questions.MAX_DEADLINE_MILLIS));
     return isLocal()
         ? terms.build()
         : Audience.of(sites(show(SITES)), sites(show(KINDS)), sites(show(REGIONS)))

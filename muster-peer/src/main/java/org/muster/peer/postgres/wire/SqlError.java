@@ -10,6 +10,7 @@ public final class SqlError extends Exception {
     ANSWER_UNAVAILABLE("MU002"),
     TOO_EXPENSIVE("MU003"),
     SETTING_IN_DOUBT("MU004"),
+    EMPTY_AND_PARTIAL("MU005"),
     OVERLOADED("53000"),
     TOO_MANY_CONNECTIONS("53300"),
     OVER_LIMIT("54000"),

@@ -37,7 +37,7 @@ class SessionHistoriesTest {
         beliefs.take(step);
       }
       try {
-        settings.checkCertain();
+        settings.checkCertain(_ -> true);
         assertThat(settings.show("muster.sites"))
             .as("%s", history)
             .isEqualTo(beliefs.lastSet)
