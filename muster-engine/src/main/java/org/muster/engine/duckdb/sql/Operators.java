@@ -42,7 +42,11 @@ final class Operators {
       case LITERAL -> Literals.render(expression.getLiteral(), expression.getType());
       case CALL -> {
         Call call = expression.getCall();
-        List<Value> arguments = render(call.getArgumentsList(), columns, leaves);
+        List<Value> read =
+            showsTheSignOfAZero(expression) && !leaves.isAtSite()
+                ? columns.stream().map(Operators::unsignedIfZero).toList()
+                : columns;
+        List<Value> arguments = render(call.getArgumentsList(), read, leaves);
         Value result =
             new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
         leaves.names().size().addCall(call, arguments, result);
@@ -122,6 +126,8 @@ final class Operators {
       case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
       case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
+      case UNMASKED ->
+          MaskedColumns.partwise("unmasked_network", AddressSql.convert(argument(0), type));
       case BUCKET -> new Value(type, bucket(1));
       case IN_BUCKETS -> new Value(type, "in_buckets(%s, %s)".formatted(bucket(2), sql(1)));
       case CONCAT -> concatenation();
@@ -284,5 +290,22 @@ final class Operators {
       parts.add(sql.apply(part));
     }
     return new Value(type, parts);
+  }
+
+  private static boolean showsTheSignOfAZero(Expression cast) {
+    return cast.getCall().getOperator() == Call.Operator.CAST
+        && cast.getType().getKind() == Type.Kind.TEXT
+        && cast.getCall().getArgumentsList().stream()
+            .anyMatch(operand -> operand.getType().getKind() == Type.Kind.DOUBLE);
+  }
+
+  /**
+   * Engines and checks take 0 and -0 in a column for one value, so no text of a checked step may
+   * tell them apart. A zero that is computed within the cast has the same sign at every peer.
+   */
+  private static Value unsignedIfZero(Value value) {
+    return value.kind() == Type.Kind.DOUBLE
+        ? new Value(value.type(), "(" + value.sql() + " + 0::DOUBLE)")
+        : value;
   }
 }
