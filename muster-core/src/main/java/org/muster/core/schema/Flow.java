@@ -122,6 +122,11 @@ public record Flow(
             sampling));
   }
 
+  /** Returns the row of the other direction, with these counts and flags. */
+  public Flow reversed() {
+    return withReply(1, 1, tcpFlags).getLast().withCounts(packets, bytes);
+  }
+
   public Flow withCounts(long otherPackets, long otherBytes) {
     return with(timeMillis, durationMillis, otherPackets, otherBytes);
   }

@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
@@ -80,27 +82,34 @@ public final class OpenFlows {
 
   /** Gives a row to each start that has waited for its end in vain. Call it often. */
   public static void storeDueStarts(SiteStore store, long nowMillis) throws StoreException {
-    if (!store.waitingStarts().mayHaveAny()) {
+    Range<Long> ahead = Range.closed(nowMillis + 1, nowMillis + 2 * GRACE_MILLIS);
+    if (!store.waitingStarts().mayHaveAnyOutside(ahead)) {
       return;
     }
+    try {
+      store.transact(
+          null,
+          transaction ->
+              storeStarts(
+                  store, store.waitingStarts().takeOutside(transaction, ahead), transaction));
+    } catch (StoreException | RuntimeException e) {
+      store.waitingStarts().lookAgain();
+      throw e;
+    }
+  }
+
+  private static void storeStarts(SiteStore store, List<Group> due, Transaction transaction)
+      throws SQLException, StoreException {
     record Source(long kind, Origin origin) {}
-    store.transact(
-        null,
-        transaction -> {
-          List<Group> due =
-              store
-                  .waitingStarts()
-                  .takeUnlessDueIn(transaction, nowMillis + 1, nowMillis + 2 * GRACE_MILLIS);
-          var bySource = Multimaps.index(due, group -> new Source(group.kind(), group.origin()));
-          for (Source source : bySource.keySet()) {
-            LogBatch batch =
-                new OpenFlows(store, transaction, source.kind(), source.origin())
-                    .count(LogBatch.withoutRows(), startsOf(bySource.get(source)), true);
-            if (!Iterables.isEmpty(batch.rows())) {
-              transaction.append(batch.from(source.origin()));
-            }
-          }
-        });
+    var bySource = Multimaps.index(due, group -> new Source(group.kind(), group.origin()));
+    for (Source source : bySource.keySet()) {
+      LogBatch batch =
+          new OpenFlows(store, transaction, source.kind(), source.origin())
+              .count(LogBatch.withoutRows(), startsOf(bySource.get(source)), true);
+      if (!Iterables.isEmpty(batch.rows())) {
+        transaction.append(batch.from(source.origin()));
+      }
+    }
   }
 
   /**
@@ -119,7 +128,7 @@ public final class OpenFlows {
     if (all.isEmpty() && (ends.isEmpty() || !waiting.mayHaveTotals(transaction, kind))) {
       return batch;
     }
-    List<Flow> due = admitted(withoutShortStarts(all, ends, isLast));
+    List<Flow> due = admitted(due(withoutEnded(all, ends), isLast));
     load(Iterables.concat(due, ends));
     List<Row> rows = new ArrayList<>(rowsOf(due));
     batch.rows().forEach(row -> rows.addAll(restOf(row, true)));
@@ -155,18 +164,29 @@ public final class OpenFlows {
     return ends;
   }
 
-  /** Drops the starts whose ends have come with them, and has the others wait. */
-  private List<Flow> withoutShortStarts(List<Flow> reports, List<Flow> ends, boolean isLast)
-      throws SQLException {
+  /** Drops the starts whose ends have come with them. */
+  static List<Flow> withoutEnded(List<Flow> reports, Iterable<? extends Row> rows) {
+    if (reports.isEmpty()) {
+      return reports;
+    }
+    ListMultimap<Long, Flow> ends =
+        Multimaps.index(Iterables.filter(rows, Flow.class), end -> bucketOf(0, end));
+    Predicate<Flow> hasEnded =
+        start ->
+            waysOf(start)
+                .flatMap(way -> ends.get(bucketOf(0, way)).stream())
+                .anyMatch(end -> OpenFlow.reaches(end, start));
+    return reports.stream()
+        .filter(report -> report.durationMillis() != null || !hasEnded.test(report))
+        .toList();
+  }
+
+  /** Has the starts wait, and returns the reports that are to be counted now. */
+  private List<Flow> due(List<Flow> reports, boolean isLast) throws SQLException {
     Map<Boolean, List<Flow>> areStarts =
         reports.stream().collect(partitioningBy(report -> report.durationMillis() == null));
-    List<Flow> starts = new ArrayList<>(areStarts.getOrDefault(true, List.of()));
+    List<Flow> starts = areStarts.getOrDefault(true, List.of());
     List<Flow> due = new ArrayList<>(areStarts.getOrDefault(false, List.of()));
-    if (!starts.isEmpty()) {
-      ListMultimap<Long, Flow> ended = Multimaps.index(ends, this::bucketOf);
-      starts.removeIf(
-          start -> Iterables.any(ended.get(bucketOf(start)), end -> OpenFlow.reaches(end, start)));
-    }
     if (isLast) {
       due.addAll(starts);
       return due;
@@ -180,6 +200,13 @@ public final class OpenFlows {
           origin.importId() == null ? now + group.getKey() : null);
     }
     return due;
+  }
+
+  /** An ASA's teardown may name either side first, if its start has been forgotten. */
+  private static Stream<Flow> waysOf(Flow report) {
+    return report.durationMillis() == null
+        ? Stream.of(report, report.reversed())
+        : Stream.of(report);
   }
 
   private static long graceOf(Flow start, long nowMillis) {
@@ -241,11 +268,12 @@ public final class OpenFlows {
   private Set<Flow> thoseWithRows(List<Flow> reports) throws SQLException {
     Set<Flow> found = new HashSet<>();
     if (!reports.isEmpty()) {
-      StoredFlows.like(transaction, reports, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS)
+      List<Flow> ways = reports.stream().flatMap(OpenFlows::waysOf).toList();
+      StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS)
           .forEach(
               (index, row) -> {
-                if (OpenFlow.reaches(row.flow(), reports.get(index))) {
-                  found.add(reports.get(index));
+                if (OpenFlow.reaches(row.flow(), ways.get(index))) {
+                  waysOf(ways.get(index)).forEach(found::add);
                 }
               });
     }
@@ -291,8 +319,12 @@ public final class OpenFlows {
     }
   }
 
-  /** Buckets are stored, so this must not change. */
   private long bucketOf(Flow flow) {
+    return bucketOf(kind, flow);
+  }
+
+  /** Buckets are stored, so this must not change. */
+  private static long bucketOf(long kind, Flow flow) {
     return Bars.hash(
         kind,
         flow.source().high(),

@@ -1,6 +1,7 @@
 package org.muster.ingest.progress;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -175,7 +176,12 @@ public final class RecordIntake {
     long changedBefore = outcome.getChangedRecords();
     describeOriginals(judgement, outcome);
     // The records are stored with other times, and so would not be taken for these reports' ends.
-    List<Flow> open = outcome.getChangedRecords() > changedBefore ? List.of() : offer.openFlows();
+    List<Flow> open =
+        outcome.getChangedRecords() > changedBefore
+            ? List.of()
+            : OpenFlows.withoutEnded(
+                offer.openFlows(),
+                Iterables.concat(Lists.transform(offer.records(), FileRecord::possibleRows)));
     new SharedBatches(transaction).add(reliedOn(offer, judgement, outcome), offer.origin());
     Set<Long> former =
         FormerStretches.numbersIn(store.withdrawals().formerStretches(), offer, bookmarks);

@@ -108,6 +108,13 @@ class OpenFlowsTest {
   }
 
   @Test
+  void aStartAddsNothingToATeardownThatNamedTheOtherSideFirst() throws Exception {
+    send(Way.IMPORTED, LogFormat.ASA, tornDown(1, 2, 70));
+    send(Way.IMPORTED, LogFormat.ASA, built(1).replace("inbound", "outbound"));
+    assertThat(rows()).containsExactly("0+2 70");
+  }
+
+  @Test
   void aConnectionThatIsFirstHeardOfLateIsFoundAtBothTimes() throws Exception {
     send(Way.SHIPPED, LogFormat.FORTIGATE, interim(9, 7_200, 1_000));
     assertThat(rows()).containsExactly("0+7200 1000", "7200+null 0");

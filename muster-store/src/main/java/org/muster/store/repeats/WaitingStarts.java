@@ -1,5 +1,6 @@
 package org.muster.store.repeats;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,14 +30,18 @@ public final class WaitingStarts {
   public record Group(long kind, Origin origin, List<Flow> starts) {}
 
   private final Map<Long, Boolean> kindsWithTotals = new ConcurrentHashMap<>();
-  private volatile boolean mayHaveAny = true;
+
+  /** It is written in the store's turn. */
+  private volatile long earliestDueMillis = Long.MIN_VALUE;
 
   /**
    * @param dueMillis null for an import's, which wait for the end of their file
    */
   public void add(Transaction transaction, Group group, @Nullable Long dueMillis)
       throws SQLException {
-    mayHaveAny |= dueMillis != null;
+    if (dueMillis != null && dueMillis < earliestDueMillis) {
+      earliestDueMillis = dueMillis;
+    }
     Sql.update(
         transaction.connection(),
         "INSERT INTO waiting_starts VALUES (?, ?, ?, ?, ?, ?, ?)",
@@ -49,17 +54,25 @@ public final class WaitingStarts {
         Remarks.encodeRows(group.starts()).toByteArray());
   }
 
-  /** Returns at once. Those of imports do not count. */
-  public boolean mayHaveAny() {
-    return mayHaveAny;
+  /** Returns at once whether {@link #takeOutside} may find any. */
+  public boolean mayHaveAnyOutside(Range<Long> ahead) {
+    long due = earliestDueMillis;
+    return due != Long.MAX_VALUE && !ahead.contains(due);
   }
 
-  /** Removes those that are not due within a span of time. It may be the clock that has moved. */
-  public List<Group> takeUnlessDueIn(Transaction transaction, long fromMillis, long toMillis)
-      throws SQLException {
-    mayHaveAny =
-        Database.number(transaction.connection(), "SELECT max(due) FROM " + NAME).isPresent();
-    return take(transaction, "due NOT BETWEEN ? AND ?", fromMillis, toMillis);
+  /** Removes those that are due before a span of time, or after it, as the clock was set back. */
+  public List<Group> takeOutside(Transaction transaction, Range<Long> ahead) throws SQLException {
+    List<Group> taken =
+        take(transaction, "due NOT BETWEEN ? AND ?", ahead.lowerEndpoint(), ahead.upperEndpoint());
+    earliestDueMillis =
+        Database.number(transaction.connection(), "SELECT min(due) FROM " + NAME)
+            .orElse(Long.MAX_VALUE);
+    return taken;
+  }
+
+  /** Says that the transaction which took some has failed. */
+  public void lookAgain() {
+    earliestDueMillis = Long.MIN_VALUE;
   }
 
   public static List<Group> takeOfImport(Transaction transaction, String importId)
