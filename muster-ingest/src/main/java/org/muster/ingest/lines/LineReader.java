@@ -45,6 +45,8 @@ public final class LineReader {
   private int limit;
   private long consumed;
   private long offset;
+  private long zeros;
+  private long zerosBeforeLast;
   private boolean afterReturn;
 
   public LineReader(InputStream in) {
@@ -81,6 +83,7 @@ public final class LineReader {
         }
       }
       while (line.size() == 0 && position < limit && buffer[position] == 0) {
+        zeros++;
         position++;
         consumed++;
       }
@@ -124,6 +127,11 @@ public final class LineReader {
     return offset;
   }
 
+  /** How many zeros were dropped before the line that was returned last. */
+  public long zerosBeforeLast() {
+    return zerosBeforeLast;
+  }
+
   private String take() {
     boolean cut = line.size() > longestBytes;
     String text = line.toString(cut ? ISO_8859_1 : UTF_8);
@@ -134,6 +142,8 @@ public final class LineReader {
     }
     line.reset();
     offset = consumed;
+    zerosBeforeLast = zeros;
+    zeros = 0;
     return !cut && text.endsWith("\r") ? text.substring(0, text.length() - 1) : text;
   }
 }

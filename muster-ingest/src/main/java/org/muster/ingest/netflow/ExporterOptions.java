@@ -254,9 +254,9 @@ final class ExporterOptions {
             && mayShareUptime(announcer, header));
   }
 
-  /** IPFIX has no uptime, so two of its ports look the same whether they are one device or two. */
+  /** Two ports look the same whether they are one device, or two that have booted together. */
   private boolean surelySpeaksFor(Sender announcer, Header header) {
-    return (header.exporter().isIpfix() && settingsOf(header).oneDevice() == null)
+    return settingsOf(header).oneDevice() == null
         ? isOneSocketOrStream(announcer, header.sender())
         : speaksFor(announcer, header);
   }

@@ -1,5 +1,8 @@
 package org.muster.ingest.sources;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import com.google.common.base.Strings;
 import static java.util.Comparator.comparing;
 
 import com.google.common.base.Ticker;
@@ -33,6 +36,7 @@ public final class Exporters {
 
   private static final int MOST_HOSTS = 10_000;
   private static final int MOST_ENDED = 1_000;
+  private static final Pattern LAST_NUMBER = Pattern.compile("(.*?)(\\d{1,18}+)(\\D*+)");
 
   /**
    * What is known of one exporter.
@@ -56,7 +60,7 @@ public final class Exporters {
 
   private final Ticker ticker;
   private final InstantSource clock;
-  private int mostAddresses = MOST_ADDRESSES;
+  private boolean watchesLogs;
 
   /** An address comes before its hosts. */
   private final Map<Name, SenderRecord> senders = new LinkedHashMap<>();
@@ -75,7 +79,7 @@ public final class Exporters {
 
   /** For the writers of files, whose names no stranger can forge. */
   synchronized void watchAnyNumber() {
-    mostAddresses = Integer.MAX_VALUE;
+    watchesLogs = true;
   }
 
   /** Notes what has just come by a socket, on this connection or else on 0. */
@@ -124,13 +128,31 @@ public final class Exporters {
 
   private @Nullable SenderRecord find(Name name, @Nullable SenderRecord whole, boolean mayBeNew) {
     SenderRecord known = senders.get(name);
-    boolean hasRoom = whole == null ? senders.size() - hosts < mostAddresses : hosts < MOST_HOSTS;
+    boolean hasRoom = whole == null ? watchesLogs || senders.size() - hosts < MOST_ADDRESSES : hosts < MOST_HOSTS;
     if (known == null && mayBeNew && hasRoom) {
       known = new SenderRecord(name, whole == null ? ++numbered : 0, whole, ticker, clock);
       senders.put(name, known);
       hosts += whole == null ? 0 : 1;
+      if (whole == null && watchesLogs) {
+        succeedLowerNumber(known);
+      }
     }
     return known;
+  }
+
+  private void succeedLowerNumber(SenderRecord log) {
+    Matcher name = LAST_NUMBER.matcher(log.name.address());
+    if (!name.matches()) {
+      return;
+    }
+    long now = ticker.read();
+    String lower = Long.toString(Long.parseLong(name.group(2)) - 1);
+    for (String number : List.of(lower, Strings.padStart(lower, name.group(2).length(), '0'))) {
+      SenderRecord before = senders.get(new Name(name.group(1) + number + name.group(3), ""));
+      if (before != null) {
+        change(before, now, each -> each.mayGoOnAs(log, now));
+      }
+    }
   }
 
   /** Changes a record, and keeps each of its gaps that it gives no longer. */

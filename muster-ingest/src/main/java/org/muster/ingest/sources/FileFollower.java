@@ -59,6 +59,9 @@ final class FileFollower implements Closeable {
   /** Within so many, no file is made, written and taken away. */
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
 
+  /** After so many, it looks again for other logs that begin as the live file does. */
+  private static final int QUIET_TIMES_OF_TWINS = 5;
+
   private final Path live;
   private final String writer;
   private final SiteStore store;
@@ -106,6 +109,7 @@ final class FileFollower implements Closeable {
   private boolean strayWaits;
   private boolean rotationsAreDue = true;
   private long rotationsSeenNanos;
+  private long twinsSoughtNanos;
   private long stampOfStray;
   private boolean mayRepeat;
   private long busyAtNanos;
@@ -540,9 +544,20 @@ final class FileFollower implements Closeable {
   /** Any lines that the site lacks were written after this time. */
   private long lastSeenMillis() throws IOException {
     long newest = chooser(_ -> {}).latest().getNewestMillis();
-    return newest != 0
-        ? newest
-        : Math.max(history.position().getEmpty().getSinceMillis(), history.lastRotationMillis());
+    if (newest != 0) {
+      return newest;
+    }
+    long seen =
+        Math.max(history.position().getEmpty().getSinceMillis(), history.lastRotationMillis());
+    FollowedFile first = current;
+    if (seen != 0 || first == null || !first.log().isCompressed()) {
+      return seen;
+    }
+    OpenLog archive = first.log();
+    return opener
+        .firstRecord(archive.path(), archive.start().fingerprint())
+        .map(record -> Math.min(record.timeMillis(), archive.modifiedMillis()))
+        .orElse(archive.modifiedMillis());
   }
 
   private static Gap unwatched(long fromMillis, long toMillis) {
@@ -616,6 +631,10 @@ final class FileFollower implements Closeable {
     }
     if (isLive) {
       history.noteLive(log.inode());
+      if (nanos.getAsLong() - twinsSoughtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_TWINS
+          && history.position().hasFile()) {
+        seekTwins(log);
+      }
     } else {
       locate(log);
     }
@@ -659,6 +678,12 @@ final class FileFollower implements Closeable {
       startOver();
     }
     return finished || goesOn || !batch.atEnd();
+  }
+
+  /** A pattern's own folder may have thousands of logs, each of which would look at all. */
+  private void seekTwins(OpenLog log) throws IOException {
+    twinsSoughtNanos = nanos.getAsLong();
+    history.noteTwins(rotations.twinsOf(log.start(), !isOfPattern));
   }
 
   /** Returns the open file's present path, and notes it if a restart would not look there. */
@@ -768,8 +793,8 @@ final class FileFollower implements Closeable {
       history.enterLate(name, file.log());
     } else {
       if (!history.hasEntered(name, file.log()) && file.log().isStillAt(live)) {
-        // A pattern's own folder may have thousands of logs, each of which would look at all.
-        history.noteTwins(rotations.twinsOf(file.log().start(), !isOfPattern));
+        history.forgetTwins();
+        seekTwins(file.log());
       }
       history.enter(name, file.log());
       history.passMalformed(file.log().start(), file.progress().getLast().getOffset());

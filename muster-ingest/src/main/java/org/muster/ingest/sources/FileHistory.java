@@ -212,8 +212,17 @@ final class FileHistory {
   }
 
   void noteTwins(List<Path> logs) {
-    List<String> names = logs.stream().map(Path::toString).toList();
+    List<String> names =
+        Stream.concat(logs.stream().map(Path::toString), position.getTwinsList().stream())
+            .distinct()
+            .limit(Math.max(logs.size(), FILES_NAMED))
+            .sorted()
+            .toList();
     position = position.toBuilder().clearTwins().addAllTwins(names).build();
+  }
+
+  void forgetTwins() {
+    position = position.toBuilder().clearTwins().build();
   }
 
   boolean isOfATwin(Rotated file) {

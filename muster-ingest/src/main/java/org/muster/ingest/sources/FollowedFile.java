@@ -33,6 +33,7 @@ final class FollowedFile implements Closeable {
 
   private final LogReading reading;
   private final FileProgress.Builder progress;
+  private final Holes holes;
   private KnownLog known;
   private long peekedUpTo;
   private @Nullable Line halfLine;
@@ -42,6 +43,7 @@ final class FollowedFile implements Closeable {
     this.reading = reading;
     this.known = known;
     this.progress = progress.toBuilder();
+    holes = new Holes(progress);
   }
 
   /** Opens a file as a new log. The site will tell which of its records it has. */
@@ -72,7 +74,7 @@ final class FollowedFile implements Closeable {
 
   /** With the records that have been read since the last bookmark. */
   FileProgress progress() {
-    return progress.build();
+    return progress.clearHoles().addAllHoles(holes.all()).build();
   }
 
   /**
@@ -103,8 +105,14 @@ final class FollowedFile implements Closeable {
         if (!records.isEmpty()) {
           records.add(reading.checkZone(records.removeLast()));
         }
+        // A last line that may yet grow must keep its number.
+        if (log().restSoFar() == null) {
+          readFillings(ending, records);
+        }
         return new Batch(records, reading.takeOpenFlows(), true, delivery);
       }
+      long zeros = log().zerosBeforeLastLine();
+      holes.add(line.place().getOffset() - zeros, zeros);
       FileRecord record = line.record();
       if (line.place().getOffset() < gapsFrom) {
         var _ = reading.takeGaps(0);
@@ -124,6 +132,22 @@ final class FollowedFile implements Closeable {
       }
     }
     return new Batch(records, reading.takeOpenFlows(), false, delivery);
+  }
+
+  private void readFillings(boolean ending, List<FileRecord> records) throws IOException {
+    for (Holes.Filling filling : holes.takeFillings(log(), ending)) {
+      Line line = reading.parse(filling);
+      FileRecord record = line.record();
+      if (record == null) {
+        continue;
+      }
+      records.add(record);
+      if (progress.hasLast() && filling.offset() < progress.getLast().getOffset()) {
+        progress.setRecords(record.number() + 1);
+      } else {
+        advance(line, record);
+      }
+    }
   }
 
   private static boolean begins(HalfLine half, Line line) {

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.DropReason;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -183,17 +184,13 @@ final class LogReading implements Closeable {
    * @param ending nothing more will be written, so the last line need not have its newline
    */
   @Nullable Line next(boolean ending) throws IOException {
-    Place place =
-        Place.newBuilder()
-            .setOffset(log.offset())
-            .setLines(lines)
-            .setHeader(parser.header().orElse(""))
-            .build();
+    long offset = log.offset();
     String whole = log.nextLine();
     String text = whole == null && ending ? log.rest() : whole;
     if (text == null) {
       return null;
     }
+    Place place = placeAt(offset + log.zerosBeforeLastLine());
     lines++;
     draft.lostInLine = 0;
     draft.lineLacksZone = false;
@@ -204,6 +201,26 @@ final class LogReading implements Closeable {
     }
     lacksNewline = whole == null;
     return new Line(place, text, draft.end(lacksNewline));
+  }
+
+  /** Parses a line that has been written where the reading has passed. It gets the next number. */
+  Line parse(Holes.Filling filling) {
+    Place place = placeAt(filling.offset());
+    if (filling.runsOn()) {
+      sink.malformed(
+          where(), new MalformedException(DropReason.TRUNCATED, "a line's end was written first"));
+    } else {
+      parser.accept(filling.text(), this::where, sink);
+    }
+    return new Line(place, filling.text(), draft.end(false));
+  }
+
+  private Place placeAt(long offset) {
+    return Place.newBuilder()
+        .setOffset(offset)
+        .setLines(lines)
+        .setHeader(parser.header().orElse(""))
+        .build();
   }
 
   /**

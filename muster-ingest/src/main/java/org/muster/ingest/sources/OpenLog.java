@@ -112,6 +112,21 @@ final class OpenLog implements Closeable {
     return lines.restSoFar();
   }
 
+  /** See {@link LineReader#zerosBeforeLast}. */
+  long zerosBeforeLastLine() {
+    return lines.zerosBeforeLast();
+  }
+
+  /** Returns bytes that have been passed, as they are now. */
+  byte[] readAgain(long offset, int length) throws IOException {
+    if (!compressed) {
+      return bytesAt(offset, length).toByteArray();
+    }
+    try (OpenLog again = new OpenLog(path, offset)) {
+      return again.content.readNBytes(length);
+    }
+  }
+
   boolean isCompressed() {
     return compressed;
   }

@@ -1,5 +1,8 @@
 package org.muster.ingest.sources;
 
+import java.nio.file.Files;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -47,13 +50,10 @@ final class PatternFollower implements Closeable {
   /** Those that have yet to take their step in this round, with the latest first. */
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
-  private final FolderEvents events;
+  private final NewNames newNames;
 
-  /** The names that have got a file which no listing has seen. */
-  private final Set<Path> unlisted = new HashSet<>();
-
-  /** Those of them whose files have left again, and are yet to be sought. */
-  private final Set<Path> lost = new HashSet<>();
+  /** Each new name, once for each file that has left it unseen and is yet to be sought. */
+  private final Multiset<Path> lost = HashMultiset.create();
 
   /** Those of the files that no log will read. They are committed with the list. */
   private final List<Gap> missed = new ArrayList<>();
@@ -87,8 +87,7 @@ final class PatternFollower implements Closeable {
     this.site = site;
     list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
-    Path folder = pattern.folder();
-    events = new FolderEvents(name -> fits.test(folder.resolve(name)));
+    newNames = new NewNames(pattern.folder(), fits);
     sinceMillis = Math.min(System.currentTimeMillis(), site.patternsSinceMillis());
   }
 
@@ -117,8 +116,7 @@ final class PatternFollower implements Closeable {
             : OptionalLong.empty();
     FolderListing found;
     Path real;
-    var _ = events.watch(pattern.folder());
-    List<Event> changes = events.take();
+    Set<Path> due = newNames.before(logs::containsKey);
     try {
       real = pattern.folder().toRealPath();
       found = new FolderListing(pattern.folder(), fits, site.index().all(), sinceMillis);
@@ -128,16 +126,22 @@ final class PatternFollower implements Closeable {
       }
       throw e;
     }
-    lost.addAll(shortLived(changes, found));
     listing = found;
+    Set<Path> added = new HashSet<>();
     for (Path log : found.logs()) {
-      mayDrop &= !add(log, 0);
+      if (add(log, 0)) {
+        added.add(log);
+        requireNonNull(logs.get(log)).holdItsFile();
+      }
     }
+    mayDrop &= added.isEmpty();
+    if (realFolder != null && !real.equals(realFolder)) {
+      // The files of the former folder are sought there.
+      newNames.forgetThoseIn(realFolder);
+    }
+    lost.addAll(newNames.takeLost(due, found, added, logs::containsKey, this::inReach));
     if (nanos.isEmpty() || !real.equals(realFolder) || !lost.isEmpty()) {
       mayDrop &= !addRotatedAway();
-    }
-    if (!real.equals(realFolder)) {
-      unlisted.clear();
     }
     if (!lost.isEmpty()) {
       // A writer's clock may be behind.
@@ -159,26 +163,21 @@ final class PatternFollower implements Closeable {
     commit();
   }
 
-  /**
-   * Returns the new names whose files have left before any listing saw them, unless they have got
-   * another name that fits. A log that has a follower counts the files of its own name.
-   */
-  private Set<Path> shortLived(List<Event> changes, FolderListing found) {
-    Set<Integer> renamings =
-        changes.stream().filter(Event::isArrival).map(Event::move).collect(toSet());
-    Set<Path> left = new HashSet<>();
-    for (Event change : changes) {
-      Path name = pattern.folder().resolve(change.name());
-      if (change.isArrival()) {
-        unlisted.add(name);
-      } else if (unlisted.remove(name)
-          && (change.move() == 0 || !renamings.contains(change.move()))) {
-        left.add(name);
-      }
+  /** Counts the files of a new log that its follower will read, up to so many. */
+  private int inReach(Path file, int most) throws IOException {
+    int live = requireNonNull(logs.get(file)).holdsAFile() || Files.exists(file) ? 1 : 0;
+    if (most <= live) {
+      return most;
     }
-    unlisted.removeIf(found::accountsFor);
-    left.removeIf(found::accountsFor);
-    return left;
+    // An archive and the file that it is being made of begin alike.
+    long rotated =
+        new Rotations(file, site.index())
+            .list().stream()
+                .filter(each -> each.modifiedMillis() > sinceMillis)
+                .map(each -> each.start().bytes().isEmpty() ? each.path() : each.start())
+                .distinct()
+                .count();
+    return (int) Math.min(most, live + rotated);
   }
 
   /** Returns whether there are logs whose only files have left the folder unseen. */
@@ -190,7 +189,7 @@ final class PatternFollower implements Closeable {
     List<Gap> gaps = new ArrayList<>();
     for (Unseen file :
         new FormerFolders(pattern, site.index(), site.store())
-            .search(realFolder, completeAtMillis, lost)) {
+            .search(realFolder, completeAtMillis, Set.copyOf(lost))) {
       lost.remove(file.log());
       if (file.isInReach()) {
         hasAdded |= add(file.log(), 0);
@@ -336,7 +335,7 @@ final class PatternFollower implements Closeable {
 
   @Override
   public void close() throws IOException {
-    events.close();
+    newNames.close();
     for (PatternLog log : logs.values()) {
       drop(log);
     }

@@ -75,6 +75,15 @@ final class PatternLog implements Closeable {
     writtenMillis = listing.writtenMillis(file).orElse(writtenMillis);
   }
 
+  /** Keeps a new log's file open until its first step, so that it is read even if it goes. */
+  void holdItsFile() {
+    resting.keep(List.of(source.path()));
+  }
+
+  boolean holdsAFile() {
+    return !resting.isEmpty();
+  }
+
   Path file() {
     return file;
   }

@@ -25,6 +25,12 @@ final class SenderRecord {
 
   private static final int QUOTED_LINES_TO_JUDGE = 5;
 
+  /** Older records that follow each other closely are a backfill, and show no habit. */
+  private static final long BACKFILL_MILLIS = Duration.ofMinutes(20).toMillis();
+
+  /** A log's last lines may be read so long after the first of the log that has taken its place. */
+  private static final long HANDOVER = Duration.ofSeconds(10).toNanos();
+
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
   private static final long MINUTE = Duration.ofMinutes(1).toNanos();
   private static final long HOUR = Duration.ofHours(1).toNanos();
@@ -82,6 +88,11 @@ final class SenderRecord {
 
   /** Since when it may have written into a connection that is dead; or else 0. */
   private long cutOffMillis;
+
+  /** The log with the next number, if this one has given no record since that began. */
+  private @Nullable SenderRecord successor;
+
+  private long succeededAt;
 
   private long quotedLines;
   private long quotedFromMillis;
@@ -173,12 +184,36 @@ final class SenderRecord {
   }
 
   private boolean isSilent(long now) {
-    long silence = now - lastRecord;
+    if (isRetired()) {
+      return false;
+    }
+    SenderRecord next = lastSuccessor();
+    long silence = now - (next == null ? lastRecord : Math.max(lastRecord, next.lastRecord));
     return wasSilent
         || (silence > SHORTEST_SILENCE.toNanos()
             && pauses.areLearned()
             && silence > PAUSES_TO_SILENCE * usualPause()
             && (whole == null || pauses.areSteady()));
+  }
+
+  /** Says that a log has begun which may go on from this one, as {@code fw-8} does from 7. */
+  void mayGoOnAs(SenderRecord next, long now) {
+    successor = next;
+    succeededAt = now;
+    wasSilent = false;
+  }
+
+  /** A log stands for its successors until the pauses of one of them are known. */
+  private @Nullable SenderRecord lastSuccessor() {
+    while (successor != null && !successor.pauses.areLearned() && successor.successor != null) {
+      successor = successor.successor;
+    }
+    return successor;
+  }
+
+  private boolean isRetired() {
+    SenderRecord next = lastSuccessor();
+    return whole != null ? whole.successor != null : next != null && next.pauses.areLearned();
   }
 
   /** A host pauses whenever its address does, which may have been watched for longer. */
@@ -207,7 +242,10 @@ final class SenderRecord {
     if (part.records == 0) {
       return;
     }
-    if (by == Way.BACKLOG) {
+    if (successor != null && now - succeededAt > HANDOVER) {
+      successor = null;
+    }
+    if (by == Way.BACKLOG || (by == Way.SHIPPED && goesOnWithABackfill(part, now))) {
       lastBurst = now;
     } else if (now - lastBurst >= SECOND || !pauses.haveBegun()) {
       if (whole != null && !pauses.haveBegun()) {
@@ -223,6 +261,15 @@ final class SenderRecord {
     lastRecord = now;
     wasSilent = false;
     quotedLines = 0;
+  }
+
+  private boolean goesOnWithABackfill(Delivery.Part part, long now) {
+    return pauses.haveBegun()
+        && !pauses.areLearned()
+        && now - lastRecord < MINUTE
+        && part.hasTimes()
+        && wall.millis() - part.lastMillis > BACKFILL_MILLIS
+        && !clock.isWrong();
   }
 
   /** Judges records that are this very sender's. Count them first. */
@@ -317,7 +364,7 @@ final class SenderRecord {
   }
 
   boolean isWorthSaving() {
-    return pauses.areLearned() || mayOweAGap();
+    return (pauses.areLearned() && !isRetired()) || mayOweAGap();
   }
 
   SavedExporters.Exporter save() {

@@ -19,9 +19,6 @@ class SharedAddressTest {
   private final NetflowDecoder decoder = new NetflowDecoder(found);
 
   @Test
-  @ExpectedFailure(
-      value = "devices-that-boot-together-share-a-rate",
-      showing = "the doubt of a borrowed rate")
   void oneThatBootedWithAnotherDoesNotGetItsRateWithoutADoubt() {
     send(1, 0, version9OptionSets(Map.of(34, 100)));
     send(2, 500, version9FlowSets(Map.of(1, 70)));

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.sources.Delivery.Way;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -73,6 +74,65 @@ class SenderRecordTest {
     assertThat(senders.trouble().orElseThrow()).contains("60 minutes before");
   }
 
+  @Test
+  void aTokenThatShipsOneBackfillIsNotMissed() {
+    for (; second < 120; second++) {
+      deliver("token", "fw", Way.SHIPPED, -12_000L * (120 - second) + 12_000 + 119);
+    }
+    second += HOUR / 2;
+    assertThat(senders.gaps()).isEmpty();
+    assertThat(senders.trouble()).isEmpty();
+  }
+
+  @Test
+  void aTokenWhoseClockIsBehindIsMissed() {
+    for (; second < 60; second++) {
+      deliver("token", "fw", Way.SHIPPED, second - 5 * HOUR);
+    }
+    second += 200;
+    assertThat(senders.gaps()).map(Gap::cause).contains(GapCause.SILENT_SENDER);
+  }
+
+  @Test
+  void aTokenThatShipsOldRecordsEachHourIsMissed() {
+    for (int hour = 0; hour < 6; hour++) {
+      for (second = hour * HOUR; second < hour * HOUR + 6; second++) {
+        deliver("token", "", Way.SHIPPED, (hour - 2) * HOUR + 600 * (second % HOUR));
+      }
+    }
+    second += 2 * HOUR;
+    assertThat(senders.gaps()).isEmpty();
+    second += 2 * HOUR;
+    assertThat(senders.gaps()).map(Gap::cause).containsExactly(GapCause.SILENT_SENDER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fw-%d.log", "fw.%04d"})
+  void numberedLogsAreMissedOnlyAfterTheirLast(String name) {
+    senders.watchAnyNumber();
+    // The last file is too short to show a habit.
+    for (; second < 3 * 300 + 2; second++) {
+      deliver(name.formatted(8 + second / 300), "fw", Way.WRITTEN, second);
+    }
+    assertThat(senders.gaps()).isEmpty();
+    second += 200;
+    assertThat(senders.gaps()).map(Gap::cause).containsExactly(GapCause.SILENT_SENDER);
+  }
+
+  @Test
+  void aNumberedLogThatIsWrittenBesideTheNextIsMissed() {
+    senders.watchAnyNumber();
+    for (; second < 600; second++) {
+      if (second < 300) {
+        deliver("fw1.log", "", Way.WRITTEN, second);
+      }
+      if (second >= 100) {
+        deliver("fw2.log", "", Way.WRITTEN, second);
+      }
+    }
+    assertThat(senders.trouble().orElseThrow()).contains("fw1.log");
+  }
+
   /** A firewall logs all the time, and another host when it is told. */
   private void relayUntil(int end, IntPredicate otherLogs) {
     for (; second < end; second++) {
@@ -86,12 +146,16 @@ class SenderRecordTest {
   }
 
   private void receive(String host, long written) {
-    Delivery delivery = new Delivery("relay", new RowList(null));
+    deliver("relay", host, Way.SOCKET, written);
+  }
+
+  private void deliver(String address, String host, Way way, long written) {
+    Delivery delivery = new Delivery(address, new RowList(null));
     delivery.writtenBy(host);
     IpAddress any = IpAddress.parse("::1");
     delivery.row(
         new FirewallEvent(1_000 * (START + written), any, any, 1, 2, 6, "drop", null, null));
-    senders.note(delivery, 0);
+    senders.note(delivery, way, 1_000L * (START + second));
   }
 
   private Exporters newSenders() {

@@ -1,5 +1,9 @@
 package org.muster.ingest.sources;
 
+import java.util.zip.GZIPOutputStream;
+import java.io.OutputStream;
+import java.util.stream.Stream;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -215,8 +219,64 @@ class UnusualLogsTest {
     assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "stopped", "rotated", "compressed"})
+  void placesThatWerePassedAreFilledInAnyOrder(String when) throws Exception {
+    List<byte[]> places =
+        Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(9).toList();
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      writer.setLength(1 << 16);
+      fill(writer, places, 0, 1, 5, 7, 8);
+      try (FileFollower follower = follow(dated(live))) {
+        fill(writer, places, 3);
+        ChangedFilesTest.drain(follower);
+        if (when.equals("running")) {
+          fill(writer, places, 6, 2, 4);
+          ChangedFilesTest.drain(follower);
+          assertEachIsStoredOnce();
+        }
+      }
+      fill(writer, places, 6, 2, 4);
+    }
+    if (when.equals("rotated")) {
+      dated(Files.move(live, live.resolveSibling("fw.log.1")));
+    } else if (when.equals("compressed")) {
+      Path archive = live.resolveSibling("fw.log.1.gz");
+      try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(archive))) {
+        Files.copy(live, out);
+      }
+      dated(archive);
+      Files.delete(live);
+    }
+    follow(Files.exists(live) ? live : write(live)).close();
+
+    assertEachIsStoredOnce();
+    assertThat(store.head().heldRecords()).isZero();
+  }
+
   @Test
-  @ExpectedFailure(value = "room-that-is-filled-out-of-order", showing = LOST)
+  void aPlaceAtTheVeryBeginningIsFilledLast() throws Exception {
+    List<byte[]> places =
+        Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(3).toList();
+    try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
+      fill(writer, places, 1, 2);
+      try (FileFollower follower = follow(dated(live))) {
+        fill(writer, places, 0);
+        ChangedFilesTest.drain(follower);
+      }
+    }
+    assertEachIsStoredOnce();
+  }
+
+  private static void fill(RandomAccessFile writer, List<byte[]> places, int... some)
+      throws IOException {
+    for (int place : some) {
+      writer.seek(places.stream().limit(place).mapToLong(bytes -> bytes.length).sum());
+      writer.write(places.get(place));
+    }
+  }
+
+  @Test
   void aLaterPlaceInTheRoomIsFilledBeforeAnEarlierOne() throws Exception {
     try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
       writer.setLength(1 << 16);
@@ -249,6 +309,76 @@ class UnusualLogsTest {
             }));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "moved away", "overwritten", "rotated twice", "then dated"})
+  void aNewNamesFirstFileGoesBeforeAListing(String how) throws Exception {
+    write(live);
+    Path job = live.resolveSibling("job.log");
+    assertNothingIsLost(
+        followPattern(
+            live.resolveSibling("*.log"),
+            () -> {
+              write(job);
+              switch (how) {
+                case "moved away" -> Files.move(job, farFolder().resolve("job"));
+                case "overwritten" ->
+                    Files.move(write(job.resolveSibling("new.log")), job, REPLACE_EXISTING);
+                case "rotated twice" -> {
+                  Files.move(job, job.resolveSibling("job.log.1"));
+                  Files.move(write(job), job.resolveSibling("job.log.1"), REPLACE_EXISTING);
+                }
+                default -> Files.delete(job);
+              }
+              write(job);
+              if (how.equals("then dated")) {
+                Files.move(job, Files.createDirectory(top.resolve("2027-01-04")).resolve("job.log"));
+              }
+              return write(live);
+            }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job.log.1", "other.log"})
+  void aNewNamesFirstFileThatStaysInReachLeavesNoGap(String name) throws Exception {
+    write(live);
+    Path job = live.resolveSibling("job.log");
+    followPattern(
+        live.resolveSibling("*.log"),
+        () -> {
+          Files.move(write(job), job.resolveSibling(name));
+          Files.createDirectory(job.resolveSibling("folder.log"));
+          return write(job);
+        });
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewFileThatGoesBetweenItsListingAndItsTurnIsRead(boolean isMoved) throws Exception {
+    write(live);
+    try (SenderMemories memories = new SenderMemories(new FileDisk(top.resolve("memories")));
+        PatternFollower follower = newFollower(live.resolveSibling("*.log"), memories)) {
+      drain(follower);
+      Path job = write(live.resolveSibling("job.log"));
+      follower.listFolder();
+      if (isMoved) {
+        Files.move(job, farFolder().resolve("job"));
+      } else {
+        Files.delete(job);
+      }
+      for (boolean more = true; more; ) {
+        more = follower.step();
+      }
+      drain(follower);
+    }
+    assertEachIsStoredOnce();
+  }
+
+  private Path farFolder() throws IOException {
+    return Files.createDirectories(top.resolve("far/a/b"));
+  }
+
   @Test
   void aHostsOnlyFileIsLeftInAFolderWithoutADate() throws Exception {
     Path current = Files.createSymbolicLink(top.resolve("current"), live.getParent());
@@ -260,6 +390,22 @@ class UnusualLogsTest {
     write(current.resolve("busy.log"));
 
     assertNothingIsLost(followPattern(current.resolve("*.log")));
+  }
+
+  @Test
+  void aNewLogThatComesCompressedLeavesNoGapBeforeItsLines() throws Exception {
+    write(live);
+    followPattern(
+        live.resolveSibling("*.log"),
+        () -> {
+          Path archive = live.resolveSibling("job.log.gz");
+          try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(archive))) {
+            out.write(nextLines().getBytes(UTF_8));
+          }
+          return dated(archive);
+        });
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, -10_000_000)).isEmpty();
   }
 
   @Test
@@ -289,7 +435,6 @@ class UnusualLogsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "unseen-twins-archive-is-stored", showing = "the other log's lines")
   void aTwinThatCameWhileThePeerRanIsNotTakenForARotation() throws Exception {
     Path twin = Files.createDirectory(top.resolve("other")).resolve("fw.log");
     try (FileFollower follower = follow(write(live))) {
@@ -331,16 +476,18 @@ class UnusualLogsTest {
 
   private List<Gap> followPattern(Path pattern, Callable<?> meanwhile) throws Exception {
     try (SenderMemories memories = new SenderMemories(new FileDisk(top.resolve("memories")));
-        PatternFollower follower =
-            new PatternFollower(
-                new FollowedPath(pattern, LogFormat.NETFILTER, Findings.OPTIONS, ""),
-                new FollowedLogs(
-                    store, new ArrayList<>(), memories, Duration.ZERO, System::nanoTime))) {
+        PatternFollower follower = newFollower(pattern, memories)) {
       drain(follower);
       meanwhile.call();
       drain(follower);
       return follower.unstoredGaps();
     }
+  }
+
+  private PatternFollower newFollower(Path pattern, SenderMemories memories) {
+    return new PatternFollower(
+        new FollowedPath(pattern, LogFormat.NETFILTER, Findings.OPTIONS, ""),
+        new FollowedLogs(store, new ArrayList<>(), memories, Duration.ZERO, System::nanoTime));
   }
 
   private static void drain(PatternFollower follower) throws IOException {
