@@ -206,6 +206,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [lines-in-doubt.md](lines-in-doubt.md): lines that are held and not guessed at
 - [memory-accounts.md](memory-accounts.md): one tree of accounts for a peer's memory
 - [undoing-and-replacing.md](undoing-and-replacing.md): undoing and replacing an import
+- [reported-charges.md](reported-charges.md): holding tokens and standing questions to what the sites say they charged
 - [incident-policy.md](incident-policy.md): warnings, and a policy that lasts through an incident
 - [standing-removals.md](standing-removals.md): removals as standing rules
 - [widespread-totals.md](widespread-totals.md): a budget for totals of widespread addresses

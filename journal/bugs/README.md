@@ -673,6 +673,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A token passes its share by asking other sites](token-passes-its-share-at-other-sites.md)
 - [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
 - [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
+- [A restart forgot a token's share, and a first burst passed it](share-was-an-estimate-in-memory.md)
 - [A statistic shows single flows](statistic-shows-single-flows.md)
 - [Masking misses some spellings of an own host](masking-misses-free-text.md)
 - [An erased address stays in free text](erasure-misses-free-text.md)
@@ -851,3 +852,4 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
+- [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

@@ -1,11 +1,13 @@
 # A share limits nothing at a site without limits
 
-**Open.** A broken promise. A model tester showed it at 4152a8b68.
+**Fixed.** A broken promise. A model tester showed it at 4152a8b68.
 
 **How it showed.** A site with `unlimited = true` gave a token a share of 10%. It took 96% of the hour's budget at the other sites.
 
 **Cause.** `Meters.share` divides by the asking site's own allowance.
 
-**Likeliest fix.** Use the budgets that the others report, or else the default.
+**Fix.** [Sites report their charges](../reported-charges.md), and only those are metered. Each site divides by its own allowance, grants included.
 
-**Test.** `MetersTest.aSiteWithoutLimitsStillMetersWhatTheOthersGave`, which is expected to fail.
+**Test.** `OthersBudgetsIT.aTokenAtASiteWithoutLimitsIsHeldToItsShareInAFirstBurstAndAfterARestart`. It replaces a test of the estimate, which had been expected to fail.
+
+**Cost.** See that entry.

@@ -1,11 +1,13 @@
 # A token passes its share by asking other sites
 
-**Open.** A broken promise. A model tester showed it at 4152a8b68.
+**Fixed.** A broken promise. A model tester showed it at 4152a8b68.
 
 **How it showed.** A token with a share of 10% asked two other sites for a ranking with `HAVING`. It took 92% of the hour's budget there, and the operator's next question was refused.
 
 **Cause.** `Meters` learns of a plan only when the site's own ledger admits it. Otherwise it counts just the answer's rows.
 
-**Likeliest fix.** Have each site report what it charged, and meter the largest.
+**Fix.** [Sites report their charges](../reported-charges.md), and only those are metered.
 
-**Test.** `OthersBudgetsIT.aTokenIsHeldToItsShareThoughItsOwnSiteIsNotAsked`, which is expected to fail.
+**Test.** `OthersBudgetsIT.aTokenIsHeldToItsShareThoughItsOwnSiteIsNotAsked`, which had been expected to fail.
+
+**Cost.** See that entry.

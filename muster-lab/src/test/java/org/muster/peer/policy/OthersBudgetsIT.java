@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
-import org.muster.client.PeerException;
 import org.muster.client.Question;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.Launcher;
@@ -57,7 +59,6 @@ class OthersBudgetsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "generous-site-is-declined", showing = "declined")
   void aSiteWithoutLimitsGetsAShortAnswerFromTheOthers() throws IOException {
     String sql =
         "SELECT src_ip, count(DISTINCT dst_port) FROM flows WHERE ts >= now() - INTERVAL '15 minutes' GROUP BY 1 HAVING count(DISTINCT dst_port) > 50";
@@ -68,7 +69,6 @@ class OthersBudgetsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "token-passes-its-share-at-other-sites", showing = STOPPED)
   void aTokenIsHeldToItsShareThoughItsOwnSiteIsNotAsked() throws Exception {
     String sql =
         "SELECT src_ip, dst_ip, count(*) FROM flows GROUP BY 1, 2 HAVING count(*) > 5 ORDER BY 3 DESC LIMIT 1000";
@@ -78,7 +78,6 @@ class OthersBudgetsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "refused-questions-cost-a-token-nothing", showing = STOPPED)
   void aTokenIsHeldToItsShareThoughItsQuestionsAreRefused() throws Exception {
     String sql = "SELECT src_ip, count(*) FROM flows WHERE dst_ip = '203.0.113.1' GROUP BY 1";
     Question needingTheStaleSite =
@@ -91,6 +90,34 @@ class OthersBudgetsIT {
             Optional.of(Duration.ofHours(1)));
 
     assertATenthRunsOut(pact.site(2), needingTheStaleSite);
+  }
+
+  /** Each question takes 3.4% of the rows at the second site. */
+  @Test
+  void aTokenAtASiteWithoutLimitsIsHeldToItsShareInAFirstBurstAndAfterARestart() throws Exception {
+    Question question =
+        Question.of("SELECT src_ip, count(*) FROM flows WHERE dst_ip = '203.0.113.1' GROUP BY 1");
+    MusterClient dashboard = withATenth(pact.site(0));
+    Executor threads = Thread::startVirtualThread;
+
+    List<CompletableFuture<String>> burst =
+        Stream.generate(
+                () -> CompletableFuture.supplyAsync(() -> replyTo(dashboard, question), threads))
+            .limit(12)
+            .toList();
+    assertThat(
+            burst.stream()
+                .map(CompletableFuture::join)
+                .filter(reply -> reply.contains("answered by")))
+        .hasSizeLessThanOrEqualTo(3);
+    for (int refresh = 0; refresh < 3; refresh++) {
+      replyTo(dashboard, question);
+    }
+    assertThat(replyTo(dashboard, question)).contains("has used its share", pact.site(1).site());
+
+    pact.site(0).process().stop();
+    pact.start(List.of(pact.site(0)));
+    assertThat(replyTo(dashboard, question)).contains("has used its share");
   }
 
   @Test
@@ -107,6 +134,15 @@ class OthersBudgetsIT {
 
   /** Eight such questions take over a quarter of the hour's rows at the site that has them. */
   private static void assertATenthRunsOut(PactSite home, Question question) throws Exception {
+    MusterClient dashboard = withATenth(home);
+    String reply = "";
+    for (int refresh = 0; refresh < 8; refresh++) {
+      reply = replyTo(dashboard, question);
+    }
+    assertThat(reply).as(STOPPED).contains("has used its share");
+  }
+
+  private static MusterClient withATenth(PactSite home) throws Exception {
     Path configuration = RunningPact.configurationOf(home);
     String token =
         Launcher.muster("token", "add", "--config", configuration, "dashboard", "--share=10%")
@@ -114,15 +150,15 @@ class OthersBudgetsIT {
             .strip();
     MusterClient dashboard = new MusterClient(home.url(), token);
     await().ignoreExceptions().until(() -> dashboard.get("/v1/status").isObject());
-    String reply = "";
-    for (int refresh = 0; refresh < 8; refresh++) {
-      try {
-        reply = "answered by " + dashboard.ask(question).manifest().covered().size();
-      } catch (PeerException refused) {
-        reply = String.valueOf(refused.getMessage());
-      }
+    return dashboard;
+  }
+
+  private static String replyTo(MusterClient client, Question question) {
+    try {
+      return "answered by " + client.ask(question).manifest().covered().size();
+    } catch (IOException refused) {
+      return String.valueOf(refused.getMessage());
     }
-    assertThat(reply).as(STOPPED).contains("has used its share");
   }
 
   private static void store(PactSite site, int sources, String destination) throws IOException {

@@ -64,7 +64,6 @@ class PeerQuestionsTest {
                       resources,
                       () -> SiteStatistics.NONE,
                       () -> 1,
-                      false,
                       NetworkDirectory.NONE)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
@@ -87,7 +86,6 @@ class PeerQuestionsTest {
               resources,
               () -> SiteStatistics.NONE,
               () -> 1,
-              false,
               NetworkDirectory.NONE);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
@@ -133,7 +131,6 @@ class PeerQuestionsTest {
                   resources,
                   () -> SiteStatistics.NONE,
                   () -> 1,
-                  false,
                   NetworkDirectory.NONE)
               .ask(question);
 
@@ -163,7 +160,6 @@ class PeerQuestionsTest {
               resources,
               () -> SiteStatistics.NONE,
               () -> 1,
-              false,
               NetworkDirectory.NONE);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =

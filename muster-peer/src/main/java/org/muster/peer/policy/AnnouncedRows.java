@@ -66,11 +66,6 @@ public final class AnnouncedRows {
     return rows <= Math.max(estimator.sites(), LIKELY_LIMIT) + FIRST_GUESS ? (int) rows : 0;
   }
 
-  /** Whether no site can have sent more rows than the answer has, unless a LIMIT cut it short. */
-  static boolean showsAllThatIsSent(Plan plan) {
-    return onlyCombines(afterTheSites(plan));
-  }
-
   private static List<Relation> afterTheSites(Plan plan) {
     List<Relation> later = new ArrayList<>();
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {

@@ -87,6 +87,18 @@ final class Budgets {
     return (double) left(asker, resource) / Math.max(1, allowance(asker, resource).perHour());
   }
 
+  /** The largest share of any hourly allowance that these amounts are, as the asker may be told. */
+  float shareOf(String asker, Map<Resource, Long> amounts) {
+    double largest = 0;
+    for (Map.Entry<Resource, Long> amount : amounts.entrySet()) {
+      long perHour = allowance(asker, amount.getKey()).perHour();
+      if (perHour < Long.MAX_VALUE) {
+        largest = Math.max(largest, (double) amount.getValue() / Math.max(1, perHour));
+      }
+    }
+    return BigDecimal.valueOf(largest).round(new MathContext(2, RoundingMode.UP)).floatValue();
+  }
+
   /** Declines unless the asker may take all of these amounts. Nothing is charged. */
   void require(String asker, Map<Resource, Long> amounts) throws Declined {
     require(asker, amounts, false);

@@ -115,8 +115,9 @@ final class Disclosure {
   }
 
   /**
-   * What a further copy of a released contribution costs. Each copy can lead to a result of its
-   * own, since the asker can take one query to many roots, and contribute other rows for each.
+   * What a copy of a released contribution costs that is for another root. It can lead to a result
+   * of its own, since the asker can take one query to many roots, and contribute other rows for
+   * each.
    */
   Map<Resource, Long> ofCopying(Bundle contribution) throws Declined {
     boolean isPaidInFull = sizeOf(contribution).burden() < result.burden();

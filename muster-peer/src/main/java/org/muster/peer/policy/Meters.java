@@ -1,110 +1,66 @@
 package org.muster.peer.policy;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.muster.core.query.Query;
 
-/**
- * Measures what chosen analysts' questions take from the hourly budgets, so that this site can pace
- * its own standing questions, and hold tokens to their shares. Use it on the loop.
- *
- * <p>Other sites are assumed to have this site's policy. But their logs may have more rows that
- * match, so disclosure is also estimated from the plan and the answer, and the larger figure
- * counts.
- */
+/** Makes meters, and knows those of the standing questions' ticks. Use it on the loop. */
 public final class Meters {
-  /** Tells a question's queries from those of others that are under way. */
-  public record Key(String site, String analyst, String sql, long asOfMillis) {}
+  /** Tells a tick from others that are under way. */
+  public record Tick(String site, String analyst, long asOfMillis) {}
 
-  /** A question's queries, of which there is one for each pass, and what they were charged here. */
-  public static final class Meter {
-    private final Key key;
-    private final List<Query> queries = new ArrayList<>();
-    private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
+  private final Supplier<Policy> policy;
+  private final Map<Tick, Meter> ticks = new HashMap<>();
 
-    public Meter(Key key) {
-      this.key = key;
-    }
-  }
-
-  private volatile Policy policy;
-  private final ListMultimap<Key, Meter> meters = ArrayListMultimap.create();
-
-  Meters(Policy policy) {
+  public Meters(Supplier<Policy> policy) {
     this.policy = policy;
   }
 
-  public void start(Meter meter) {
-    meters.put(meter.key, meter);
+  public Meter newMeter() {
+    return new Meter(this::mostDisclosedBy);
+  }
+
+  public void start(Tick tick) {
+    ticks.put(tick, newMeter());
+  }
+
+  public Optional<Meter> of(Tick tick) {
+    return Optional.ofNullable(ticks.get(tick));
+  }
+
+  /** Returns the tick's {@link Meter#credibleShare}. */
+  public double stop(Tick tick) {
+    return Optional.ofNullable(ticks.remove(tick)).map(Meter::credibleShare).orElse(0.0);
+  }
+
+  void chargedHere(Query query, double share) {
+    of(new Tick(query.getAskingSite(), query.getAnalyst(), query.getAsOfMillis()))
+        .ifPresent(meter -> meter.chargedHere(query.getKey(), share));
   }
 
   /**
-   * Returns the largest share of any hourly budget that the question took.
-   *
-   * @param answerRows how many rows its answer has
+   * As a share of the default budgets, or of this site's if they are smaller. The announced size is
+   * left out, since a longer answer is asked for again.
    */
-  public double stop(Meter meter, int answerRows) {
-    meters.remove(meter.key, meter);
-    Map<Resource, Long> elsewhere = new EnumMap<>(Resource.class);
-    meter.queries.forEach(query -> add(elsewhere, mostDisclosed(query, answerRows)));
-    if (meter.queries.isEmpty()) {
-      // This site was not asked, so only the answer shows what the others gave.
-      long most = policy.allowance(Resource.DISCLOSED_ROWS).perQuery();
-      elsewhere.put(Resource.DISCLOSED_ROWS, Math.min(answerRows, most));
-    }
-    return Math.max(share(meter.charged), share(elsewhere));
-  }
-
-  void admitted(Query query) {
-    metersFor(query).forEach(meter -> meter.queries.add(query));
-  }
-
-  void charged(Query query, Map<Resource, Long> amounts) {
-    metersFor(query).forEach(meter -> add(meter.charged, amounts));
-  }
-
-  /** What the query costs the site that has the most to say. */
-  private Map<Resource, Long> mostDisclosed(Query query, int answerRows) {
-    Query.Builder bounded = query.toBuilder();
-    if (!query.getScout() && AnnouncedRows.showsAllThatIsSent(query.getPlan())) {
-      bounded.getTermsBuilder().setAnnouncedRows(Math.max(1, answerRows));
-    }
+  private double mostDisclosedBy(Query query) {
+    Query.Builder unannounced = query.toBuilder();
+    unannounced.getTermsBuilder().clearAnnouncedRows().clearAnnouncedBytes();
     try {
-      Map<Resource, Long> most = new Disclosure(bounded.build()).atMost();
-      most.replaceAll(
-          (resource, amount) -> Math.min(amount, policy.allowance(resource).perQuery()));
-      return most;
+      return new Disclosure(unannounced.build())
+          .atMost().entrySet().stream()
+              .mapToDouble(most -> shareOf(most.getKey(), most.getValue()))
+              .max()
+              .orElse(0);
     } catch (Declined malformed) {
-      return Map.of();
+      return 0;
     }
   }
 
-  private List<Meter> metersFor(Query query) {
-    return meters.isEmpty()
-        ? List.of()
-        : meters.get(
-            new Key(
-                query.getAskingSite(), query.getAnalyst(), query.getSql(), query.getAsOfMillis()));
-  }
-
-  private static void add(Map<Resource, Long> totals, Map<Resource, Long> amounts) {
-    amounts.forEach((resource, amount) -> totals.merge(resource, amount, Long::sum));
-  }
-
-  private double share(Map<Resource, Long> amounts) {
-    double largest = 0;
-    for (Map.Entry<Resource, Long> taken : amounts.entrySet()) {
-      long allowed = Math.max(1, policy.allowance(taken.getKey()).perHour());
-      largest = Math.max(largest, (double) taken.getValue() / allowed);
-    }
-    return Math.min(1, largest);
-  }
-
-  void enforce(Policy changed) {
-    policy = changed;
+  private double shareOf(Resource resource, long amount) {
+    Policy.Allowance standard = resource.standard();
+    long perHour = Math.min(standard.perHour(), policy.get().allowance(resource).perHour());
+    return Math.min(1, (double) Math.min(amount, standard.perQuery()) / Math.max(1, perHour));
   }
 }

@@ -38,6 +38,9 @@ final class PolicyCheck implements SitePolicy.Check {
   /** What has been charged, and is in no entry yet. */
   private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
 
+  /** All that has been charged, for copies too. */
+  private final Map<Resource, Long> total = new EnumMap<>(Resource.class);
+
   private List<String> columns = List.of();
   private @Nullable Disclosure disclosure;
   private Cancellable timer = Cancellable.NOTHING;
@@ -64,6 +67,7 @@ final class PolicyCheck implements SitePolicy.Check {
     }
     try {
       charged.putAll(ledger.admit(query));
+      count(charged);
     } catch (Declined no) {
       turnAway(explained(no));
       return;
@@ -172,7 +176,14 @@ final class PolicyCheck implements SitePolicy.Check {
             digest.toByteArray(),
             columns,
             plan);
-    ReleasedRows released = new ReleasedRows(site, query, bundle, aggregators, checkers);
+    ReleasedRows released =
+        new ReleasedRows(
+            site,
+            query,
+            bundle,
+            aggregators,
+            checkers,
+            query.getTerms().getMetered() ? this::count : _ -> {});
     released.log(release, charged);
     return Optional.of(released);
   }
@@ -198,6 +209,19 @@ final class PolicyCheck implements SitePolicy.Check {
   private void charge(Map<Resource, Long> amounts) {
     ledger.charge(query, amounts);
     amounts.forEach((resource, amount) -> charged.merge(resource, amount, Long::sum));
+    count(amounts);
+  }
+
+  private void count(Map<Resource, Long> amounts) {
+    if (query.getTerms().getMetered()) {
+      amounts.forEach((resource, amount) -> total.merge(resource, amount, Long::sum));
+      ledger.meters().chargedHere(query, chargedShare());
+    }
+  }
+
+  @Override
+  public float chargedShare() {
+    return ledger.budgets().shareOf(asker(), total);
   }
 
   private void decline(Declined no) {

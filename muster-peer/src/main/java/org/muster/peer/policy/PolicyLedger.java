@@ -60,8 +60,10 @@ public final class PolicyLedger implements AutoCloseable {
   enum Copy {
     /** Nothing, since the release has paid for it. */
     PREPAID,
+    /** Its bytes. */
+    SPARE,
     /** Its bytes, and the further answer that it could give. */
-    FURTHER,
+    FOR_ANOTHER_RESULT,
     /** Its bytes, and all that the rows disclose. */
     SHOWN_TO_ASKER
   }
@@ -101,7 +103,7 @@ public final class PolicyLedger implements AutoCloseable {
     this.disk = disk;
     this.policy = policy;
     this.budgets = new Budgets(loop, policy);
-    this.meters = new Meters(policy);
+    this.meters = new Meters(this::policy);
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
@@ -181,7 +183,6 @@ public final class PolicyLedger implements AutoCloseable {
   public void enforce(Policy changed) {
     policy = changed;
     budgets.enforce(changed);
-    meters.enforce(changed);
   }
 
   public Meters meters() {
@@ -245,14 +246,12 @@ public final class PolicyLedger implements AutoCloseable {
       throw no;
     }
     charge(query, entry);
-    meters.admitted(query);
     return entry;
   }
 
   void charge(Query query, Map<Resource, Long> amounts) {
     amounts.forEach(
         (resource, amount) -> budgets().charge(query.getAskingSite(), resource, amount, 0));
-    meters.charged(query, amounts);
   }
 
   /**
@@ -309,7 +308,12 @@ public final class PolicyLedger implements AutoCloseable {
    * disk, or false if the asker's budgets forbid the copy or the log cannot be written.
    */
   void recordCopy(
-      Query query, Bundle rows, List<String> readers, Copy copy, Consumer<Boolean> done) {
+      Query query,
+      Bundle rows,
+      List<String> readers,
+      Copy copy,
+      Consumer<Map<Resource, Long>> paid,
+      Consumer<Boolean> done) {
     String asker = query.getAskingSite();
     if (!log.hasRoom() || exceedsShare(asker)) {
       done.accept(false);
@@ -318,10 +322,13 @@ public final class PolicyLedger implements AutoCloseable {
     Map<Resource, Long> cost = new EnumMap<>(Resource.class);
     cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
     try {
+      cost.putAll(
+          switch (copy) {
+            case PREPAID, SPARE -> Map.of();
+            case FOR_ANOTHER_RESULT -> new Disclosure(query).ofCopying(rows);
+            case SHOWN_TO_ASKER -> new Disclosure(query).ofShowing(rows);
+          });
       if (copy != Copy.PREPAID) {
-        Disclosure disclosure = new Disclosure(query);
-        cost.putAll(
-            copy == Copy.SHOWN_TO_ASKER ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
         cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(rows));
       }
       cost = budgets().billFor(asker, query.getPlan(), cost);
@@ -330,6 +337,7 @@ public final class PolicyLedger implements AutoCloseable {
       return;
     }
     charge(query, cost);
+    paid.accept(cost);
     AuditEntry copied =
         new AuditEntry(
             now(), briefly(query), Outcome.COPIED, null, keys(cost), null, readers, null);

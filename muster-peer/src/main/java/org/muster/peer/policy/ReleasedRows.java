@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,13 +13,18 @@ import org.muster.protocol.query.engine.SitePolicy;
 /**
  * Rows whose first copy has been charged. If the entry of their release names its recipient, that
  * copy waits for that entry. Every other copy gets an entry of its own. An aggregator shows its
- * copy to its checker, so the entry names both, and the asker pays for both.
+ * copy to its checker, so the entry names both, and the asker pays for both. A root gives one
+ * result however many aggregators it appoints, so the result is charged once for each root's run.
  */
 final class ReleasedRows implements SitePolicy.Permit {
   private final AuditedPolicy site;
   private final Query query;
   private final Bundle rows;
   private final Map<String, String> checkers;
+  private final Consumer<Map<Resource, Long>> onCharge;
+
+  /** Those whose copies have been paid for, with their results. */
+  private final List<SitePolicy.Recipient> served = new ArrayList<>(1);
 
   /** The readers of the first copy, if an aggregator waits for it already. */
   private final List<String> named;
@@ -34,7 +40,9 @@ final class ReleasedRows implements SitePolicy.Permit {
       Query query,
       Bundle rows,
       List<String> aggregators,
-      Map<String, String> checkers) {
+      Map<String, String> checkers,
+      Consumer<Map<Resource, Long>> onCharge) {
+    this.onCharge = onCharge;
     this.site = site;
     this.query = query;
     this.rows = rows;
@@ -62,19 +70,36 @@ final class ReleasedRows implements SitePolicy.Permit {
   }
 
   @Override
-  public void copyTo(String recipient, Consumer<Boolean> done) {
-    List<String> readers = readersThrough(recipient);
-    if (site.isShownToAsker(query, recipient)) {
-      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.SHOWN_TO_ASKER, done);
+  public void copyTo(SitePolicy.Recipient recipient, Consumer<Boolean> done) {
+    if (site.isShownToAsker(query, recipient.site())) {
+      record(recipient, PolicyLedger.Copy.SHOWN_TO_ASKER, done);
     } else if (isPrepaid && named.isEmpty()) {
       isPrepaid = false;
-      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.PREPAID, done);
-    } else if (isPrepaid && named.getFirst().equals(recipient)) {
+      record(recipient, PolicyLedger.Copy.PREPAID, done);
+    } else if (isPrepaid && named.getFirst().equals(recipient.site())) {
       isPrepaid = false;
+      served.add(recipient);
       isLogged.ifPresentOrElse(done, () -> firstCopy = done);
+    } else if (served.stream().anyMatch(one -> isSameRun(one, recipient))) {
+      record(recipient, PolicyLedger.Copy.SPARE, done);
     } else {
-      site.ledger().recordCopy(query, rows, readers, PolicyLedger.Copy.FURTHER, done);
+      record(recipient, PolicyLedger.Copy.FOR_ANOTHER_RESULT, done);
     }
+  }
+
+  private static boolean isSameRun(SitePolicy.Recipient one, SitePolicy.Recipient other) {
+    return one.root().equals(other.root()) && one.run() == other.run();
+  }
+
+  private void record(SitePolicy.Recipient to, PolicyLedger.Copy copy, Consumer<Boolean> done) {
+    Consumer<Map<Resource, Long>> paid =
+        cost -> {
+          if (copy != PolicyLedger.Copy.SHOWN_TO_ASKER) {
+            served.add(to);
+          }
+          onCharge.accept(cost);
+        };
+    site.ledger().recordCopy(query, rows, readersThrough(to.site()), copy, paid, done);
   }
 
   private List<String> readersThrough(String aggregator) {

@@ -48,6 +48,7 @@ import org.muster.peer.lists.NamedLists;
 import org.muster.peer.policy.BudgetCalls;
 import org.muster.peer.policy.DeclineForecast;
 import org.muster.peer.policy.Grants;
+import org.muster.peer.policy.TokenShares;
 import org.muster.peer.postgres.PostgresServer;
 import org.muster.peer.saved.AnswerHistory;
 import org.muster.peer.saved.RecordedQuestions;
@@ -104,8 +105,14 @@ final class ClientServices {
             ownLogs(),
             questions,
             new EarlierAnswers(
-                questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads),
-            new TokenShares(configuration.site(), parts.loop(), parts.ledger().meters(), callers));
+                questions, stack.overlay()::roster, RollCall.of(stack), resources.listThreads));
+    questions.holdTo(
+        new TokenShares(
+            configuration.site(),
+            parts.loop(),
+            parts.ledger().meters(),
+            disk("token-shares"),
+            callers::percentOf));
     lists =
         closer.register(
             new NamedLists(

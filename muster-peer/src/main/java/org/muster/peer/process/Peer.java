@@ -28,7 +28,6 @@ import org.muster.peer.metrics.PeerMetrics;
 import org.muster.peer.policy.AuditedPolicy;
 import org.muster.peer.policy.Policy;
 import org.muster.peer.policy.PolicyLedger;
-import org.muster.peer.policy.Resource;
 import org.muster.peer.statistics.StatisticsCache;
 import org.muster.peer.verification.DisputeFiles;
 import org.muster.protocol.ProtocolStack;
@@ -150,7 +149,6 @@ final class Peer implements Closeable {
               resources,
               () -> statistics.forPactQuestions(ledger.policy()::hasRuleFor),
               () -> ledger.disclosureLeft(configuration.site()),
-              ledger.policy().limits(Resource.DISCLOSED_ROWS),
               networks);
       windDown =
           () -> {

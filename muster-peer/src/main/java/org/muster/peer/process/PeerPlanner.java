@@ -202,7 +202,7 @@ final class PeerPlanner implements QuestionPlanner, Cancellable {
         OpenQuestions.OF_THIS_PROCESS.hold(List.of(), HeldQueries.countedBytesOf(planned), verdict);
       }
       AnnouncedSize size =
-          asker.announcesRows() && !(pass instanceof Pass.Scout)
+          !(pass instanceof Pass.Scout)
               ? new AnnouncedSize(
                   AnnouncedRows.guess(plan, estimator, asOf), AnnouncedBytes.guess(plan))
               : AnnouncedSize.NONE;

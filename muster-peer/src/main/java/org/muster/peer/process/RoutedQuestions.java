@@ -4,31 +4,27 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Progress;
-import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
 
 /** Keeps a local question at this site, and sends any other to the pact. */
-record RoutedQuestions(
-    LocalInquiry.Site site, Questions pact, EarlierAnswers earlier, TokenShares shares)
+record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers earlier)
     implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
-    return inRoom(question, question.isLocal() ? site::ask : inShare(pact::ask));
+    return inRoom(question, question.isLocal() ? site::ask : pact::ask);
   }
 
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
-    return inRoom(
-        question, question.isLocal() ? site::ask : inShare(whole -> pact.ask(whole, watcher)));
+    return inRoom(question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
   }
 
   @Override
@@ -38,20 +34,7 @@ record RoutedQuestions(
       return CompletableFuture.completedFuture(
           new Verdict.Invalid(new InvalidQueryException(why.get())));
     }
-    AtomicInteger rows = new AtomicInteger();
-    Predicate<ByteString> counting =
-        draft -> {
-          rows.set(AnswerSummary.of(draft).rows());
-          return test.test(draft);
-        };
-    return inRoom(
-        question,
-        whole -> shares.ask(whole, each -> pact.askAndStoreIf(each, counting), rows::get));
-  }
-
-  private Function<Question, CompletableFuture<Verdict>> inShare(
-      Function<Question, CompletableFuture<Verdict>> ask) {
-    return question -> shares.ask(question, ask, () -> 0);
+    return inRoom(question, whole -> pact.askAndStoreIf(whole, test));
   }
 
   @Override

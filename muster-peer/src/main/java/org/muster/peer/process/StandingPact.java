@@ -3,10 +3,8 @@ package org.muster.peer.process;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Loop;
-import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
@@ -29,22 +27,14 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
     if (question.isLocal()) {
       return askLocally(question, isWorthStoring);
     }
-    Meters.Meter meter = TokenShares.meterOf(site, question);
-    loop.execute(() -> meters.start(meter));
-    AtomicInteger rows = new AtomicInteger();
-    CompletableFuture<Verdict> verdict =
-        questions.askAndStoreIf(
-            question,
-            draft -> {
-              rows.set(AnswerSummary.of(draft).rows());
-              return isWorthStoring.test(draft);
-            });
+    var tick = new Meters.Tick(site, question.analyst(), question.asOfMillis());
+    loop.execute(() -> meters.start(tick));
+    CompletableFuture<Verdict> verdict = questions.askAndStoreIf(question, isWorthStoring);
     try {
-      return verdict
-          .thenApplyAsync(ending -> result(meter, ending, rows.get()), loop::execute)
-          .get();
+      return verdict.thenApplyAsync(ending -> result(tick, ending), loop::execute).get();
     } finally {
       verdict.cancel(false);
+      loop.execute(() -> meters.stop(tick));
     }
   }
 
@@ -63,7 +53,7 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
     }
   }
 
-  private Result result(Meters.Meter meter, Verdict verdict, int rows) {
-    return new Result(verdict, meters.stop(meter, rows), stack.overlay().roster().members().size());
+  private Result result(Meters.Tick tick, Verdict verdict) {
+    return new Result(verdict, meters.stop(tick), stack.overlay().roster().members().size());
   }
 }

@@ -57,22 +57,6 @@ class TokensTest {
     assertThat(callers.named("old")).isEmpty();
   }
 
-  @Test
-  void aShareComesBackAfterAnHourAndCountsTheQuestionsUnderWay() {
-    long minute = 60_000;
-    Spending spending = new Spending();
-    assertThat(spending.begin(0.25, 0)).isEmpty();
-    spending.end(0.1, 0);
-    assertThat(spending.begin(0.25, 10 * minute)).isEmpty();
-    assertThat(spending.begin(0.25, 10 * minute)).isEmpty();
-    assertThat(spending.begin(0.25, 10 * minute)).hasValue(1);
-    spending.end(0.1, 10 * minute);
-    spending.end(0.1, 10 * minute);
-
-    assertThat(spending.begin(0.25, 20 * minute)).hasValue(41);
-    assertThat(spending.begin(0.25, 61 * minute)).isEmpty();
-  }
-
   /** A change of a file's owner, for one, changes neither its size nor its time. */
   @Test
   void aFileThatCouldNotBeReadIsReadAgain() throws IOException {

@@ -23,7 +23,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +48,7 @@ import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
@@ -73,6 +76,9 @@ class AuditedPolicyTest {
   private long diskMillis = 1;
   private final Map<Query, SitePolicy.Permit> permits = new HashMap<>();
   private final Map<String, String> checkers = new HashMap<>();
+
+  /** Unless a test says otherwise, each copy is for another run of a root. */
+  private IntSupplier runs = new AtomicInteger()::incrementAndGet;
 
   /** Kills the process if it is running, and starts it. */
   @BeforeEach
@@ -341,6 +347,31 @@ class AuditedPolicyTest {
 
     restart();
     assertThat(rule(ask(limited(question("isp"), 1_500)))).isEqualTo(Rule.DISCLOSED_ROWS);
+  }
+
+  @Test
+  void theBackupsOfOneRootShareTheChargeForItsResult() {
+    scanned = rows(100_000);
+    runs = () -> 7;
+    Query query = limited(question("isp"), 1_500);
+    ask(query);
+    assertThat(copiesSent(query)).isEqualTo(100);
+
+    assertThat(ledger.disclosureLeft("isp")).isGreaterThan(0.8);
+  }
+
+  @Test
+  @ExpectedFailure(value = "backups-copies-used-up-the-hour", showing = "the share that is left")
+  void soDoesABackupForWhichTheRowsAreComputedAgain() {
+    scanned = rows(100_000);
+    runs = () -> 7;
+    Query query = limited(question("isp"), 1_500);
+    for (String aggregator : List.of("first", "backup")) {
+      contribute(query, List.of(aggregator), _ -> sendCopy(query, aggregator, _ -> {}));
+      world.runFor(9_000);
+    }
+
+    assertThat(ledger.disclosureLeft("isp")).as("the share that is left").isGreaterThan(0.8);
   }
 
   @Test
@@ -644,7 +675,8 @@ class AuditedPolicyTest {
   }
 
   private void sendCopy(Query query, String recipient, Consumer<Boolean> done) {
-    Objects.requireNonNull(permits.get(query)).copyTo(recipient, done);
+    Objects.requireNonNull(permits.get(query))
+        .copyTo(new SitePolicy.Recipient(recipient, "root", runs.getAsInt()), done);
   }
 
   /** How many of a hundred aggregators are given the rows. */

@@ -131,10 +131,10 @@ class LoggedReadersTest {
     public Check check(Query query, Runnable admitted, Consumer<Contribution> declined) {
       Permit permit =
           (recipient, done) -> {
-            if (recipient.equals(asker) && !recipient.equals(site.name())) {
+            if (recipient.site().equals(asker) && !asker.equals(site.name())) {
               done.accept(false);
             } else {
-              forwarding(query, List.of(recipient), done);
+              forwarding(query, List.of(recipient.site()), done);
             }
           };
       return new OpenPolicy(permit).check(query, admitted, declined);

@@ -370,6 +370,7 @@ public final class Aggregator implements BlockStore.Listener {
         && stillWorking == 0
         && published.isEmpty()
         && sites.failures().isEmpty()
+        && !sites.charges().areNews()
         && !lastReport.getComplete()) {
       return;
     }
@@ -390,6 +391,7 @@ public final class Aggregator implements BlockStore.Listener {
     // While sites are awaited, a change in who is missing is not worth a message by itself.
     if (report.getSealsList().equals(lastReport.getSealsList())
         && report.getFailuresCount() == lastReport.getFailuresCount()
+        && !sites.charges().areNews()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
         && newlySilent == lastReport.getNewlySilent()
@@ -399,7 +401,9 @@ public final class Aggregator implements BlockStore.Listener {
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }
-
+    if (!sites.charges().isEmpty()) {
+      report.setCharge(sites.charges().tell());
+    }
     lastReport =
         report
             .addAllMissing(missing)

@@ -38,6 +38,7 @@ import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.trust.FailureReports;
 import org.muster.protocol.query.wire.AggregateRequest;
+import org.muster.protocol.query.wire.Charges;
 import org.muster.protocol.query.wire.ContributeReply;
 import org.muster.protocol.query.wire.ContributeRequest;
 import org.muster.protocol.query.wire.FailureReport;
@@ -96,6 +97,7 @@ final class ContributionTracker implements Cancellable {
   private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
   private final List<String> lackingMemory = new ArrayList<>();
+  private final Charges charges = new Charges();
   private long askAgainAt = Long.MIN_VALUE;
   private long lastArrivalAt;
 
@@ -244,6 +246,10 @@ final class ContributionTracker implements Cancellable {
     return Collections.unmodifiableList(failures);
   }
 
+  Charges charges() {
+    return charges;
+  }
+
   List<String> lackingMemory() {
     return Collections.unmodifiableList(lackingMemory);
   }
@@ -384,6 +390,7 @@ final class ContributionTracker implements Cancellable {
       // It may have been starting, or out of reach, when it was last asked.
       state = State.AWAITED;
       hasOffered = true;
+      charges.add(name, offer.getCharge());
       bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
       if (hasCredit) {
         giveCredit();
@@ -396,6 +403,7 @@ final class ContributionTracker implements Cancellable {
       session = null;
       hasOffered = false;
       hasReplied = true;
+      charges.add(name, reply.getCharge());
       job.learnEnclosed(name, reply.getNewcomersList(), () -> learnAndExamine(reply));
     }
 

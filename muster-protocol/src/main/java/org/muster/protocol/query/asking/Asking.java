@@ -2,9 +2,11 @@ package org.muster.protocol.query.asking;
 
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
+import org.muster.core.query.Charge;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -144,6 +146,11 @@ public final class Asking implements Cancellable {
   /** Has the listener told where the query stands, whenever a root says so. */
   public void onStanding(Consumer<Standing> listener) {
     onStanding = listener;
+  }
+
+  /** The meter is shown the query, and gives the listener for what its roots say was charged. */
+  public void meterWith(Function<Query, Consumer<Charge>> meter) {
+    roots.onCharge(meter.apply(query));
   }
 
   /**

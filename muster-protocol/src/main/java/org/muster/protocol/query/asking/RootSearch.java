@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Charge;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
@@ -53,6 +54,7 @@ final class RootSearch {
   private Roster roster;
   private Put<RunRequest, Outcome> put;
   private boolean oneHasResigned;
+  private Consumer<Charge> onCharge = _ -> {};
   private Cancellable progressCall = Cancellable.NOTHING;
 
   RootSearch(
@@ -85,6 +87,10 @@ final class RootSearch {
                     Precedence.of(query),
                     lastResort,
                     new Listener()));
+  }
+
+  void onCharge(Consumer<Charge> listener) {
+    onCharge = listener;
   }
 
   /** The answer must name all of these members that are addressed. */
@@ -208,11 +214,13 @@ final class RootSearch {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
+      onCharge.accept(outcome.getCharge());
       reported.accept(root, RootReport.decode(outcome));
     }
 
     @Override
     public void replied(Holder root, Outcome outcome) {
+      onCharge.accept(outcome.getCharge());
       replied.accept(root, RootReport.decode(outcome));
     }
 

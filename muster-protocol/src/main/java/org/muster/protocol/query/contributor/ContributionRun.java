@@ -23,8 +23,11 @@ import org.muster.protocol.query.role.Trace;
  * and logged, and sign.
  */
 final class ContributionRun implements Cancellable {
-  /** A signed contribution, and what must be asked before each copy of its rows leaves. */
-  record Result(Contribution contribution, SitePolicy.Permit permit) {}
+  /**
+   * A signed contribution, what must be asked before each copy of its rows leaves, and what the
+   * asker is to be told that it has paid.
+   */
+  record Result(Contribution contribution, SitePolicy.Permit permit, Supplier<Float> charge) {}
 
   private final Context context;
   private final Witnesses witnesses;
@@ -179,16 +182,17 @@ final class ContributionRun implements Cancellable {
   private void sign(Contribution.Rows rows, ByteString digest, SitePolicy.Permit permit) {
     trace.mark("released");
     Contribution.Rows signed = context.attestations().signed(query, rows, digest);
-    finish(new Result(Contribution.newBuilder().setRows(signed).build(), permit));
+    finish(Contribution.newBuilder().setRows(signed).build(), permit);
   }
 
   private void finish(Contribution absenceOrFailure) {
-    finish(new Result(context.failures().signed(query, absenceOrFailure), SitePolicy.Permit.NONE));
+    finish(context.failures().signed(query, absenceOrFailure), SitePolicy.Permit.NONE);
   }
 
   /** The rows stay counted until their deliveries count them. */
-  private void finish(Result result) {
-    done.accept(result);
+  private void finish(Contribution contribution, SitePolicy.Permit permit) {
+    Supplier<Float> charge = query.getTerms().getMetered() ? check::chargedShare : () -> 0f;
+    done.accept(new Result(contribution, permit, charge));
     cancel();
   }
 

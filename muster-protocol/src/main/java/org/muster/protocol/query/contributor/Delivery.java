@@ -37,11 +37,12 @@ final class Delivery implements Cancellable {
   private final Destination to;
   private final Consumer<ContributeReply> delivered;
   private final SessionResponder<ContributeRequest, ContributeReply> responder;
-  private final ContributeReply reply;
-  private final SitePolicy.Permit permit;
+  private final ContributionRun.Result result;
+  private final SitePolicy.Recipient recipient;
   private final long readyAt;
   private final boolean isGiant;
   private final Scope scope = new Scope();
+  private ContributeReply reply;
 
   Delivery(
       Context context,
@@ -52,7 +53,12 @@ final class Delivery implements Cancellable {
       SessionResponder<ContributeRequest, ContributeReply> responder) {
     this.context = context;
     this.query = query;
-    this.permit = result.permit();
+    this.result = result;
+    this.recipient =
+        new SitePolicy.Recipient(
+            responder.caller(),
+            request.getAppointment().getRoot(),
+            request.getAppointment().getRun());
     this.to =
         Destination.newBuilder().setSite(responder.caller()).setStore(request.getStore()).build();
     this.delivered = delivered;
@@ -62,7 +68,9 @@ final class Delivery implements Cancellable {
     this.isGiant = roster.find(context.self()).filter(Member::giant).isPresent();
     List<String> otherMembers = roster.namesBeyond(request.getRosterSummaryList());
     ContributeReply.Builder made =
-        ContributeReply.newBuilder().setContribution(result.contribution());
+        ContributeReply.newBuilder()
+            .setContribution(result.contribution())
+            .setCharge(result.charge().get());
     if (!otherMembers.isEmpty()) {
       made.addAllOtherMembers(otherMembers)
           .addAllOtherGenerations(otherMembers.stream().map(roster::generationOf).toList())
@@ -76,7 +84,7 @@ final class Delivery implements Cancellable {
     scope.add(context.transfers().countOutgoing(List.of(rows())));
     responder.onEnded(this::cancel);
     if (reply.getContribution().hasRows()) {
-      permit.copyTo(aggregator(), isAllowed -> decided(isAllowed, queue));
+      result.permit().copyTo(recipient, isAllowed -> decided(isAllowed, queue));
     } else {
       responder.reply(reply);
     }
@@ -86,10 +94,15 @@ final class Delivery implements Cancellable {
     if (isCancelled()) {
       return;
     }
+    float charge = result.charge().get();
+    if (charge > reply.getCharge()) {
+      reply = reply.toBuilder().setCharge(charge).build();
+    }
     if (isAllowed) {
       offerOrQueue(queue);
     } else {
-      responder.reply(Contributor.absent(MissingSite.Reason.DECLINED));
+      responder.reply(
+          Contributor.absent(MissingSite.Reason.DECLINED).toBuilder().setCharge(charge).build());
     }
   }
 
@@ -97,7 +110,8 @@ final class Delivery implements Cancellable {
     int bytes = rows().getSerializedSize();
     if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
-      responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
+      responder.report(
+          ContributeReply.newBuilder().setOfferedBytes(bytes).setCharge(reply.getCharge()).build());
     } else if (isGiant) {
       replyWithRows();
     } else {

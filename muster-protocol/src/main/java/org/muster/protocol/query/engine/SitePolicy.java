@@ -53,6 +53,11 @@ public interface SitePolicy {
 
     void workEnded();
 
+    /** The largest share of an hourly budget that the asker has paid so far, copies included. */
+    default float chargedShare() {
+      return 0;
+    }
+
     /** Logs that the query ends without rows, and gives what others may be told of that. */
     Contribution withoutRows(Contribution absenceOrFailure);
 
@@ -70,15 +75,19 @@ public interface SitePolicy {
         Map<String, String> checkers);
   }
 
+  /**
+   * An aggregator, which may be this site.
+   *
+   * @param root with the run, the same for all whose rows can go into one result
+   */
+  record Recipient(String site, String root, int run) {}
+
   /** Rows that have been released. No copy of them may leave without asking it. */
   interface Permit {
     /** For a contribution without rows. */
     Permit NONE = (_, done) -> done.accept(false);
 
-    /**
-     * Tells {@code done} true once this copy is paid for and logged, which may be at once. The
-     * recipient is an aggregator, which may be this site.
-     */
-    void copyTo(String recipient, Consumer<Boolean> done);
+    /** Tells {@code done} true once this copy is paid for and logged, which may be at once. */
+    void copyTo(Recipient recipient, Consumer<Boolean> done);
   }
 }

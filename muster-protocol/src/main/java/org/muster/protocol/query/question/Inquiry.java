@@ -9,9 +9,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Pass;
+import org.muster.core.query.Charge;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
@@ -45,6 +47,7 @@ public final class Inquiry implements Cancellable {
   private final Consumer<QueryResult> done;
 
   private @Nullable Consumer<Progress> watcher;
+  private Function<Query, Consumer<Charge>> meter = _ -> _ -> {};
   private BiConsumer<PackedAnswer, Runnable> beforeStoring = (_, store) -> store.run();
 
   /** The planning or the query that is under way. */
@@ -92,6 +95,11 @@ public final class Inquiry implements Cancellable {
   /** Has each pass's progress polled for this listener. */
   public void watch(Consumer<Progress> listener) {
     watcher = listener;
+  }
+
+  /** See {@link Asking#meterWith}. Sites tell their charges only if the terms ask for that. */
+  public void meterWith(Function<Query, Consumer<Charge>> eachQuery) {
+    meter = eachQuery;
   }
 
   /** See {@link Asking#storeOnlyIf}. */
@@ -147,6 +155,7 @@ public final class Inquiry implements Cancellable {
     Asking asking = dataflow.ask(query, millis, result -> afterPass(planned, size, result));
     work = asking;
     asking.storeOnlyIf(beforeStoring);
+    asking.meterWith(meter);
     asking.onStanding(requireNonNull(ticket)::stands);
     if (watcher != null) {
       poll(asking, watcher);

@@ -29,6 +29,7 @@ import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.query.wire.Assignment;
+import org.muster.protocol.query.wire.Charges;
 import org.muster.protocol.query.wire.Ending;
 import org.muster.protocol.query.wire.FewSites;
 import org.muster.protocol.query.wire.Groups;
@@ -124,6 +125,7 @@ final class Root implements Cancellable {
       Archive archive,
       Query query,
       RunRequest request,
+      Charges charges,
       Consumer<RootReport> report) {
     this.context = context;
     this.archive = archive;
@@ -134,7 +136,7 @@ final class Root implements Cancellable {
     job.own(context.lists().hold(query, query.getAskingSite()));
     Timetable timetable =
         Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
-    this.rootContext = new RootContext(job, request, timetable, this::fail);
+    this.rootContext = new RootContext(job, request, timetable, charges, this::fail);
 
     this.mayResign = request.getMayResign();
     this.askersRoster = request.getRosterSummaryList();
@@ -217,7 +219,7 @@ final class Root implements Cancellable {
                 .setAwaited(awaited())
                 .setPrecedence(query.getPrecedence())
                 .build();
-    if (isStuck || isTimeShort || !standing.equals(told)) {
+    if (isStuck || isTimeShort || !standing.equals(told) || rootContext.charges().areNews()) {
       wantsBackup |= isStuck;
       hasToldWhoIsReached |= isTimeShort;
       told = standing;

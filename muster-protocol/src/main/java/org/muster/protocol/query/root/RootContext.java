@@ -22,6 +22,7 @@ import org.muster.protocol.query.trust.FailureReports;
 import org.muster.protocol.query.wire.AggregateReport;
 import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.Appointment;
+import org.muster.protocol.query.wire.Charges;
 import org.muster.protocol.query.wire.CheckRequest;
 import org.muster.protocol.query.wire.Destination;
 import org.muster.protocol.query.wire.Ending;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
  */
 final class RootContext {
 
+  /** A run is named by its millisecond, and no query lasts for so many. */
+  private static final int RUNS = 1 << 21;
+
   private final Job job;
   private final SignedQuery signed;
   private final Appointment own;
@@ -52,15 +56,22 @@ final class RootContext {
   private final Set<String> stuck = new HashSet<>();
   private final Set<String> outdated = new HashSet<>();
   private final Set<String> holdersLackingMemory = new HashSet<>();
+  private final Charges charges;
   private Timetable timetable;
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
    */
-  RootContext(Job job, RunRequest request, Timetable timetable, Consumer<Ending> onFailure) {
+  RootContext(
+      Job job,
+      RunRequest request,
+      Timetable timetable,
+      Charges charges,
+      Consumer<Ending> onFailure) {
+    this.charges = charges;
     this.job = job;
     this.signed = request.getQuery();
-    this.own = request.getAppointment();
+    this.own = request.getAppointment().toBuilder().setRun(Math.floorMod(job.now(), RUNS)).build();
     this.startedAt = job.now();
     this.forOneReducer = timetable;
     this.timetable = timetable;
@@ -73,6 +84,10 @@ final class RootContext {
 
   Job job() {
     return job;
+  }
+
+  Charges charges() {
+    return charges;
   }
 
   Timetable timetable() {
@@ -258,6 +273,7 @@ final class RootContext {
 
   /** Weighs the failures that an aggregator has heard from its sites, and notes the outdated. */
   void heard(AggregateReport report) {
+    charges.add(report.getCharge().getSite(), report.getCharge().getShare());
     report.getMissingList().stream()
         .filter(missing -> missing.getReason() == MissingSite.Reason.OUTDATED)
         .forEach(missing -> outdated.add(missing.getSite()));

@@ -17,6 +17,7 @@ import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.query.engine.Archive;
 import org.muster.protocol.query.role.Context;
 import org.muster.protocol.query.role.Counters.Counter;
+import org.muster.protocol.query.wire.Charges;
 import org.muster.protocol.query.wire.ProgressRequest;
 import org.muster.protocol.query.wire.QueryResult;
 import org.muster.protocol.query.wire.RootReport;
@@ -107,25 +108,28 @@ public final class Roots {
     long key = query.getKey();
     Scope answer = new Scope();
     Cancellable room = context.queries().hold(query);
-
+    Charges charges = new Charges();
     Root root =
         new Root(
             context,
             archive,
             query,
             request,
+            charges,
             report -> {
               if (report instanceof RootReport.Resigned) {
                 room.cancel();
                 rootsByKey.remove(key, query.getAskingSite());
-                responder.reply(report.encode());
+                responder.reply(with(charges, report.encode()));
               } else {
                 // As a report it is sent again if it is lost, for as long as the asker wants it.
 
                 responder.report(
-                    report instanceof QueryResult.Answered answered
-                        ? held(answered, request, responder, answer)
-                        : report.encode());
+                    with(
+                        charges,
+                        report instanceof QueryResult.Answered answered
+                            ? held(answered, request, responder, answer)
+                            : report.encode()));
               }
             });
     rootsByKey.put(key, query.getAskingSite(), root);
@@ -155,6 +159,10 @@ public final class Roots {
     long millis = Math.clamp(request.getRemainingMillis(), 0, Timetable.LONGEST_MILLIS);
     scope.add(context.loop().schedule(millis + ANSWER_GRACE_MILLIS, responder::putOff));
     return answered.withAnswer(archive.offer(answered.answer(), scope)).encode();
+  }
+
+  private static Outcome with(Charges charges, Outcome outcome) {
+    return charges.isEmpty() ? outcome : outcome.toBuilder().setCharge(charges.tell()).build();
   }
 
   private static RunRequest aged(RunRequest request, long ageMillis) {
