@@ -1,11 +1,14 @@
 # A restricted list turns down a question that does not read it
 
-**Open.** A needless refusal. A model tester showed it at 4152a8b68.
+**Fixed.** A needless refusal. A model tester showed it at 4152a8b68.
 
 **How it showed.** Once an amber list `scanners` was added, a question with a `WITH` query or a column of that name got a 400. A running standing question became `invalid_query`.
 
 **Cause.** `NamedLists.readBy` goes by words.
 
-**Likeliest fix.** Check the labels of the lists that the bound plan reads.
+**Fix.** The words only say which lists to offer the planner. One that the question's sites may not see is offered as *barred*, and the binder rejects the question where a name resolves to it.
+To bind the SQL once more before attaching lost on paper, since that would parse on the thread of the HTTP port.
 
-**Test.** `NamedListsTest.aRestrictedListLetsAQuestionBeThatOnlySharesItsName`, which is expected to fail.
+**Test.** `NamedListsTest.aRestrictedListLetsAQuestionBeThatOnlySharesItsName`, which had been expected to fail. It and the tests of the labels now plan the question.
+
+**Cost.** A question that does read such a list is rejected only once it is planned, and so appears in the log of questions.

@@ -6,7 +6,6 @@ import java.util.function.Function;
 import org.muster.peer.api.ForwardingQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
-import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AttachedList;
 
 /** Asks questions with the site's named lists that they read, from whichever port they come. */
@@ -26,12 +25,6 @@ public final class ListedQuestions extends ForwardingQuestions {
   @Override
   protected CompletableFuture<Verdict> around(
       Question question, Function<Question, CompletableFuture<Verdict>> ask) {
-    Question whole;
-    try {
-      whole = lists.attachTo(question);
-    } catch (InvalidQueryException restricted) {
-      return CompletableFuture.completedFuture(new Verdict.Invalid(restricted));
-    }
-    return ask.apply(whole);
+    return ask.apply(lists.attachTo(question));
   }
 }

@@ -37,7 +37,6 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
-import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.syntax.Lexeme;
 import org.slf4j.LoggerFactory;
@@ -123,9 +122,8 @@ public final class NamedLists implements Closeable {
   }
 
   /**
-   * Gives a question the named lists that it reads, unless it has its own of those names.
-   *
-   * @throws InvalidQueryException if it would show one to sites that may not see it
+   * Gives a question the named lists that it may read, unless it has its own of those names. One
+   * that its sites may not see is {@linkplain AttachedList#barred barred}.
    */
   public Question attachTo(Question question) {
     return attachTo(question, Map.of());
@@ -136,11 +134,14 @@ public final class NamedLists implements Closeable {
     Question whole = question;
     for (NamedList list : readBy(question.sql(), question.lists())) {
       String name = list.source().name();
-      Optional<String> objection = list.tlp().objection(name, Audience.of(question.terms()));
-      if (objection.isPresent() && !question.isLocal()) {
-        throw new InvalidQueryException(objection.get());
-      }
-      whole = whole.reading(chosen.getOrDefault(name, list.content()));
+      AttachedList content = chosen.getOrDefault(name, list.content());
+      whole =
+          whole.reading(
+              list.tlp()
+                  .objection(name, Audience.of(question.terms()))
+                  .filter(_ -> !question.isLocal())
+                  .map(content::barred)
+                  .orElse(content));
       if (list.isStale(clock.millis())) {
         String message =
             "The list %s may lack new entries. It was last refreshed at %s."

@@ -59,6 +59,7 @@ record Outline(
             list ->
                 read.add(
                     list.reference().toBuilder().clearRows().clearDigest().clearBytes().build()));
+    whole.lists().forEach(list -> list.objection().ifPresent(read::add));
     if (saved.sql().equals(sql) && read.equals(tables)) {
       return this;
     }

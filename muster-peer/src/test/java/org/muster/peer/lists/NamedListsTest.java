@@ -1,7 +1,6 @@
 package org.muster.peer.lists;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -34,15 +33,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.client.lists.Tlp;
 import org.muster.core.lists.RefusedListException;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.sources.Polling;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.runtime.files.FileDisk;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.Planner;
+import org.muster.sql.lists.NetworkDirectory;
 
 class NamedListsTest {
   private static final long MINUTE = 60_000;
@@ -472,10 +473,9 @@ class NamedListsTest {
         "WITH intel AS (SELECT src_ip FROM flows) SELECT * FROM intel",
         "SELECT 1, intel FROM (SELECT 2 AS intel) named"
       })
-  @ExpectedFailure(value = "restricted-list-rejects-its-namesake", showing = "TLP:RED")
   void aRestrictedListLetsAQuestionBeThatOnlySharesItsName(String sql) throws Exception {
     put(TWO, Tlp.RED);
-    assertThatCode(() -> lists.attachTo(asking(sql))).doesNotThrowAnyException();
+    assertThat(plan(asking(sql)).getListsList()).isEmpty();
   }
 
   private String label() throws Exception {
@@ -484,10 +484,19 @@ class NamedListsTest {
 
   private boolean mayAsk(Question question) {
     try {
-      return !lists.attachTo(question).lists().isEmpty();
+      return plan(question).getListsCount() == 1;
     } catch (InvalidQueryException restricted) {
+      assertThat(restricted).hasMessageContaining("TLP:");
       return false;
     }
+  }
+
+  private Plan plan(Question question) {
+    return new Planner()
+        .plainPlan(
+            question.sql(),
+            lists.attachTo(question).attachments(NetworkDirectory.NONE),
+            Instant.EPOCH);
   }
 
   private static Question to(List<String> names, List<String> kinds) {

@@ -95,6 +95,9 @@ final class FromBinder {
     }
     Optional<AttachedList> list = scope.statement().attachments().find(name);
     if (list.isPresent()) {
+      if (list.get().objection().isPresent()) {
+        throw new Rejection(list.get().objection().get());
+      }
       return BoundQuery.unordered(ListTables.scan(list.get()));
     }
     List<String> known = new ArrayList<>(scope.definitions().keySet());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
@@ -27,13 +28,15 @@ import org.muster.sql.tree.ValueText;
  * A table that the asker supplies, in the form in which it travels.
  *
  * @param pseudonymous the positions of the columns that hold a masked host's pseudonym
+ * @param objection why this question may not read it, which only binding the SQL shows that it does
  */
 public record AttachedList(
     ListReference reference,
     ByteString content,
     List<String> columnNames,
     List<SqlType> columnTypes,
-    Set<Integer> pseudonymous) {
+    Set<Integer> pseudonymous,
+    Optional<String> objection) {
   public static final int MOST_COLUMNS = 100;
 
   /** A column as a client describes it. Its type is named as in PostgreSQL. */
@@ -108,7 +111,14 @@ public record AttachedList(
         content,
         columns.stream().map(Column::name).toList(),
         List.copyOf(types),
-        Set.copyOf(pseudonymous));
+        Set.copyOf(pseudonymous),
+        Optional.empty());
+  }
+
+  /** The same list, which a question is rejected for reading. */
+  public AttachedList barred(String why) {
+    return new AttachedList(
+        reference, content, columnNames, columnTypes, pseudonymous, Optional.of(why));
   }
 
   /** Whether all the numbers are exact numerics at the largest of their scales. */
