@@ -674,6 +674,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
 - [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
 - [A restart forgot a token's share, and a first burst passed it](share-was-an-estimate-in-memory.md)
+- [A site's audit log named only the first checker](later-checkers-were-in-no-sites-log.md)
 - [A statistic shows single flows](statistic-shows-single-flows.md)
 - [Masking misses some spellings of an own host](masking-misses-free-text.md)
 - [An erased address stays in free text](erasure-misses-free-text.md)

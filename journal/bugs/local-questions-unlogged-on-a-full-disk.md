@@ -6,8 +6,11 @@
 
 **Cause.** Local questions had their own, weaker copy of the code that logs a start. It dropped the entry while the log failed, and never waited for its sync.
 
-**Fix.** A local question waits for its entry's write. If that fails, the entry waits in memory and the question runs, since a site must be able to see what fills its disk. Once that queue is full, the question gets a 429.
+**First fix.** A local question waited for its entry's write. If that failed, the entry waited in memory and the question ran, since a site should be able to see what fills its disk.
+A model then noted that a crash lost up to 10,000 such entries. Whoever could fill the disk could so read unmasked records and leave no trace.
 
-**Test.** `AuditedPolicyTest.whileTheLogFailsJustThoseLocalQuestionsRunThatItWillHave`.
+**Fix.** A local question runs only once its entry is on the disk, like any other. The log's reserve, of about 3,000 questions, is what serves on a full disk.
 
-**Cost.** One sync before each local question, or up to a second while the log fails. A crash while the disk is still full loses the waiting entries.
+**Test.** `AuditedPolicyTest.whileTheLogFailsNoLocalQuestionRuns`. It replaces a test that demanded the first fix.
+
+**Cost.** One sync before each local question. Once the reserve is used up, local questions get a 429 until there is room, and so do local standing questions' ticks.

@@ -51,7 +51,7 @@ public record AuditEntry(
      */
     STARTED,
     RELEASED,
-    /** Rows that had been released were sent to a further peer. */
+    /** Rows that had been released were sent to a further peer, by this site or its aggregator. */
     COPIED,
     /** The site's policy declined the question. */
     DECLINED,

@@ -1,6 +1,5 @@
 package org.muster.peer.audit;
 
-import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,6 @@ public final class AuditLog implements AutoCloseable {
   private static final long TIDY_GAP_MILLIS = 1_000;
   private static final long TIDY_RETRY_MILLIS = 10_000;
   private static final int MAX_UNWRITTEN = 10_000;
-  private static final int MAX_UNWRITTEN_CHARACTERS = 2 << 20;
 
   private final Loop loop;
   private final Committer committer;
@@ -73,18 +71,6 @@ public final class AuditLog implements AutoCloseable {
     synchronized (unwritten) {
       return !failing && unwritten.size() < MAX_UNWRITTEN;
     }
-  }
-
-  /** Whether one more entry can wait in memory, even if the log cannot be written. */
-  public boolean canQueue() {
-    synchronized (unwritten) {
-      return unwritten.size() < MAX_UNWRITTEN
-          && unwritten.stream().mapToLong(AuditLog::charactersOf).sum() < MAX_UNWRITTEN_CHARACTERS;
-    }
-  }
-
-  private static int charactersOf(AuditEntry entry) {
-    return entry.asked().sql().length() + Strings.nullToEmpty(entry.packedSql()).length();
   }
 
   /** Whether the log is full of recent entries, of which this site has more than an equal share. */

@@ -38,6 +38,11 @@ public record AuditedPolicy(
   }
 
   @Override
+  public void shown(Query query, String checker) {
+    ledger.recordReader(query, checker);
+  }
+
+  @Override
   public long pooledBytes(String asker) {
     // A site that lowers its own limit must still be able to hold roles.
     long transit = ledger.policy().allowance(Resource.TRANSIT_BYTES).perHour();

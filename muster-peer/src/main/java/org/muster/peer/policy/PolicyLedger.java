@@ -142,13 +142,12 @@ public final class PolicyLedger implements AutoCloseable {
 
   /**
    * Logs that one of this site's own analysts is about to read its logs, and tells {@code mayRun}
-   * whether the entry is safe. A site must be able to look at its logs even while its disk is full,
-   * so it is then enough that the entry waits in memory.
+   * whether the entry is on the disk.
    */
   public void recordLocal(Query query, Consumer<Boolean> mayRun) {
-    if (log.canQueue()) {
+    if (log.hasRoom()) {
       String packedSql = LoggedSql.packedIfCut(query.getSql()).orElse(null);
-      log.add(opening(query, Outcome.LOCAL, null, packedSql), _ -> mayRun.accept(true));
+      log.add(opening(query, Outcome.LOCAL, null, packedSql), mayRun);
     } else {
       mayRun.accept(false);
     }
@@ -342,6 +341,36 @@ public final class PolicyLedger implements AutoCloseable {
         new AuditEntry(
             now(), briefly(query), Outcome.COPIED, null, keys(cost), null, readers, null);
     log.add(copied, done);
+  }
+
+  /**
+   * Logs a reader that has the rows already, so it may overdraw the asker's budget by one entry. As
+   * with a copy, an old query cannot be replayed for this.
+   */
+  void recordReader(Query query, String reader) {
+    String asker = query.getAskingSite();
+    try {
+      budgets().require(asker, Map.of(Resource.AUDIT_BYTES, 1L));
+      recent.admit(
+          asker, query.getKey(), query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
+    } catch (Declined no) {
+      turnAway(query, no);
+      return;
+    }
+    if (log.hasRoom()) {
+      Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
+      charge(query, cost);
+      log.add(
+          new AuditEntry(
+              now(),
+              briefly(query),
+              Outcome.COPIED,
+              null,
+              keys(cost),
+              null,
+              List.of(reader),
+              null));
+    }
   }
 
   /** Logs where a role sends rows. Like a seal, this may overdraw the asker's budget. */

@@ -575,20 +575,32 @@ class AuditedPolicyTest {
   }
 
   @Test
-  void whileTheLogFailsJustThoseLocalQuestionsRunThatItWillHave() throws IOException {
+  void whileTheLogFailsNoLocalQuestionRuns() throws IOException {
     world.runFor(500);
     Path away = Files.move(state.resolve("audit"), state.resolve("elsewhere"));
     Path obstacle = Files.writeString(state.resolve("audit"), "a file in the folder's place");
-    Query query = question("hospital").toBuilder().setSql("x".repeat(10_000)).build();
-    int run = 0;
-    while (world.<Boolean>await(2_000, done -> ledger.recordLocal(query, done))) {
-      assertThat(++run).isLessThan(1_000);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(mayRunLocally()).isFalse();
     }
     Files.delete(obstacle);
     Files.move(away, obstacle);
     world.runFor(2_000);
 
-    assertThat(onDisk()).hasSize(run).hasSizeGreaterThan(100);
+    assertThat(mayRunLocally()).isTrue();
+  }
+
+  @Test
+  void aFurtherReaderIsLoggedUnlessItsQueryIsLongOver() {
+    Query query = question("isp");
+    ask(query);
+    site().shown(query, "second checker");
+    world.runFor(MINUTES.toMillis(5));
+    site().shown(query, "replayed");
+
+    assertThat(audit())
+        .filteredOn(entry -> entry.outcome() == Outcome.COPIED)
+        .flatExtracting(AuditEntry::recipients)
+        .containsExactly("second checker");
   }
 
   @Test
@@ -668,6 +680,10 @@ class AuditedPolicyTest {
     } catch (IOException failure) {
       return Optional.of(failure);
     }
+  }
+
+  private boolean mayRunLocally() {
+    return world.<Boolean>await(2_000, done -> ledger.recordLocal(question("hospital"), done));
   }
 
   private boolean sendCopy(Query query, String recipient) {

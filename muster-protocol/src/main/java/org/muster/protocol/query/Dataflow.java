@@ -132,6 +132,7 @@ public final class Dataflow {
     dht.subscribe(
         Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));
     dht.subscribeOnDisk(Procedures.CONTRIBUTE, contributor::contribute);
+    dht.subscribe(Procedures.READER, contributor::noteReader);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
     dht.subscribe(Procedures.CHECK, checkers::take);
     dht.subscribe(Procedures.EXHIBIT, checkers::exhibit);

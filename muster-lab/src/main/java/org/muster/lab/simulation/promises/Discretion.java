@@ -7,6 +7,7 @@ import org.muster.core.transport.Frame;
 import org.muster.protocol.query.wire.AggregateRequest;
 import org.muster.protocol.query.wire.CheckRequest;
 import org.muster.protocol.query.wire.ContributeRequest;
+import org.muster.protocol.query.wire.FurtherReader;
 import org.muster.protocol.query.wire.ReduceRequest;
 import org.muster.protocol.query.wire.RunRequest;
 import org.muster.protocol.query.wire.SignedQuery;
@@ -45,6 +46,7 @@ public final class Discretion implements Network.Observer {
       case "run" -> RunRequest.parseFrom(request.getBody()).getQuery();
       case "aggregate" -> AggregateRequest.parseFrom(request.getBody()).getQuery();
       case "contribute" -> ContributeRequest.parseFrom(request.getBody()).getQuery();
+      case "reader" -> FurtherReader.parseFrom(request.getBody()).getQuery();
       case "reduce" -> ReduceRequest.parseFrom(request.getBody()).getQuery();
       case "check" -> CheckRequest.parseFrom(request.getBody()).getQuery();
       default -> SignedQuery.getDefaultInstance();

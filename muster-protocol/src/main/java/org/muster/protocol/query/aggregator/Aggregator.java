@@ -69,6 +69,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final BlockStore store;
   private final ContributionTracker sites;
   private final Exhibits exhibits;
+  private final FurtherReaders furtherReaders;
   private final long startedAt;
   private final long allowedMillis;
   private final long appointedAt;
@@ -114,6 +115,7 @@ public final class Aggregator implements BlockStore.Listener {
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
     this.exhibits = new Exhibits(job, root.caller(), store);
+    this.furtherReaders = new FurtherReaders(job, request);
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
@@ -197,6 +199,7 @@ public final class Aggregator implements BlockStore.Listener {
       seals.forEach(seal -> seal.advance(assignment));
       exhibits.advance(
           () -> Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
+      furtherReaders.tell(exhibits.readers(), sites::unrejected);
       report();
     }
   }

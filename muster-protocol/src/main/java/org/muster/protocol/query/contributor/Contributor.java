@@ -1,6 +1,7 @@
 package org.muster.protocol.query.contributor;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.FairShare;
+import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.overlay.SoftTable;
 import org.muster.protocol.query.exchange.Transfers;
@@ -31,6 +33,7 @@ import org.muster.protocol.query.trust.Appointments;
 import org.muster.protocol.query.wire.Appointment;
 import org.muster.protocol.query.wire.ContributeReply;
 import org.muster.protocol.query.wire.ContributeRequest;
+import org.muster.protocol.query.wire.FurtherReader;
 import org.muster.protocol.scheduling.Timetable;
 
 /**
@@ -155,6 +158,22 @@ public final class Contributor {
         .signatures()
         .open(request.getQuery(), responder, absent(Reason.DECLINED), absent(Reason.OUTDATED))
         .ifPresent(query -> consider(query, request, responder, arrivedAt));
+  }
+
+  /** Logs a further checker of an aggregator's. */
+  public void noteReader(FurtherReader notice, Responder<Empty> responder) {
+    Empty done = Empty.getDefaultInstance();
+    Optional<Query> query = context.signatures().open(notice.getQuery(), responder, done, done);
+    if (query.isPresent()) {
+      if (context.overlay().roster().knows(notice.getChecker())
+          && context
+              .appointments()
+              .isAggregator(
+                  responder.caller(), query.get(), notice.getQuery(), notice.getAppointment())) {
+        context.policy().shown(query.get(), notice.getChecker());
+      }
+      responder.reply(done);
+    }
   }
 
   static ContributeReply absent(Reason reason) {

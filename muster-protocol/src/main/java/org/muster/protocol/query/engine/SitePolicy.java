@@ -40,6 +40,9 @@ public interface SitePolicy {
    */
   void forwarding(Query query, List<String> recipients, Consumer<Boolean> done);
 
+  /** Logs that an aggregator has shown this site's rows to one more checker. */
+  default void shown(Query query, String checker) {}
+
   /** A role's result, without any words in a fault's message that may quote other sites' rows. */
   <T> Computed<T> redacted(Computed<T> computed);
 

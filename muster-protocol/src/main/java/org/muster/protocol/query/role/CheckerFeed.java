@@ -83,6 +83,10 @@ final class CheckerFeed implements Cancellable {
     }
   }
 
+  boolean hasSent() {
+    return parcels > 0;
+  }
+
   void preview(Exhibit stage, List<BlockStore.Name> inputs) {
     call(withInputs(stage, inputs).setPreview(true), _ -> {});
   }

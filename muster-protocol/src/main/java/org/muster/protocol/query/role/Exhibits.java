@@ -121,6 +121,18 @@ public final class Exhibits {
         });
   }
 
+  /** The present checkers that have been sent any rows. */
+  public List<String> readers() {
+    List<String> readers = new ArrayList<>(1);
+    feeds.forEach(
+        (checker, feed) -> {
+          if (feed.hasSent()) {
+            readers.add(checker.getSite());
+          }
+        });
+    return readers;
+  }
+
   /**
    * The root holds the first partition, and may name any member for it. A seal that covers no
    * member who could check it has no rows but this site's and the asker's, and those go on to the

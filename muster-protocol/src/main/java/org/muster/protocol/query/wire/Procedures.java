@@ -36,6 +36,9 @@ public final class Procedures {
   public static final Procedure<Exhibit, ExhibitReply> EXHIBIT =
       new Procedure<>("exhibit", Exhibit.parser(), ExhibitReply.parser(), RenewalPolicy.CLOSE);
 
+  public static final Procedure<FurtherReader, Empty> READER =
+      new Procedure<>("reader", FurtherReader.parser(), Empty.parser(), RenewalPolicy.PATIENT);
+
   public static final Procedure<Dispute, Empty> DISPUTE =
       new Procedure<>("dispute", Dispute.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
