@@ -63,12 +63,13 @@ public record AttachedList(
   /** Stands for a list of which only the name is known, while a statement's types are sought. */
   public static AttachedList unknown(String name) {
     ListReference reference = ListReference.newBuilder().setName(name).build();
-    return new AttachedList(reference, ByteString.EMPTY, List.of(), List.of(), Set.of());
+    return new AttachedList(
+        reference, ByteString.EMPTY, List.of(), List.of(), Set.of(), Optional.empty());
   }
 
   /** The same bytes under finer types. An interval or an array is held as its text. */
   public AttachedList readAs(List<SqlType> types) {
-    return new AttachedList(reference, content, columnNames, types, pseudonymous);
+    return new AttachedList(reference, content, columnNames, types, pseudonymous, objection);
   }
 
   /** The rows of a stored answer, under a name that no other list may have. */
