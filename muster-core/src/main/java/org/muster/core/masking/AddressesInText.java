@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.runtime.Interruption;
@@ -15,7 +16,8 @@ import org.muster.core.schema.IpAddress;
  * Finds addresses in free text, such as the name of a firewall rule. An address may start anywhere,
  * as in {@code host10.1.2.3:22} or {@code src:2001:db8::1}, so every position is tried.
  */
-final class AddressesInText {
+public final class AddressesInText {
+  private static final String ERASED = "erased";
   private static final String OPENING = "[\\[({\\\\]?";
   private static final String CLOSING = "[\\])}]?";
   private static final String DOT = OPENING + "[._-]" + CLOSING;
@@ -36,7 +38,7 @@ final class AddressesInText {
   private static final Pattern REVERSED_IPV6 =
       Pattern.compile("(?i)((?:\\p{XDigit}%1$s){32})ip6%1$sarpa".formatted(DOT));
 
-  private record Found(IpAddress replacement, int end) {}
+  private record Found(Object replacement, int end) {}
 
   private AddressesInText() {}
 
@@ -44,12 +46,23 @@ final class AddressesInText {
    * Returns the text with its addresses replaced. An address stays if the function gives no
    * replacement for it.
    */
-  static String replace(String text, Function<IpAddress, Optional<IpAddress>> replacement) {
+  static String replace(String text, Function<IpAddress, Optional<?>> replacement) {
     Interruption.check();
     // IPv6 goes first, because one of its forms ends in an IPv4 address.
     String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(text, match, replacement));
     partly = replace(partly, REVERSED_IPV6, match -> reversedIpv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
+  }
+
+  /** The text, with the word "erased" wherever it names this host. */
+  public static String without(IpAddress host, String text) {
+    Predicate<IpAddress> isHost =
+        each -> each.equals(host) || host.otherForm().equals(Optional.of(each));
+    // A text that is one address has no other reading, such as a shorter address and a port.
+    if (InetAddresses.isInetAddress(text) && !text.contains("%")) {
+      return isHost.test(IpAddress.parse(text)) ? ERASED : text;
+    }
+    return replace(text, found -> Optional.of(ERASED).filter(_ -> isHost.test(found)));
   }
 
   static List<IpAddress> in(String text) {
@@ -74,8 +87,7 @@ final class AddressesInText {
     return copied == 0 ? text : result.append(text, copied, text.length()).toString();
   }
 
-  private static Optional<Found> ipv4(
-      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+  private static Optional<Found> ipv4(Matcher match, Function<IpAddress, Optional<?>> replacement) {
     int bits = 0;
     for (int group : OCTET_GROUPS) {
       int octet = Integer.parseInt(match.group(group));
@@ -99,7 +111,7 @@ final class AddressesInText {
   }
 
   private static Optional<Found> reversedIpv6(
-      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+      Matcher match, Function<IpAddress, Optional<?>> replacement) {
     CharSequence digits = new StringBuilder(match.group(1).replaceAll("\\P{XDigit}", "")).reverse();
     return replacement
         .apply(IpAddress.of(HexFormat.of().parseHex(digits)))
@@ -107,11 +119,10 @@ final class AddressesInText {
   }
 
   private static Optional<Found> ipv6(
-      String text, Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+      String text, Matcher match, Function<IpAddress, Optional<?>> replacement) {
     String candidate = match.group().replace(match.group(1), ":");
     for (int length : readings(candidate, text, match.start())) {
-      Optional<IpAddress> other =
-          replacement.apply(IpAddress.parse(candidate.substring(0, length)));
+      Optional<?> other = replacement.apply(IpAddress.parse(candidate.substring(0, length)));
       if (other.isPresent()) {
         return Optional.of(new Found(other.get(), match.start() + length));
       }

@@ -63,7 +63,7 @@ public final class Pseudonyms {
     keyed = Hashing.hmacSha256(secret);
     List<IpNetwork> taken = new ArrayList<>();
     List<Block> placed = new ArrayList<>();
-    List<IpNetwork> largestFirst = new ArrayList<>(withMappedForms(ownNetworks));
+    List<IpNetwork> largestFirst = new ArrayList<>(withIpv6Forms(ownNetworks));
     largestFirst.sort(Comparator.comparingInt(Pseudonyms::hostBits).reversed());
     for (IpNetwork own : largestFirst) {
       ByteBuffer key = ByteBuffer.wrap(keyed.hashString("hosts of " + own, UTF_8).asBytes());
@@ -314,14 +314,20 @@ public final class Pseudonyms {
   }
 
   /**
-   * Adds the IPv6-mapped form of each IPv4 network. Some sensors log a host in that form, which
-   * would identify it just as well.
+   * Adds the IPv6-mapped, NAT64 and 6to4 forms of each IPv4 network. Some sensors log a host in
+   * such a form, which would identify it just as well.
    */
-  private static List<IpNetwork> withMappedForms(List<IpNetwork> networks) {
+  private static List<IpNetwork> withIpv6Forms(List<IpNetwork> networks) {
     List<IpNetwork> all = new ArrayList<>(networks);
     for (IpNetwork network : networks) {
       if (network.address().family() == 4) {
         all.add(new IpNetwork(IpAddress.parse("::ffff:" + network.address()), 96 + network.bits()));
+        all.add(
+            new IpNetwork(IpAddress.parse("64:ff9b::" + network.address()), 96 + network.bits()));
+        all.add(
+            new IpNetwork(
+                IpAddress.ipv6(0x2002L << 48 | network.address().low() << 16, 0),
+                16 + network.bits()));
       }
     }
     return new SiteNetworks(all).outermost();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.IpAddress;
 
@@ -23,6 +25,18 @@ class AddressesInTextTest {
                 });
 
     assertThatThrownBy(() -> job.run(masking)).isInstanceOf(CancellationException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "192.0.2.7, 192.0.2.7, erased",
+    "192.0.2.7, ::ffff:192.0.2.7, erased",
+    "192.0.2.7, from 192.0.2.7:22 to 192.0.2.70, from erased:22 to 192.0.2.70",
+    "2001:db8::1, 2001:db8::1:80, 2001:db8::1:80",
+    "2001:db8::1, [2001:DB8:0::1]:80, [erased]:80"
+  })
+  void anErasureTakesOnlyItsAddressOutOfAText(String host, String text, String rest) {
+    assertThat(AddressesInText.without(IpAddress.parse(host), text)).isEqualTo(rest);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.testing.ExpectedFailure;
 
@@ -14,8 +15,23 @@ class EmbeddedAddressesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2002:a01:203::1", "64:ff9b::a01:203"})
-  @ExpectedFailure(value = "masking-misses-free-text", showing = "a01:203")
   void anOwnHostInsideA6to4OrNat64AddressIsMaskedInText(String address) {
     assertThat(mask.show("deny from " + address)).doesNotContain("a01:203");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2002:a01:203::1", "64:ff9b::a01:203"})
+  void andAsAnAddressOfARecord(String address) {
+    IpAddress logged = IpAddress.parse(address);
+
+    assertThat(mask.pseudonymOf(logged).flatMap(mask::hostOf)).contains(logged);
+    assertThat(mask.pseudonymOf(IpAddress.parse(address.replace("a01:", "a02:")))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pacs.clinic.example", "167838211"})
+  @ExpectedFailure(value = "masking-misses-free-text", showing = "not to contain")
+  void soIsItsNameOrItsNumber(String spelling) {
+    assertThat(mask.show("deny from 10.1.2.3, " + spelling)).doesNotContain(spelling);
   }
 }

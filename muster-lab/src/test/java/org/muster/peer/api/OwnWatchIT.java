@@ -247,6 +247,26 @@ class OwnWatchIT {
         .isEqualTo("amber");
   }
 
+  @Test
+  void anErasureReachesItsEventsAndTheHistoryAndLastsThroughARestart() throws Exception {
+    MusterClient client = pact.site(0).client();
+    store(Duration.ofHours(1), "10.0.7.7,203.0.113.77", "10.0.7.70,203.0.113.77");
+    feed = "203.0.113.77\n";
+    watch(client, "");
+    awaitStatus(status -> status.toString().contains("\"10.0.7.7\""));
+    client.ask(
+        Question.of("SELECT count(*) FROM flows WHERE src_ip = '10.0.7.7'").withMinCoverage(0));
+
+    api.call("POST /v1/erasures", "{\"address\": \"10.0.7.7\"}");
+    pact.site(0).process().kill();
+    pact.get().start(List.of(pact.site(0)));
+
+    assertThat(api.call("GET " + WATCH, "").text())
+        .contains("\"erased\"", "\"10.0.7.70\"")
+        .doesNotContain("\"10.0.7.7\"");
+    assertThat(api.call("GET /v1/answers", "").text()).contains("src_ip = 'erased'");
+  }
+
   private static String feedUpTo(int last) {
     return IntStream.rangeClosed(0, last)
         .mapToObj(n -> "198.51.100." + n + "\n")

@@ -63,13 +63,17 @@ public final class BatchCalls {
   }
 
   private final Logs logs;
+  private final Function<IpAddress, CompletableFuture<?>> eraseMentions;
 
-  private BatchCalls(Logs logs) {
+  private BatchCalls(Logs logs, Function<IpAddress, CompletableFuture<?>> eraseMentions) {
+    this.eraseMentions = eraseMentions;
     this.logs = logs;
   }
 
-  public static void addTo(Routes routes, Logs logs) {
-    BatchCalls calls = new BatchCalls(logs);
+  /** The function takes an erased address out of what the site keeps beside its logs. */
+  public static void addTo(
+      Routes routes, Logs logs, Function<IpAddress, CompletableFuture<?>> eraseMentions) {
+    BatchCalls calls = new BatchCalls(logs, eraseMentions);
     routes.add("GET /v1/batches", Right.ADMINISTER, calls::listBatches);
     routes.add("DELETE /v1/batches/{sequence}", Right.ADMINISTER, calls::withdrawBatch);
     routes.add(
@@ -178,7 +182,8 @@ public final class BatchCalls {
     }
     whenDone(
         call.exchange(),
-        logs.change(store -> HostErasure.of(host, store)),
+        logs.change(store -> HostErasure.of(host, store))
+            .thenCompose(done -> eraseMentions.apply(host).thenApply(_ -> done)),
         done -> acknowledge(call, done, Replies.receipt(done).put("rows", done.withdrawnRows())));
   }
 

@@ -14,7 +14,7 @@ import org.muster.protocol.query.wire.Charges;
  */
 public final class Meter {
   /** Hears of each change. */
-  public interface Listener {
+  interface Listener {
     /** The site has charged so much more than any had before. */
     void charged(String site, double share);
 
@@ -46,7 +46,7 @@ public final class Meter {
     this.bounds = bounds;
   }
 
-  public void tell(Listener listener) {
+  void tell(Listener listener) {
     listeners.add(listener);
   }
 
@@ -66,7 +66,7 @@ public final class Meter {
   }
 
   /** How much more it may yet disclose. That can be anything until its last pass is planned. */
-  public double outstanding() {
+  double outstanding() {
     return isScouting ? 1 : Math.max(0, passes.getLast().bound - passes.getLast().reported);
   }
 
@@ -75,7 +75,7 @@ public final class Meter {
    * site's alarms, so others' reports count only as far as the plan or this site's own charge bears
    * them out.
    */
-  public double credibleShare() {
+  double credibleShare() {
     return Math.min(
         1,
         passes.stream()

@@ -14,11 +14,11 @@ public final class Meters {
   private final Supplier<Policy> policy;
   private final Map<Tick, Meter> ticks = new HashMap<>();
 
-  public Meters(Supplier<Policy> policy) {
+  Meters(Supplier<Policy> policy) {
     this.policy = policy;
   }
 
-  public Meter newMeter() {
+  Meter newMeter() {
     return new Meter(this::mostDisclosedBy);
   }
 
@@ -26,7 +26,7 @@ public final class Meters {
     ticks.put(tick, newMeter());
   }
 
-  public Optional<Meter> of(Tick tick) {
+  Optional<Meter> of(Tick tick) {
     return Optional.ofNullable(ticks.get(tick));
   }
 

@@ -72,7 +72,7 @@ public record Policy(
     return requireNonNull(allowances.get(resource));
   }
 
-  public boolean limits(Resource resource) {
+  boolean limits(Resource resource) {
     return !allowance(resource).equals(Allowance.UNLIMITED);
   }
 

@@ -4,12 +4,14 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -17,6 +19,7 @@ import javax.net.ssl.SSLContext;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Release;
+import org.muster.core.schema.IpAddress;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
@@ -79,6 +82,7 @@ final class ClientServices {
   private final NamedLists lists;
   private final Questions logged;
   private final StandingQuestions standing;
+  private final AnswerHistory history;
   private volatile Optional<SslContext> renewedTls = Optional.empty();
 
   /**
@@ -98,7 +102,7 @@ final class ClientServices {
     routes = new Routes(callers);
     PseudonymCalls.addTo(routes, parts.identity().pseudonyms());
     showPolicy();
-    AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
+    history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
     history.addTo(routes);
     Questions routed =
         new RoutedQuestions(
@@ -237,7 +241,7 @@ final class ClientServices {
     TableCalls.Intake metered = parts.metrics().measure(intake, parts.logs().statuses());
     TableCalls.addTo(routes, metered, resources.ingestThreads);
     ShipperCalls.addTo(routes, intake, parts.logs()::shipper);
-    BatchCalls.addTo(routes, intake);
+    BatchCalls.addTo(routes, intake, this::eraseMentions);
     ImportCalls.addTo(
         routes, metered, ListEndings.positionsIn(parts.store()), resources.ingestThreads);
     SourceCalls.addTo(routes, parts.logs().statuses());
@@ -284,6 +288,19 @@ final class ClientServices {
                   tls,
                   resources.clientMemory)));
     }
+  }
+
+  private CompletableFuture<?> eraseMentions(IpAddress host) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            standing.erase(host);
+            history.erase(host);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        resources.recordsThread);
   }
 
   private Disk disk(String name) throws IOException {

@@ -19,8 +19,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.AddressesInText;
 import org.muster.core.query.Audience;
 import org.muster.core.runtime.Disk;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.BlockingCalls;
@@ -60,7 +62,12 @@ public final class AnswerHistory {
       int rows,
       int covered,
       int members,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String scope) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String scope) {
+    Entry without(IpAddress host) {
+      String rest = AddressesInText.without(host, sql);
+      return new Entry(id, rest, analyst, asOf, answeredAt, rows, covered, members, scope);
+    }
+  }
 
   /** One file of the history. Pages are numbered from 0, and entries are oldest first. */
   record Page(long number, List<Entry> entries) {}
@@ -93,6 +100,17 @@ public final class AnswerHistory {
       thread.execute(() -> append(entry));
     } catch (RejectedExecutionException full) {
       LOG.warn("An answer is left out of the history, because the disk is too slow.");
+    }
+  }
+
+  /** Takes an address out of the questions' texts. Call it on the history's thread. */
+  public void erase(IpAddress host) throws IOException {
+    for (Map.Entry<Long, List<Entry>> page : pages.entrySet()) {
+      List<Entry> rest = page.getValue().stream().map(entry -> entry.without(host)).toList();
+      if (!rest.equals(page.getValue())) {
+        records.write(page.getKey().toString(), new Page(page.getKey(), rest));
+        page.getValue().replaceAll(entry -> entry.without(host));
+      }
     }
   }
 

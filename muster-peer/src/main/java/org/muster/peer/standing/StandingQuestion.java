@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.AddressesInText;
 import org.muster.core.memory.NoRoomException;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
@@ -137,6 +139,15 @@ final class StandingQuestion {
     }
     extended.hasExpired = false;
     extended.hadAnyWebhook = services.permissions().mayCallAny(chosen.analyst());
+  }
+
+  synchronized void erase(IpAddress host) throws IOException {
+    if (!isDamaged && !isDeleted) {
+      state.outbox.erase(host);
+      state.problem = state.problem == null ? null : AddressesInText.without(host, state.problem);
+      state.revision++;
+      saving.write(new Stored(settings, state));
+    }
   }
 
   synchronized void delete() throws IOException {

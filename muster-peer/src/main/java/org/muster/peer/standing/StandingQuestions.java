@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
+import org.muster.core.schema.IpAddress;
 import org.muster.peer.api.Caller;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.lists.NamedLists;
@@ -149,6 +150,13 @@ public final class StandingQuestions implements Closeable, Dependants {
   /** Says of each question whose silence is no all-clear why that is so. */
   public List<String> troubles() {
     return troubles;
+  }
+
+  /** Takes an address out of all events. Blocks. */
+  public synchronized void erase(IpAddress host) throws IOException {
+    for (StandingQuestion question : questions.values()) {
+      question.erase(host);
+    }
   }
 
   public void start() {
