@@ -11,6 +11,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
 - [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
@@ -174,6 +175,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
 - [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.Question;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -190,7 +189,6 @@ class FollowUpsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "pivot-names-the-wrong-sites", showing = "the menu of a local pivot")
   void aPivotsMenuSaysWhoWillBeAsked() throws IOException {
     storeFlow(1, "198.51.100.6", Instant.now());
     browser.click("#whom option[value=some]");
@@ -208,9 +206,6 @@ class FollowUpsIT {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "missing-sites-alone-give-an-all-clear",
-      showing = "addresses of two sites")
   void aQuestionThatCountsSitesIsNotAskedOfTheMissingAlone() throws IOException {
     storeFlow(1, "198.51.100.7", Instant.now());
     storeFlow(2, "198.51.100.7", Instant.now());
@@ -230,7 +225,50 @@ class FollowUpsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "pivot-of-an-open-range-has-one-bar", showing = "minutes in a bucket")
+  void onlyAnswersThatAddUpAreAskedOfTheMissingAlone() {
+    Object addUp =
+        browser.run(
+            """
+            const { addsUpOverSites } = await import("/console/question/reach.js");
+            return [
+              "SELECT site, count(*) FROM flows JOIN sites USING (site) GROUP BY 1",
+              "SELECT * FROM firewall WHERE src_ip IN (SELECT ip FROM intel) -- no limit",
+              "SELECT src_ip FROM flows GROUP BY 1 HAVING sum(bytes) > 9",
+              "SELECT * FROM (SELECT src_ip, count(*) AS n FROM flows GROUP BY 1) t WHERE n > 9",
+              "SELECT 1 FROM flows f, firewall w WHERE f.src_ip = w.src_ip",
+              "SELECT 1 FROM flows WHERE src_ip IN (SELECT network FROM blocklist)",
+              "SELECT ip FROM intel LEFT JOIN flows ON ip = src_ip WHERE ts IS NULL",
+              "SELECT count(DISTINCT src_ip) FROM flows",
+              "SELECT src_ip FROM flows ORDER BY bytes DESC LIMIT 5",
+            ].map((sql) => Number(addsUpOverSites(sql))).join("");
+            """);
+
+    assertThat(addUp).isEqualTo("110000000");
+  }
+
+  @Test
+  void aRangeIsReadInItsShortFormsAndNeverInAComment() {
+    Object ranges =
+        browser.run(
+            """
+            const { reachOf } = await import("/console/question/reach.js");
+            const { readRange, withRange } = await import("/console/question/time-range.js");
+            const since = (time) => reachOf(`SELECT 1 FROM flows WHERE ts >= ${time}`, 5_400_000).from;
+            const comment = "SELECT 1 FROM flows -- WHERE ts >= now() - INTERVAL '1 day'\\n";
+            const both = `${comment}WHERE ts >= now() - INTERVAL '1 hour'`;
+            return [
+              since("now() - INTERVAL '10 min'"),
+              since("date_trunc('hour', now())"),
+              readRange(comment),
+              readRange(both).last,
+              withRange(both, { last: 60_000 }) === both.replace("1 hour", "1 minute"),
+            ].join();
+            """);
+
+    assertThat(ranges).isEqualTo("4800000,3600000,,3600000,true");
+  }
+
+  @Test
   void tenMinutesSinceAFixedTimeAreChartedInShortBuckets() {
     Object minutes =
         browser.run(
@@ -246,7 +284,6 @@ class FollowUpsIT {
   }
 
   @Test
-  @ExpectedFailure(value = "unfinished-bucket-looks-whole", showing = "the pale buckets")
   void aBucketThatHasNotEndedIsPaleThoughTheRangeCoversIt() {
     Object pale =
         browser.run(

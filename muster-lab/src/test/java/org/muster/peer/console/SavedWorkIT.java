@@ -22,7 +22,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
@@ -138,7 +137,6 @@ class SavedWorkIT {
   }
 
   @Test
-  @ExpectedFailure(value = "attached-list-is-saved-in-a-feeds-place", showing = "its own lists")
   void aWatchStillReadsItsFeedThoughAListOfThatNameIsAttached(@TempDir Path folder)
       throws IOException {
     Path feed = Files.writeString(folder.resolve("feed.txt"), "192.0.2.9\n");
@@ -152,6 +150,8 @@ class SavedWorkIT {
       browser.attach("192.0.2.1\n192.0.2.2", false);
       browser.see("#lists", "indicators: 2 rows");
       open("FROM indicators");
+      browser.see("#dialog", "is now indicators_2");
+      browser.click("#dialog", "Close");
       browser.click("#watch");
       browser.click("#watch-every option[value='300000']");
       confirm();

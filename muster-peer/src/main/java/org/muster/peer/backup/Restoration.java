@@ -73,7 +73,7 @@ public final class Restoration {
 
   private List<Path> restore(Path configurationFile, boolean trustPaths) throws IOException {
     SiteConfiguration saved =
-        ConfigurationFile.parse(
+        ConfigurationFile.parseArchived(
             TextInput.read(
                 new ByteArrayInputStream(read(Layout.CONFIGURATION)), Layout.CONFIGURATION),
             configurationFile);

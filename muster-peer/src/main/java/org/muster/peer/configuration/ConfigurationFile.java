@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.TextInput;
 import org.muster.core.schema.IpNetwork;
+import org.muster.peer.conversion.FormerSettings;
 
 /** Reads and writes configuration files. A relative path in one counts from the file's folder. */
 public final class ConfigurationFile {
@@ -67,8 +68,17 @@ public final class ConfigurationFile {
     return parse(TextInput.read(file), file);
   }
 
-  /** Parses a configuration as if it were the content of that file. */
-  public static SiteConfiguration parse(String text, Path file) throws IOException {
+  /**
+   * Parses the copy in a backup, which any release may have made, as if it were the content of that
+   * file. A peer reads the restored file strictly, and names what must be changed.
+   */
+  public static SiteConfiguration parseArchived(String text, Path file) throws IOException {
+    JsonNode settings = TOML.readTree(text);
+    FormerSettings.removeFrom(settings);
+    return parse(TOML.writeValueAsString(settings), file);
+  }
+
+  private static SiteConfiguration parse(String text, Path file) throws IOException {
     try {
       SiteConfiguration configuration =
           TOML.readerFor(SiteConfiguration.class)

@@ -204,8 +204,12 @@ public final class HealthMonitor {
             .filter(link -> !overlay.detector().suspects(link.site()))
             .map(LinkReport::clockAheadMillis)
             .toList();
+    List<String> neighbours = overlay.neighbours();
+    long silent = neighbours.stream().filter(overlay.detector()::suspects).count();
     return new HealthReport.Network(
-        clocks, overlay.roster().find(overlay.self()).filter(Member::outboundOnly).isPresent());
+        clocks,
+        overlay.roster().find(overlay.self()).filter(Member::outboundOnly).isPresent(),
+        silent / (neighbours.size() + 1.0));
   }
 
   private HealthReport.Storage storage() {

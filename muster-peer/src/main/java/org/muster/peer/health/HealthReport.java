@@ -70,8 +70,10 @@ record HealthReport(
    *
    * @param clocksAheadMillis for each linked site, its clock less this one's
    * @param outboundOnly the site has found that other members cannot dial it
+   * @param silentShare how many of this peer's neighbours and itself are silent. They are a fair
+   *     sample of the members
    */
-  public record Network(List<Long> clocksAheadMillis, boolean outboundOnly) {
+  public record Network(List<Long> clocksAheadMillis, boolean outboundOnly, double silentShare) {
     /** The time by the median of this site's clock and those of the linked sites. */
     long medianTime(long ownMillis) {
       List<Long> sorted =
@@ -226,6 +228,12 @@ record HealthReport(
                   + (tally.getAnswered() == tally.getSilent()
                       ? " After a reboot, half will do if the stewards confirm that list, and you run `muster pact open`."
                       : "")));
+    } else if (standing.ready() && network.silentShare() > 0.5) {
+      problems.add(
+          new Problem(
+              Kind.NO_MAJORITY,
+              "About %d%% of the members are silent, so most questions will be refused. `muster members --problems` shows who."
+                  .formatted(Math.round(100 * network.silentShare()))));
     } else {
       whyNotReady().ifPresent(why -> problems.add(new Problem(Kind.STARTING, why)));
     }

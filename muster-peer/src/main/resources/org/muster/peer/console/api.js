@@ -72,12 +72,12 @@ export const get = async (path, signal = AbortSignal.timeout(PATIENCE_MILLIS)) =
 export const getIfAny = (path, signal) =>
   get(path, signal).catch((error) => (error.details?.code === "not_found" ? null : Promise.reject(error)));
 
-export const send = async (method, path, body) =>
-  (await call(path, { method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MILLIS) })).json();
+export const send = async (method, path, body, patienceMillis = PATIENCE_MILLIS) =>
+  (await call(path, { method, body: JSON.stringify(body), signal: AbortSignal.timeout(patienceMillis) })).json();
 
 export const savedQuestionPath = (name) => `/v1/saved-questions/${encodeURIComponent(name)}`;
 
-export const answerId = (idOrLink) => /\banswer=([^&\s]*)/.exec(idOrLink)?.[1] ?? idOrLink.trim();
+export const answerId = (idOrLink) => /\banswer(?:=|\s+)([^&\s]*)/.exec(idOrLink)?.[1] ?? idOrLink.trim();
 
 export async function fetchAnswer(id, signal) {
   return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`, { signal })).text());

@@ -28,8 +28,8 @@ async function examine() {
     return { summary: `${status.site} is ${state}, one of ${count(status.members)} members; ${logs}`, problems };
   } catch (error) {
     const isRevoked = error.details?.code === "unauthorized";
-    const summary = isRevoked ? "This token has been revoked" : "This peer cannot be reached";
-    return { summary, problems: [error.message] };
+    const summary = isRevoked ? "This token has been revoked, or has expired" : "This peer cannot be reached";
+    return { summary, problems: [isRevoked ? "Sign out, and sign in with another." : error.message] };
   }
 }
 

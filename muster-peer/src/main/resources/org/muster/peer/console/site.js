@@ -36,6 +36,9 @@ const RECENT_RECORDS = ["flows", "firewall"]
     FROM ${log} WHERE ts > now() - INTERVAL '1 hour'`)
   .join(" UNION ALL ");
 
+/** @param {{from: string}} gap one whose start is unknown begins before any record */
+const withoutFalseStart = (gap) => (Date.parse(gap.from) > 0 ? gap : { ...gap, from: "unknown" });
+
 async function lastHour() {
   const recent = await ask({ sql: RECENT_RECORDS, local: true });
   const { held_records = 0, gaps = [] } = recent.manifest.covered[0];
@@ -43,11 +46,13 @@ async function lastHour() {
   return [
     table(recent.columns, recent.rows),
     paragraph("", `Records held in doubt: ${count(held_records)}. ${lacking}`),
-    listing(gaps, "from to cause records"),
+    listing(gaps.map(withoutFalseStart), "from to cause records"),
   ];
 }
 
-export async function sources() {
+export const sources = async () => [await live(stateOfSources)];
+
+async function stateOfSources() {
   const [all, recent] = await Promise.all([
     get("/v1/sources"),
     lastHour().catch((error) => [paragraph("notice", `The last hour's records and gaps are not shown. ${error.message}`)]),
@@ -97,7 +102,7 @@ async function auditOf(site) {
     at,
     asked.analyst ? `${asked.analyst} at ${asked.site}` : asked.site,
     outcome + (reason ? `: ${reason}` : ""),
-    release?.rows ?? 0,
+    release?.rows ?? "",
     recipients.join(", "),
     release?.columns?.join(", ") ?? "",
     asked.sql,

@@ -9,6 +9,8 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.Table;
 import org.muster.core.roster.Charter;
@@ -85,6 +88,29 @@ class BackupTest {
     assertThat(StateFolder.isRestored(root.resolve("new/state"))).isTrue();
     assertThat(Files.getPosixFilePermissions(archive))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    try (SiteStore store = SiteStore.open(root.resolve("new/state/logs"), "clinic")) {
+      assertThat(store.head().snapshot()).isEqualTo(snapshot);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupWithASettingThatIsGoneIsRestored(boolean isConfigured) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      Path archived = zip.getPath(Layout.CONFIGURATION);
+      String text = Files.readString(archived);
+      Files.writeString(
+          archived,
+          text.contains("\n[policy]\n")
+              ? text.replace("\n[policy]\n", "\n[policy]\ngateways = false\n")
+              : text + "\n[policy]\ngateways = false\n");
+    }
+    if (isConfigured) {
+      create("clinic", root.resolve("new"));
+    }
+
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
+
     try (SiteStore store = SiteStore.open(root.resolve("new/state/logs"), "clinic")) {
       assertThat(store.head().snapshot()).isEqualTo(snapshot);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.health.HealthReport.Network;
 import org.muster.peer.health.HealthReport.Standing;
 import org.muster.peer.health.HealthReport.Storage;
@@ -31,7 +30,7 @@ class HealthReportTest {
           Optional.empty(),
           List.of(),
           0);
-  private Network network = new Network(List.of(0L, 20L, -30L), false);
+  private Network network = new Network(List.of(0L, 20L, -30L), false, 0);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
 
   private AnswerUsage answers = new AnswerUsage(10, 1 << 20, 1L << 30, 0, 100 << 20, false);
@@ -43,10 +42,10 @@ class HealthReportTest {
 
   @Test
   void theClockIsBlamedOnlyWhenMostOthersDisagreeWithIt() {
-    network = new Network(List.of(0L, 600_000L, 10L), false);
+    network = new Network(List.of(0L, 600_000L, 10L), false, 0);
     assertThat(problems()).isEmpty();
 
-    network = new Network(List.of(600_000L, 600_000L, 10L), false);
+    network = new Network(List.of(600_000L, 600_000L, 10L), false, 0);
     assertThat(problems()).singleElement().asString().contains("CLOCK_OFF", "10 minutes behind");
   }
 
@@ -93,7 +92,7 @@ class HealthReportTest {
             0);
     assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
 
-    network = new Network(List.of(), false);
+    network = new Network(List.of(), false, 0);
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
   }
 
@@ -182,25 +181,25 @@ class HealthReportTest {
 
   @Test
   void theMedianTimeIsThatOfMostClocks() {
-    assertThat(new Network(List.of(), false).medianTime(1_000)).isEqualTo(1_000);
-    assertThat(new Network(List.of(500L), false).medianTime(1_000)).isEqualTo(1_500);
-    assertThat(new Network(List.of(0L, 9_000L), false).medianTime(1_000)).isEqualTo(1_000);
+    assertThat(new Network(List.of(), false, 0).medianTime(1_000)).isEqualTo(1_000);
+    assertThat(new Network(List.of(500L), false, 0).medianTime(1_000)).isEqualTo(1_500);
+    assertThat(new Network(List.of(0L, 9_000L), false, 0).medianTime(1_000)).isEqualTo(1_000);
   }
 
   @Test
   void theLimitOnSizeGoesByATimeThatMostClocksHaveReached() {
-    assertThat(new Network(List.of(-500L, -500L), false).agreedTime(1_000)).hasValue(500);
-    assertThat(new Network(List.of(500L, 500L), false).agreedTime(1_000)).hasValue(1_500);
-    assertThat(new Network(List.of(0L, 9_000L), false).agreedTime(1_000)).hasValue(1_000);
-    assertThat(new Network(List.of(500L), false).agreedTime(1_000)).hasValue(1_000);
-    assertThat(new Network(List.of(), false).agreedTime(1_000)).isEmpty();
+    assertThat(new Network(List.of(-500L, -500L), false, 0).agreedTime(1_000)).hasValue(500);
+    assertThat(new Network(List.of(500L, 500L), false, 0).agreedTime(1_000)).hasValue(1_500);
+    assertThat(new Network(List.of(0L, 9_000L), false, 0).agreedTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(500L), false, 0).agreedTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(), false, 0).agreedTime(1_000)).isEmpty();
   }
 
   @Test
   void noClockThatIsBehindOrAloneEndsAGap() {
-    assertThat(new Network(List.of(0L, 500L), false).latestTime(1_000)).hasValue(1_500);
-    assertThat(new Network(List.of(-500L), false).latestTime(1_000)).hasValue(1_000);
-    assertThat(new Network(List.of(), false).latestTime(1_000)).isEmpty();
+    assertThat(new Network(List.of(0L, 500L), false, 0).latestTime(1_000)).hasValue(1_500);
+    assertThat(new Network(List.of(-500L), false, 0).latestTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(), false, 0).latestTime(1_000)).isEmpty();
   }
 
   @Test
@@ -215,7 +214,6 @@ class HealthReportTest {
   }
 
   @Test
-  @ExpectedFailure(value = "status-is-calm-while-most-are-down", showing = "its problems")
   void aReadySiteThatReachesOneOfSevenOthersHasAProblem() {
     standing =
         new Standing(
@@ -228,12 +226,12 @@ class HealthReportTest {
             Optional.empty(),
             List.of(),
             0);
-    network = new Network(List.of(0L), false);
-    assertThat(problems()).as("its problems").isNotEmpty();
+    network = new Network(List.of(0L), false, 6 / 8.0);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.NO_MAJORITY);
   }
 
   private static OptionalLong confirmed(Long... clocksAhead) {
-    return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
+    return new Network(List.of(clocksAhead), false, 0).confirmedTime(1_000);
   }
 
   private List<Problem> problems() {

@@ -56,7 +56,7 @@ function siteDifferences(...manifests) {
   );
   const inBoth = (row) => row.slice(1).every((state) => state.startsWith("batch"));
   return [...new Set([...one.keys(), ...other.keys()])]
-    .map((site) => [site, one.get(site) ?? "not a member", other.get(site) ?? "not a member"])
+    .map((site) => [site, one.get(site) ?? "not asked", other.get(site) ?? "not asked"])
     .filter(([, here, there]) => here !== there)
     .sort((a, b) => inBoth(a) - inBoth(b));
 }

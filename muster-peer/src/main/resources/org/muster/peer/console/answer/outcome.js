@@ -4,6 +4,7 @@ import { fetchPage } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { count, percent, plural, share, someOf, time, zone } from "../format.js";
 import { answerLink } from "../navigation.js";
+import { addsUpOverSites } from "../question/reach.js";
 import { reportingFailure, showMenu, tabs } from "../widgets.js";
 import { chart } from "./chart.js";
 import { comparison } from "./compare.js";
@@ -124,6 +125,7 @@ const orderNotice = () =>
 function showCoverage(answer, timing) {
   const { id, as_of, rows, warnings = [], lists = [] } = answer;
   const { members, covered, missing } = answer.manifest;
+  const askAgain = addsUpOverSites(answer.sql) ? "Ask the missing sites" : "Ask again, with the missing sites";
   showVerdict(
     missing.length ? "partial" : "whole",
     `Covers ${share(covered.length, members)}${answer.sites ? " asked" : ""}; ${count(missing.length)} missing`,
@@ -137,7 +139,7 @@ function showCoverage(answer, timing) {
     ),
     limitNotice(answer),
     ...warnings.map(warningLine),
-    missing.length ? button("Ask the missing sites", () => emit("ask-missing"), { id: "ask-missing" }) : "",
+    missing.length ? button(askAgain, () => emit("ask-missing"), { id: "ask-missing" }) : "",
   );
 }
 

@@ -3,6 +3,7 @@
 import { get } from "../api.js";
 import { button, element, emit, paragraph } from "../dom.js";
 import { duration, MINUTE, SECOND } from "../format.js";
+import { currentAddressees } from "../question/addressees.js";
 import { reachOf } from "../question/reach.js";
 import { describeRange } from "../question/time-picker.js";
 import { bucketFor, condition } from "../question/time-range.js";
@@ -31,7 +32,7 @@ export function rangeToFollow({ sql, as_of }, now) {
   const asOf = Date.parse(as_of);
   const { from, to } = reachOf(sql, asOf);
   const endsNow = !isFinite(to) && reachOf(sql, asOf + 1).from > from && from < asOf;
-  if (!endsNow) return { from, to };
+  if (!endsNow) return { from, to, asOf };
   return now - asOf > FRESH_MILLIS ? { from, to: Math.ceil(asOf / SECOND) * SECOND } : { last: asOf - from };
 }
 
@@ -40,16 +41,29 @@ const follow = (changes) => emit("follow-up", changes);
 function openMenu(anchor, address, answer) {
   const range = rangeToFollow(answer, Date.now());
   const { logs } = reachOf(answer.sql, 0);
-  const questions = pivots(address, range, logs, answer.local);
-  const scope = answer.sites ? ", at the sites that this answer asked" : "";
+  const form = currentAddressees();
+  const isLocal = Boolean(answer.local || form.local);
+  const questions = pivots(address, range, logs, isLocal);
   showMenu(
     anchor,
     element("h3", {}, element("code", {}, address)),
     isPseudonym(address) ? realAddress(address, range, logs) : paragraph("", contextLabel(address)),
-    paragraph("faint", describeRange(range), answer.local ? ", in our own logs" : scope),
+    paragraph("faint", describeRange(range), isLocal ? ", in our own logs" : describeSites(answer.sites, form.sites)),
     ...Object.entries(questions).map(([label, sql]) => menuItem(label, () => follow({ sql }))),
     navigator.clipboard ? menuItem("Copy", () => navigator.clipboard.writeText(address)) : "",
   );
+}
+
+/**
+ * A follow-up goes only to those whom both its answer and the form address.
+ *
+ * @param {object | undefined} asked
+ * @param {object | undefined} chosen
+ */
+function describeSites(asked, chosen) {
+  if (!chosen || JSON.stringify(asked) === JSON.stringify(chosen))
+    return asked ? ", at the sites that this answer asked" : "";
+  return asked ? ", at those of this answer's sites that the form names" : ", at the sites that the form names";
 }
 
 /** Returns a line that names the host behind a pseudonym. Only the host's own site can know it. */

@@ -63,7 +63,7 @@ export function ranking({ columns, rows }, { labels }, measures) {
 /**
  * Returns the rows as series over time: one for each label and measure, the largest first.
  * Every bucket of the question's range has a place in `times`. Where it has no row its value is null, which is a gap.
- * `bucket` is 0 if the times are not in buckets. `partial` has the indexes of the buckets that the range cuts short.
+ * `bucket` is 0 if the times are not in buckets. `partial` has the indexes of the buckets that the range or `as_of` cuts short.
  */
 export function timeSeries(answer, { time, labels }, measures) {
   const rows = answer.rows.filter((row) => Number.isFinite(Date.parse(row[time])));
@@ -100,9 +100,9 @@ function timeAxis({ sql, as_of }, present) {
   const start = spansRange ? first - Math.ceil((first - from) / bucket) * bucket : first;
   const end = spansRange ? Math.max(to, last + 1) : last + 1;
   const times = Array.from({ length: Math.ceil((end - start) / bucket) }, (_, index) => start + index * bucket);
-  const partial = [0, times.length - 1].filter(
-    (index) => spansRange && (times[index] < from || times[index] + bucket > to),
-  );
+  const cuts = [Date.parse(as_of), ...(spansRange ? [from, to] : [])];
+  const isCut = (at) => cuts.some((cut) => at < cut && cut < at + bucket) || (spansRange && at >= to);
+  const partial = [...times.keys()].filter((index) => isCut(times[index]));
   return { times, bucket, partial };
 }
 

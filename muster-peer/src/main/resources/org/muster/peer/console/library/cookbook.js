@@ -2,6 +2,7 @@
 
 import { element, emit, on } from "../dom.js";
 import { editor } from "../question/editor.js";
+import { namedLists } from "../question/lists.js";
 import { tables } from "../question/sql.js";
 import { contains, item } from "./item.js";
 
@@ -30,13 +31,17 @@ export function recipeItems(search) {
   ]);
 }
 
-/** A recipe's example values would hide an attached list of the same name, so they give way to it. */
-function withoutExamples(sql) {
+/** A recipe's example values would hide an attached or a named list of the same name, so they give way to it. */
+function withoutExamples(sql, named = {}) {
   const examples = /^WITH (\w+)\(\w+\) AS \(\s*VALUES .*\)\n(?=SELECT)/;
-  return sql.replace(examples, (clause, name) => (tables.has(name) ? "" : clause));
+  return sql.replace(examples, (clause, name) => (tables.has(name) || name in named ? "" : clause));
 }
 
-const use = (sql) => emit("new-question", withoutExamples(sql));
+async function use(sql) {
+  emit("new-question", withoutExamples(sql));
+  const better = withoutExamples(sql, await namedLists().catch(() => ({})));
+  if (better !== sql && editor.text() === sql) emit("reword", better);
+}
 
 on("attached", () => {
   if (recipes.some(({ sql }) => sql === editor.text())) emit("reword", withoutExamples(editor.text()));

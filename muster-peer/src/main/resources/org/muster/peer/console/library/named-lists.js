@@ -14,6 +14,9 @@ import { contains, item } from "./item.js";
 
 const INTERVALS = [5 * MINUTE, 15 * MINUTE, HOUR, DAY];
 
+/** The peer gives a feed two minutes. */
+const FEED_PATIENCE_MILLIS = 2.5 * MINUTE;
+
 /** @param {string} name */
 const pathOf = (name) => `/v1/named-lists/${encodeURIComponent(name)}`;
 
@@ -57,11 +60,12 @@ function openForm() {
   );
   async function submit() {
     const place = source.value.trim();
-    await send("PUT", pathOf(name.value), {
+    const list = {
       [place.startsWith("/") ? "file" : "url"]: place,
       refresh_ms: Number(refresh.value) || undefined,
       tlp: tlp.value || undefined,
-    });
+    };
+    await send("PUT", pathOf(name.value), list, FEED_PATIENCE_MILLIS);
     emit("library");
   }
   showDialog(

@@ -6,7 +6,7 @@ import { time } from "../format.js";
 import { savedLink } from "../navigation.js";
 import { confinedTo } from "../question/addressees.js";
 import { bodyOf, markSaved, readForm } from "../question/form.js";
-import { keepLists, listsNamedIn } from "../question/lists.js";
+import { keepLists, listsNamedIn, namedLists } from "../question/lists.js";
 import { dialogForm, field, showDialog } from "../widgets.js";
 import { contains, item } from "./item.js";
 
@@ -65,7 +65,9 @@ export function savingFields(question) {
     async save() {
       const path = savedQuestionPath(name.value.trim());
       const earlier = await getIfAny(path);
-      const lists = { ...keepLists(earlier?.question.tables ?? {}), ...question.lists };
+      const named = earlier?.question.tables ? await namedLists() : {};
+      const left = Object.entries(earlier?.question.tables ?? {}).filter(([list]) => !(list in named));
+      const lists = { ...keepLists(Object.fromEntries(left)), ...question.lists };
       const whole = { ...question, ...termsToKeep(question, earlier), lists };
       // A list that the analyst has not attached goes to no site that it was not saved for.
       const takesOverAList = Object.keys(listsNamedIn(question.sql, lists)).some((list) => !question.lists?.[list]);

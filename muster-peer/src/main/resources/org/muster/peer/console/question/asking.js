@@ -11,8 +11,9 @@ import { showDialog } from "../widgets.js";
 import { confinedTo, currentAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { bodyOf, fillForm, readForm } from "./form.js";
-import { attachedLists, keepLists, listsNamedIn, listsReadBy } from "./lists.js";
-import { withParameters } from "./parameters.js";
+import { attachedLists, keepLists, listsNamedIn, listsReadBy, namedLists } from "./lists.js";
+import { countParameters, withParameters } from "./parameters.js";
+import { addsUpOverSites } from "./reach.js";
 
 /** @typedef {import("./form.js").Question} Question */
 
@@ -87,10 +88,15 @@ const keepDraft = () => void (isOpening || amendEntry({ draft: readForm() }));
 /** With this, "the last hour" is the answer's hour: it has a record at its very start, and none from after its end. */
 const sameInstant = () => ({ as_of: shown.answer.as_of, until_as_of: true });
 
-/** A site that has left the pact since cannot be addressed. */
+/**
+ * A site that has left the pact since cannot be addressed. If the answers would not add up, as under a threshold, the
+ * missing sites alone could give a false all-clear, so the others are asked again with them.
+ */
 async function askMissing() {
   const from = shown;
   const { answer, question } = from;
+  if (currentAddressees().local) return showNothingAsked(new Error("The form is set to our own logs."));
+  if (!addsUpOverSites(answer.sql)) return followUp({ ...question, origin: undefined }, sameInstant());
   const { members } = await get("/v1/members").catch(() => ({ members: answer.manifest.missing }));
   if (from !== shown) return;
   const present = new Set(members.map(({ site }) => site));
@@ -166,6 +172,8 @@ export async function followLocation() {
       showAnswer(answer);
     } else if (place.has("saved")) {
       const saved = fromSaved(await get(savedQuestionPath(place.get("saved")), signal));
+      // An attached list would hide a named one that the question reads, so it has to give up its name.
+      saved.lists = { ...listsNamedIn(saved.sql, await namedLists(signal)), ...saved.lists };
       // A draft that was never changed gives way to what is saved now.
       if (JSON.stringify(draft) === JSON.stringify(entry().opened)) {
         typed = {};
@@ -308,7 +316,9 @@ function showFailure(error, question, once) {
     showVerdict("failed", "Too expensive: the pact was not asked", paragraph("", error.message), estimates);
   } else {
     showVerdict("failed", "No answer", paragraph("", messageOf(error)));
-    if (error.details?.line) editor.pointAt(error.details);
+    // The peer counts columns with the parameters' values in place.
+    const line = question.sql.split("\n")[error.details?.line - 1];
+    if (line !== undefined && !countParameters(line.slice(0, error.details.column))) editor.pointAt(error.details);
   }
 }
 

@@ -3,7 +3,7 @@
 import { isAddress } from "../answer/columns.js";
 import { rangeToFollow } from "../answer/pivots.js";
 import { table } from "../answer/table.js";
-import { call, send } from "../api.js";
+import { call, get, send } from "../api.js";
 import { byId, element, emit, paragraph } from "../dom.js";
 import { HOUR, plural } from "../format.js";
 import { keep, kept, newKey } from "../kept.js";
@@ -29,6 +29,17 @@ export function startLists() {
 
 /** @returns {Lists} */
 export const attachedLists = () => Object.fromEntries([...lists].map(([name, { key }]) => [name, key]));
+
+/**
+ * Returns the lists that the peer keeps. Their keys are empty, since the browser has no content for them.
+ *
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Lists>}
+ */
+export async function namedLists(signal) {
+  const { named_lists } = await get("/v1/named-lists", signal);
+  return Object.fromEntries(named_lists.map((/** @type {{name: string}} */ { name }) => [name, ""]));
+}
 
 /** @param {string} sql */
 const codeOf = (sql) => sql.replace(/("[^"]*")|'[^']*'|--[^\n]*|\/\*.*?\*\//gs, " $1").toLowerCase();
@@ -159,7 +170,7 @@ function openDialog() {
   const search = element("input", { type: "checkbox", checked: !currentAddressees().local });
   const whose = currentAddressees().sites ? "chosen sites'" : "pact's";
   const bounds = rangeToFollow({ sql: editor.text(), as_of: new Date().toISOString() }, Date.now());
-  const range = Object.values(bounds).some(isFinite) ? bounds : { last: HOUR };
+  const range = [bounds.last, bounds.from, bounds.to].some(isFinite) ? bounds : { last: HOUR };
   const preview = element("div", { id: "list-preview" });
 
   const parse = async () => (await call("/v1/lists", { method: "POST", body: file.files[0] ?? pasted.value })).json();

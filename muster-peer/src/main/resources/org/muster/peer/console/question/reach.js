@@ -1,6 +1,6 @@
 // Which logs a question reads, and between which times. What cannot be read here sets no bound, so the span may be
 // wider than the question's, but never narrower.
-import { DAY, UNITS } from "../format.js";
+import { DAY, HOUR, MINUTE, SECOND, UNITS } from "../format.js";
 
 /**
  * @typedef {{from: number, to: number}} Span either end may be infinite
@@ -13,9 +13,11 @@ const TOKEN = /--.*|\/\*[^]*?\*\/|\$\$[^]*?\$\$|'(?:[^']|'')*'|"[^"]*"|\w+|[<>=!
 const END_OF_WHERE = /^(select|group|having|window|order|limit|offset|fetch|union|intersect|except|;)$/;
 const LITERAL = /^(?:timestamp(?:tz)? )?'(\d{4}-\d\d-\d\d)(?:[ t]([\d:.]+)(z|[-+]\d\d:\d\d)?)?'(?: :: timestamp(?:tz)?)?$/;
 const RELATIVE = /^(?:now \( \)|current_timestamp)(?: - interval '(\d+)'? ?([a-z]+?)s?'?)?$/;
+const TRUNCATED = /^date_trunc \( '(second|minute|hour|day)' , ([^,]*) \)$/;
+const ACROSS_ROWS = /^(having|over|limit|offset|fetch|union|intersect|except)$/;
 
 /** @type {Record<string, number>} */
-const LENGTHS = { ...UNITS, week: 7 * DAY };
+const LENGTHS = { ...UNITS, week: 7 * DAY, sec: SECOND, min: MINUTE, hr: HOUR, h: HOUR, d: DAY };
 
 /**
  * @param {string} sql
@@ -35,6 +37,25 @@ export function reachOf(sql, now) {
   };
 }
 
+/**
+ * Whether the answers of two sets of sites, side by side, say all that one answer over both would. That holds if one
+ * table is read once, and no row is kept or valued by the rows of other sites. What is not plainly so does not pass.
+ *
+ * @param {string} sql
+ */
+export function addsUpOverSites(sql) {
+  const tokens = tokensOf(sql);
+  const isLookUp = (/** @type {number} */ at) => tokens[at].text === "sites" && tokens[at - 1].text === "join";
+  const scans = [...tokens.keys()].filter((at) => isScan(tokens, at, [...LOGS, "blocklist", "sites"]) && !isLookUp(at));
+  const texts = tokens.map(({ text }) => text);
+  return (
+    scans.length === 1 &&
+    tokens[scans[0]].depth === 0 &&
+    !texts.some((text) => ACROSS_ROWS.test(text)) &&
+    !/\( distinct |\b(left|right|full)( outer)? join /.test(texts.join(" "))
+  );
+}
+
 /** @param {string} sql */
 function tokensOf(sql) {
   let depth = 0;
@@ -42,7 +63,7 @@ function tokensOf(sql) {
     .filter((text) => !/^(--|\/\*)/.test(text))
     .map((text) => {
       if (["(", "case"].includes(text)) return { text, depth: ++depth };
-      return { text: text.replace(/^"(flows|firewall|ts)"$/, "$1"), depth: [")", "end"].includes(text) ? depth-- : depth };
+      return { text: text.replace(/^"(flows|firewall|blocklist|sites|ts)"$/, "$1"), depth: [")", "end"].includes(text) ? depth-- : depth };
     });
 }
 
@@ -50,9 +71,9 @@ function tokensOf(sql) {
  * @param {Token[]} tokens
  * @param {number} at
  */
-function isScan(tokens, at) {
+function isScan(tokens, at, tables = LOGS) {
   const { text, depth } = tokens[at];
-  if (!LOGS.includes(text) || !/^(from|join|table|[,.(])$/.test(tokens[at - 1]?.text)) return false;
+  if (!tables.includes(text) || !/^(from|join|table|[,.(])$/.test(tokens[at - 1]?.text)) return false;
   const clauses = tokens.slice(0, at).filter((token) => token.depth === depth && /^(select|from|by)$/.test(token.text));
   return tokens[at - 1].text !== "," || clauses.at(-1)?.text === "from";
 }
@@ -94,6 +115,8 @@ function spanOfScan([log, ...rest], now) {
  * @param {number} now
  */
 function instant(text, now) {
+  const [, whole, inner] = text.match(TRUNCATED) ?? [];
+  if (whole) return Math.floor(instant(inner, now) / LENGTHS[whole]) * LENGTHS[whole];
   const [isRelative, amount, unit] = text.match(RELATIVE) ?? [];
   if (isRelative) return amount ? now - Number(amount) * LENGTHS[unit] : now;
   const [, day, clock = "00:00", offset = "z"] = text.match(LITERAL) ?? [];

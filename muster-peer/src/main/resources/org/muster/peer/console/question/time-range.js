@@ -10,7 +10,10 @@ const INTERVAL = String.raw`INTERVAL\s+'?(?<amount>\d+)'?\s*(?<unit>second|minut
 const COLUMN = String.raw`(?<!\bNOT\s+)(?<![\w.])(?<column>(?:\w+\.)?ts)`;
 const RELATIVE = String.raw`>=?\s*now\(\)\s*-\s*${INTERVAL}`;
 const ABSOLUTE = String.raw`>=\s*'(?<from>[-\d :.]+)'\s+AND\s+\k<column>\s*<\s*'(?<to>[-\d :.]+)'`;
-const RANGE = new RegExp(String.raw`${COLUMN}\s*(?:${RELATIVE}|${ABSOLUTE})`, "gi");
+
+/** Comments and texts match too, with no `column`, so that nothing within them is taken for a range. */
+const PASSED_OVER = String.raw`--.*|/\*[^]*?\*/|'[^']*'|"[^"]*"`;
+const RANGE = new RegExp(String.raw`${COLUMN}\s*(?:${RELATIVE}|${ABSOLUTE})|${PASSED_OVER}`, "gi");
 const BUCKET = new RegExp(
   String.raw`time_bucket\(\s*${INTERVAL}|date_trunc\(\s*'(?<whole>second|minute|hour|day)'`,
   "gi",
@@ -56,11 +59,13 @@ const lengthOf = (range) => range.last ?? range.to - range.from;
 
 /** Returns the one range that the question reads. It is null if there is none, or if the question compares several. */
 export function readRange(sql) {
-  const ranges = [...sql.matchAll(RANGE)].map(({ groups }) =>
+  const found = [...sql.matchAll(RANGE)].filter(({ groups }) => groups.column);
+  const ranges = found.map(({ groups }) =>
     groups.from ? { from: parseLiteral(groups.from), to: parseLiteral(groups.to) } : { last: intervalOf(groups) },
   );
   const agree = new Set(ranges.map((range) => JSON.stringify(range))).size === 1;
-  const hasOtherBounds = /[<>]=?\s*now\(|\bts\s*([<>]=?|BETWEEN)\s*(now|'|TIMESTAMP)/i.test(sql.replace(RANGE, ""));
+  const rest = sql.replace(RANGE, (text) => (text.startsWith("'") ? "''" : ""));
+  const hasOtherBounds = /[<>]=?\s*now\(|\bts\s*([<>]=?|BETWEEN)\s*(now|'|TIMESTAMP)/i.test(rest);
   return agree && !hasOtherBounds && lengthOf(ranges[0]) > 0 ? ranges[0] : null;
 }
 
@@ -79,7 +84,7 @@ function isPlainSeries(sql) {
 export function withRange(sql, range) {
   const fitting = isPlainSeries(sql) ? bucketFor(readRange(sql)) : null;
   return sql
-    .replace(RANGE, (...match) => condition(match.at(-1).column, range))
+    .replace(RANGE, (text, ...match) => (match.at(-1).column ? condition(match.at(-1).column, range) : text))
     .replace(BUCKET, (text, ...match) =>
       intervalOf(match.at(-1)) === fitting ? `time_bucket(INTERVAL '${duration(bucketFor(range))}'` : text,
     );
@@ -99,7 +104,11 @@ export const boundsOf = ({ last, from, to }, now) => (last ? { from: now - last,
 export const roundLength = (span, mostParts) =>
   ROUND_LENGTHS.find((length) => span / length <= mostParts) ?? Math.ceil(span / mostParts / DAY) * DAY;
 
-export const bucketFor = (range) => (isFinite(lengthOf(range)) ? roundLength(lengthOf(range), MOST_BUCKETS) : HOUR);
+/** A range without an end reaches as far as its `asOf`, if it has one. */
+export function bucketFor(range) {
+  const length = lengthOf(range.to === Infinity ? { ...range, to: range.asOf } : range);
+  return isFinite(length) ? roundLength(length, MOST_BUCKETS) : HOUR;
+}
 
 /** Returns the length of the question's time buckets, or null if it has none or several. */
 export function readBucket(sql) {
