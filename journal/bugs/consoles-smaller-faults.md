@@ -11,4 +11,4 @@
 | The *Open* box rejected `answer ID`, as the command line prints it | It takes that |
 | An expired token was called revoked, with advice on headers | It names both, and says to sign in again |
 
-**Cost.** While *Sources* is open, it asks its local question again every few seconds.
+**Cost.** While *Sources* is open, it asks its local question again every 15 s.

@@ -13,6 +13,7 @@ import { field, live } from "./widgets.js";
  */
 
 const MOST_AUDIT_ENTRIES = 500;
+const SOURCES_EVERY_MILLIS = 15_000;
 const RULES = ["disclosed_rows", "disclosed_bytes", "statistics_bytes", "listed_addresses", "widespread_bytes"];
 
 export async function budgets() {
@@ -50,7 +51,7 @@ async function lastHour() {
   ];
 }
 
-export const sources = async () => [await live(stateOfSources)];
+export const sources = async () => [await live(stateOfSources, SOURCES_EVERY_MILLIS)];
 
 async function stateOfSources() {
   const [all, recent] = await Promise.all([

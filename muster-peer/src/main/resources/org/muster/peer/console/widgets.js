@@ -18,7 +18,7 @@ export function showDialog(heading, ...content) {
  *
  * @param {() => Promise<(Node | string)[]>} content
  */
-export async function live(content) {
+export async function live(content, everyMillis = RENEWAL_MILLIS) {
   const node = element("div", {}, ...(await content()));
   let text = node.textContent;
   async function renew() {
@@ -29,9 +29,9 @@ export async function live(content) {
       text = fresh.textContent;
       node.replaceChildren(...fresh.childNodes);
     }
-    setTimeout(renew, RENEWAL_MILLIS);
+    setTimeout(renew, everyMillis);
   }
-  setTimeout(renew, RENEWAL_MILLIS);
+  setTimeout(renew, everyMillis);
   return node;
 }
 

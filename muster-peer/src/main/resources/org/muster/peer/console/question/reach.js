@@ -113,6 +113,7 @@ function spanOfScan([log, ...rest], now) {
  *
  * @param {string} text
  * @param {number} now
+ * @returns {number}
  */
 function instant(text, now) {
   const [, whole, inner] = text.match(TRUNCATED) ?? [];
