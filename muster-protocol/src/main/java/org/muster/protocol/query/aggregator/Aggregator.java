@@ -69,6 +69,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final BlockStore store;
   private final ContributionTracker sites;
   private final Exhibits exhibits;
+  private final FurtherReaders furtherReaders;
   private final long startedAt;
   private final long allowedMillis;
   private final long appointedAt;
@@ -114,6 +115,7 @@ public final class Aggregator implements BlockStore.Listener {
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
     this.exhibits = new Exhibits(job, root.caller(), store);
+    this.furtherReaders = new FurtherReaders(job, request);
     this.sites =
         job.own(
             new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
@@ -197,6 +199,7 @@ public final class Aggregator implements BlockStore.Listener {
       seals.forEach(seal -> seal.advance(assignment));
       exhibits.advance(
           () -> Lists.transform(sites.unrejected(), ContributionTracker.Arrival::name));
+      furtherReaders.tell(exhibits.readers(), sites::unrejected);
       report();
     }
   }
@@ -370,6 +373,7 @@ public final class Aggregator implements BlockStore.Listener {
         && stillWorking == 0
         && published.isEmpty()
         && sites.failures().isEmpty()
+        && !sites.charges().areNews()
         && !lastReport.getComplete()) {
       return;
     }
@@ -390,6 +394,7 @@ public final class Aggregator implements BlockStore.Listener {
     // While sites are awaited, a change in who is missing is not worth a message by itself.
     if (report.getSealsList().equals(lastReport.getSealsList())
         && report.getFailuresCount() == lastReport.getFailuresCount()
+        && !sites.charges().areNews()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
         && newlySilent == lastReport.getNewlySilent()
@@ -399,7 +404,9 @@ public final class Aggregator implements BlockStore.Listener {
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }
-
+    if (!sites.charges().isEmpty()) {
+      report.setCharge(sites.charges().tell());
+    }
     lastReport =
         report
             .addAllMissing(missing)
