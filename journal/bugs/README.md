@@ -11,6 +11,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
 - [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
@@ -174,6 +175,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
 - [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
@@ -673,6 +675,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A token passes its share by asking other sites](token-passes-its-share-at-other-sites.md)
 - [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
 - [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
+- [A restart forgot a token's share, and a first burst passed it](share-was-an-estimate-in-memory.md)
+- [A site's audit log named only the first checker](later-checkers-were-in-no-sites-log.md)
 - [A statistic shows single flows](statistic-shows-single-flows.md)
 - [Masking misses some spellings of an own host](masking-misses-free-text.md)
 - [An erased address stays in free text](erasure-misses-free-text.md)
@@ -851,3 +855,4 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
+- [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

@@ -60,8 +60,10 @@ public final class PolicyLedger implements AutoCloseable {
   enum Copy {
     /** Nothing, since the release has paid for it. */
     PREPAID,
+    /** Its bytes. */
+    SPARE,
     /** Its bytes, and the further answer that it could give. */
-    FURTHER,
+    FOR_ANOTHER_RESULT,
     /** Its bytes, and all that the rows disclose. */
     SHOWN_TO_ASKER
   }
@@ -101,7 +103,7 @@ public final class PolicyLedger implements AutoCloseable {
     this.disk = disk;
     this.policy = policy;
     this.budgets = new Budgets(loop, policy);
-    this.meters = new Meters(policy);
+    this.meters = new Meters(this::policy);
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
@@ -140,13 +142,12 @@ public final class PolicyLedger implements AutoCloseable {
 
   /**
    * Logs that one of this site's own analysts is about to read its logs, and tells {@code mayRun}
-   * whether the entry is safe. A site must be able to look at its logs even while its disk is full,
-   * so it is then enough that the entry waits in memory.
+   * whether the entry is on the disk.
    */
   public void recordLocal(Query query, Consumer<Boolean> mayRun) {
-    if (log.canQueue()) {
+    if (log.hasRoom()) {
       String packedSql = LoggedSql.packedIfCut(query.getSql()).orElse(null);
-      log.add(opening(query, Outcome.LOCAL, null, packedSql), _ -> mayRun.accept(true));
+      log.add(opening(query, Outcome.LOCAL, null, packedSql), mayRun);
     } else {
       mayRun.accept(false);
     }
@@ -181,7 +182,6 @@ public final class PolicyLedger implements AutoCloseable {
   public void enforce(Policy changed) {
     policy = changed;
     budgets.enforce(changed);
-    meters.enforce(changed);
   }
 
   public Meters meters() {
@@ -245,14 +245,12 @@ public final class PolicyLedger implements AutoCloseable {
       throw no;
     }
     charge(query, entry);
-    meters.admitted(query);
     return entry;
   }
 
   void charge(Query query, Map<Resource, Long> amounts) {
     amounts.forEach(
         (resource, amount) -> budgets().charge(query.getAskingSite(), resource, amount, 0));
-    meters.charged(query, amounts);
   }
 
   /**
@@ -309,7 +307,12 @@ public final class PolicyLedger implements AutoCloseable {
    * disk, or false if the asker's budgets forbid the copy or the log cannot be written.
    */
   void recordCopy(
-      Query query, Bundle rows, List<String> readers, Copy copy, Consumer<Boolean> done) {
+      Query query,
+      Bundle rows,
+      List<String> readers,
+      Copy copy,
+      Consumer<Map<Resource, Long>> paid,
+      Consumer<Boolean> done) {
     String asker = query.getAskingSite();
     if (!log.hasRoom() || exceedsShare(asker)) {
       done.accept(false);
@@ -318,10 +321,13 @@ public final class PolicyLedger implements AutoCloseable {
     Map<Resource, Long> cost = new EnumMap<>(Resource.class);
     cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
     try {
+      cost.putAll(
+          switch (copy) {
+            case PREPAID, SPARE -> Map.of();
+            case FOR_ANOTHER_RESULT -> new Disclosure(query).ofCopying(rows);
+            case SHOWN_TO_ASKER -> new Disclosure(query).ofShowing(rows);
+          });
       if (copy != Copy.PREPAID) {
-        Disclosure disclosure = new Disclosure(query);
-        cost.putAll(
-            copy == Copy.SHOWN_TO_ASKER ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
         cost.put(Resource.TRANSIT_BYTES, ReleasedRows.transitBytesOf(rows));
       }
       cost = budgets().billFor(asker, query.getPlan(), cost);
@@ -330,10 +336,41 @@ public final class PolicyLedger implements AutoCloseable {
       return;
     }
     charge(query, cost);
+    paid.accept(cost);
     AuditEntry copied =
         new AuditEntry(
             now(), briefly(query), Outcome.COPIED, null, keys(cost), null, readers, null);
     log.add(copied, done);
+  }
+
+  /**
+   * Logs a reader that has the rows already, so it may overdraw the asker's budget by one entry. As
+   * with a copy, an old query cannot be replayed for this.
+   */
+  void recordReader(Query query, String reader) {
+    String asker = query.getAskingSite();
+    try {
+      budgets().require(asker, Map.of(Resource.AUDIT_BYTES, 1L));
+      recent.admit(
+          asker, query.getKey(), query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
+    } catch (Declined no) {
+      turnAway(query, no);
+      return;
+    }
+    if (log.hasRoom()) {
+      Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
+      charge(query, cost);
+      log.add(
+          new AuditEntry(
+              now(),
+              briefly(query),
+              Outcome.COPIED,
+              null,
+              keys(cost),
+              null,
+              List.of(reader),
+              null));
+    }
   }
 
   /** Logs where a role sends rows. Like a seal, this may overdraw the asker's budget. */
