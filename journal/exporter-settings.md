@@ -51,7 +51,7 @@ The row is stored as before, with the doubt `assumed_direction`. The cure is the
 ## What stays
 
 An exporter's very first import, if it has no options and names no sampler, stores `sampling` as NULL. That is no doubt until a later import shows a rate.
-In version 9, two devices at one address that booted within two seconds still pass for one, unless `one_device = false`.
+In version 9, two devices at one address that booted within two seconds passed for one, until [they got the same doubt](bugs/devices-that-boot-together-share-a-rate.md).
 
 ## Tests
 

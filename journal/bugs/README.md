@@ -12,7 +12,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 ## Lost data
 
 - [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
-- [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
+- [A pattern's new name lost its first file with no gap](new-names-files-left-no-gap.md)
+- [A preallocated log that was filled out of order lost lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
 - [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
@@ -493,9 +494,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
-- [Another log's archive is stored as a followed log's](unseen-twins-archive-is-stored.md)
+- [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
 - [Flows that come again in another format count twice](another-format-counts-twice.md)
-- [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
+- [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
 - [An empty answer hid its coverage](empty-answer-hides-its-coverage.md)
@@ -853,6 +854,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
+- [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
+- [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
 - [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

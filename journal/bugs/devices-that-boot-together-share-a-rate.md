@@ -1,11 +1,16 @@
-# Two devices that boot together share a sampling rate
+# Two devices that booted together shared a sampling rate
 
-**Open.** A wrong answer. A model found it by reading the code and the manual.
+**Fixed.** A wrong answer. A model found it by reading the code and the manual.
 
-**How it shows.** Two devices send NetFlow 9 from one address. One has announced its rate, and sent no flow yet. The other's flows get that rate, with no doubt.
+**How it showed.** Two devices sent NetFlow 9 from one address. One had announced its rate, and sent no flow yet. The other's flows got that rate, with no doubt.
 
-**Cause.** Ports whose boot times are within two seconds [pass for one device](../exporter-settings.md#what-stays).
+**Cause.** Ports whose boot times were within two seconds passed for one device. After a power cut, two devices may well be that close.
 
-**Likeliest fix.** State `assumed_rate` for a rate that comes from another port, until `one_device` is set.
+**Fix.** The datagrams are those of one device that sends its options from a port of their own, so nothing can tell. The rule of IPFIX now holds for version 9 too, and its exception is gone: the rate is lent, with the doubt `assumed_rate`, until `one_device` is set.
+Ports whose uptimes differ still lend nothing.
 
-**Test.** `SharedAddressTest.oneThatBootedWithAnotherDoesNotGetItsRateWithoutADoubt`, which is expected to fail.
+**Not chosen.** A doubt only once the announcer sends flows itself. The answers until then would be wrong in silence, and for good if that device stays idle.
+
+**Test.** `SharedAddressTest.oneThatBootedWithAnotherDoesNotGetItsRateWithoutADoubt`, which was expected to fail.
+
+**Cost.** A version 9 device that does send its options from another port needs `one_device = true`, and its captures need `--one-device`.

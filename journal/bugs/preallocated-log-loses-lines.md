@@ -12,6 +12,6 @@
 
 **Test.** `UnusualLogsTest.aWriterSetsTheSizeFirstAndFillsTheFileLater`, `aFileThatIsAllRoomIsFilledBitByBit` and `aHoleFollowsAFilesFirstLineAndRoomItsLast`. The tester's script now finds 40 of 40 lines, and a real peer followed a writer that used `mmap`.
 
-**Attempt to break it.** A model tester [filled the room out of order](room-that-is-filled-out-of-order.md), which still loses lines.
+**Attempt to break it.** A model tester [filled the room out of order](room-that-is-filled-out-of-order.md), which lost lines too.
 
 **Cost.** An ordinary log costs one read of a byte when it has grown. With this and the other fixes of the follower, `FollowerBenchmark -Dhashes=0` took 51.4, 47.4 and 52.0 s of CPU, against 52.5, 50.1 and 47.8 s before, in turns on two cores. The room of a preallocated one is searched every ten seconds, so lines that a writer puts over 64 KB ahead wait as long. A file under 1 KB with room, which 0.4.0 was reading, gets a new fingerprint and may leave one needless gap.

@@ -1,11 +1,17 @@
-# Another log's archive is stored as a followed log's
+# Another log's archive was stored as a followed log's
 
-**Open.** Wrong rows. A model found it by reading the code and the manual.
+**Fixed.** Wrong rows. A model found it by reading the code and the manual.
 
-**How it shows.** A twin of the log appears in the next folder while the peer runs. During a stop both logs vanish, and the twin leaves an archive. Its later lines are stored as this log's, with no doubt.
+**How it showed.** A twin of the log appeared in the next folder while the peer ran. During a stop both logs vanished, and the twin left an archive. Its later lines were stored as this log's, with no doubt.
 
-**Cause.** Twins are [noted only at a file's first batch](neighbours-log-was-taken-for-a-rotation.md), and the archive lies where `olddir` would put this log's.
+**Cause.** Twins were [noted only at a file's first batch](neighbours-log-was-taken-for-a-rotation.md), and the archive lay where `olddir` would put this log's.
 
-**Likeliest fix.** Look for twins again later, and state a doubt for a copy that is found outside the log's folder.
+**Fix.** The follower looks for twins again every ten seconds, and remembers those of its file that have gone since.
 
-**Test.** `UnusualLogsTest.aTwinThatCameWhileThePeerRanIsNotTakenForARotation`, which is expected to fail.
+**Not chosen.** A doubt for each copy outside the log's folder. Every compressed `olddir` would get one.
+
+**Test.** `UnusualLogsTest.aTwinThatCameWhileThePeerRanIsNotTakenForARotation`, which was expected to fail.
+
+**Cost.** One look at the neighbouring folders every ten seconds, for each log that is open.
+
+**What is left** is [a limit](../../docs/fault-model.md#what-it-cannot-notice). In one history, the log grows during a stop, and logrotate copies it to `other/fw.log.1` and deletes it. In the other, somebody copies it to `other/fw.log` during the stop, adds the same lines, and rotates that, and the log is deleted. The files are the same to the byte.

@@ -1,10 +1,8 @@
 package org.muster.ingest.sources;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import com.google.common.base.Strings;
 import static java.util.Comparator.comparing;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -18,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.SequenceLoss;
@@ -128,7 +128,8 @@ public final class Exporters {
 
   private @Nullable SenderRecord find(Name name, @Nullable SenderRecord whole, boolean mayBeNew) {
     SenderRecord known = senders.get(name);
-    boolean hasRoom = whole == null ? watchesLogs || senders.size() - hosts < MOST_ADDRESSES : hosts < MOST_HOSTS;
+    boolean hasRoom =
+        whole == null ? watchesLogs || senders.size() - hosts < MOST_ADDRESSES : hosts < MOST_HOSTS;
     if (known == null && mayBeNew && hasRoom) {
       known = new SenderRecord(name, whole == null ? ++numbered : 0, whole, ticker, clock);
       senders.put(name, known);

@@ -1,14 +1,13 @@
 package org.muster.ingest.sources;
 
-import java.nio.file.Files;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.muster.ingest.sources.FolderEvents.Event;
 import org.muster.ingest.sources.FormerFolders.Unseen;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;

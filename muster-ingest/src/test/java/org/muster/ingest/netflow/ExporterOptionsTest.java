@@ -271,9 +271,7 @@ class ExporterOptionsTest {
     }
     restart();
     sendVersion9(2, ofFlows, version9FlowSets(Map.of(BYTES, 1)));
-    if (rate == null) {
-      hasOnlyDoubts(3, GapCause.ASSUMED_RATE, Setting.SAMPLING);
-    }
+    hasOnlyDoubts(3, GapCause.ASSUMED_RATE, rate == null ? Setting.SAMPLING : Setting.ONE_DEVICE);
     assertThat(flows().map(Flow::sampling)).containsExactly(rate, rate, rate);
   }
 
@@ -283,6 +281,7 @@ class ExporterOptionsTest {
     sendVersion9(2, 600_000, version9FlowSets(Map.of(BYTES, 1)));
     exportSeconds += 300;
     sendVersion9(2, 601_000, version9FlowSets(Map.of(BYTES, 1)));
+    hasOnlyDoubts(2, GapCause.ASSUMED_RATE, Setting.ONE_DEVICE);
     assertThat(flows().map(Flow::sampling)).containsExactly(10, 10);
   }
 

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.store.batches.GapCause;
 
@@ -27,6 +26,16 @@ class SharedAddressTest {
     if (((Flow) found.rows.getFirst()).sampling() != null) {
       assertThat(found.gaps()).as("the doubt of a borrowed rate").contains(GapCause.ASSUMED_RATE);
     }
+  }
+
+  @Test
+  void theSettingSaysThatTheyAreOne() {
+    decoder.use(Findings.stating("one_device=true"));
+    send(1, 0, version9OptionSets(Map.of(34, 100)));
+    send(2, 500, version9FlowSets(Map.of(1, 70)));
+
+    assertThat(found.rows).map(row -> ((Flow) row).sampling()).containsExactly(100);
+    assertThat(found.gaps()).isEmpty();
   }
 
   private void send(int port, int sequence, byte[] sets) {

@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.sources.Delivery.Way;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
+import org.muster.ingest.sources.Delivery.Way;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
 

@@ -1,16 +1,14 @@
 package org.muster.ingest.sources;
 
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
-import java.util.stream.Stream;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,13 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.files.LogFormat;
@@ -222,8 +221,7 @@ class UnusualLogsTest {
   @ParameterizedTest
   @ValueSource(strings = {"running", "stopped", "rotated", "compressed"})
   void placesThatWerePassedAreFilledInAnyOrder(String when) throws Exception {
-    List<byte[]> places =
-        Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(9).toList();
+    List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(9).toList();
     try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
       writer.setLength(1 << 16);
       fill(writer, places, 0, 1, 5, 7, 8);
@@ -256,8 +254,7 @@ class UnusualLogsTest {
 
   @Test
   void aPlaceAtTheVeryBeginningIsFilledLast() throws Exception {
-    List<byte[]> places =
-        Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(3).toList();
+    List<byte[]> places = Stream.generate(() -> nextLines().getBytes(UTF_8)).limit(3).toList();
     try (RandomAccessFile writer = new RandomAccessFile(live.toFile(), "rw")) {
       fill(writer, places, 1, 2);
       try (FileFollower follower = follow(dated(live))) {
@@ -331,7 +328,8 @@ class UnusualLogsTest {
               }
               write(job);
               if (how.equals("then dated")) {
-                Files.move(job, Files.createDirectory(top.resolve("2027-01-04")).resolve("job.log"));
+                Files.move(
+                    job, Files.createDirectory(top.resolve("2027-01-04")).resolve("job.log"));
               }
               return write(live);
             }));

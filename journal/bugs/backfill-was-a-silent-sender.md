@@ -1,0 +1,16 @@
+# A backfill, and each file of a numbered pattern, was a silent sender for a week
+
+**Fixed.** Needless gaps. They were listed as seen, without a test.
+
+**How it showed.** A token shipped old logs for some seconds, and never again. Or a pattern's writer went on from `fw-7.log` to `fw-8.log`. Every answer then had the gap `silent_sender`, for a week.
+
+**Cause.** Any five bursts taught a habit. And only names that differ by a date were one sender.
+
+**Fix.** A token's batch shows no habit if it follows another within a minute and its records are over 20 minutes old, unless the token's clock is found to be wrong. One that ships old records each hour so gets the hour as its usual pause.
+A log that gives no record after the one with the next number has begun has gone on as that. It stands for it until its pauses are known, so the end of the series is still missed.
+
+**Not chosen.** Taking all names that differ by digits for one sender: `fw1.log` and `fw2.log` are two firewalls, and one would hide the other's death.
+
+**Test.** In `SenderRecordTest`: `aTokenThatShipsOneBackfillIsNotMissed`, `aTokenThatShipsOldRecordsEachHourIsMissed` and `numberedLogsAreMissedOnlyAfterTheirLast`, which failed before. Two more show that a slow clock and a neighbour's number hide no silence.
+
+**Cost.** A firewall that dies just as the one with the next number begins is taken for replaced. A backfill of the last 20 minutes, and files whose numbers skip, are still missed for a week.
