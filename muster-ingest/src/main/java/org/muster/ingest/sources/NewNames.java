@@ -62,7 +62,9 @@ final class NewNames implements Closeable {
       } else if (due.contains(name)) {
         // It has come since the listing, or is no file.
         int present = Files.exists(name, NOFOLLOW_LINKS) ? 1 : 0;
-        lost.add(name, files - present);
+        // A rotation that fits the pattern, and has no log to belong to, has become one.
+        long rotated = added.stream().filter(log -> Rotations.isRotationOf(name, log)).count();
+        lost.add(name, (int) Math.max(0, files - present - rotated));
         arrived.setCount(name, present);
       }
     }
