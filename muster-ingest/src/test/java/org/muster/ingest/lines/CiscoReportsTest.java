@@ -144,16 +144,6 @@ class CiscoReportsTest {
     assertThat(rowsOf(Flow.class)).extracting(Flow::bytes).containsExactly(700L, 300L);
   }
 
-  @Test
-  @ExpectedFailure(value = "ftds-two-imports-count-twice", showing = "the flows' bytes")
-  void soDoThoseOfTwoImports() throws IOException {
-    load(new LogFiles(LogFormat.ASA, found), END);
-    load(new LogFiles(LogFormat.ASA, found), TEARDOWN);
-    assertThat(rowsOf(Flow.class).stream().mapToLong(Flow::bytes).sum())
-        .as("the flows' bytes")
-        .isEqualTo(1_000);
-  }
-
   private static void load(LogFiles files, String message) throws IOException {
     byte[] line = ("2027-01-04T11:01:00Z fw : " + message + "\n").getBytes(UTF_8);
     files.read(Path.of("fw.log"), new ByteArrayInputStream(line), Findings.OPTIONS);

@@ -246,6 +246,19 @@ class OpenFlowsTest {
     assertThat(bytes()).isEqualTo(1_750);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anFtdsConnectionThatComesByTwoSourcesCountsOnce(Way way) throws Exception {
+    String event =
+        START.plusSeconds(60)
+            + " fw : %%FTD-1-430003: AccessControlRuleAction: Allow, SrcIP: 10.0.0.5, DstIP: 192.0.2.1,"
+            + " SrcPort: 443, DstPort: %d, Protocol: tcp, ConnectionDuration: 60, InitiatorPackets: 3,"
+            + " ResponderPackets: 2, InitiatorBytes: 700, ResponderBytes: 300, NAPPolicy: Balanced";
+    send(Way.IMPORTED, LogFormat.ASA, event.formatted(1), tornDown(2, 60, 1_000));
+    send(way, LogFormat.ASA, tornDown(1, 60, 1_000), event.formatted(2), event.formatted(3));
+    assertThat(bytes()).isEqualTo(3_000);
+  }
+
   private static String tabbed(String line) {
     return line.replace(' ', '\t');
   }
