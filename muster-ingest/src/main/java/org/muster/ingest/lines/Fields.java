@@ -30,6 +30,8 @@ interface Fields {
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  CharMatcher BRACKETS = CharMatcher.anyOf("[] \t");
+
   /** Makes something of a JSON object's tokens. */
   interface ObjectReading<T> {
     T read(JsonParser tokens) throws IOException;
@@ -47,6 +49,16 @@ interface Fields {
     return false;
   }
 
+  /** Skips a line that only begins or ends a JSON array, and returns whether this is one. */
+  static boolean skipsBrackets(String line, ParsedRecord parsed) {
+    boolean isOne = BRACKETS.matchesAllOf(line);
+    if (isOne) {
+      // Earlier releases took it for a malformed record, which has a number.
+      parsed.reportedAlready(0);
+    }
+    return isOne;
+  }
+
   /** The object that ends the line, after a syslog header if there is one. */
   static JsonNode jsonObject(String line) {
     return jsonObject(line, JSON::readTree);
@@ -57,13 +69,19 @@ interface Fields {
     if (start < 0) {
       throw new MalformedException(DropReason.BAD_SYNTAX, "not a JSON object");
     }
-    try (JsonParser tokens = JSON.createParser(line.substring(start))) {
+    try (JsonParser tokens = JSON.createParser(withoutEndOfElement(line.substring(start)))) {
       return reading.read(tokens);
     } catch (JsonProcessingException e) {
       throw new MalformedException(DropReason.BAD_SYNTAX, "not JSON: " + e.getOriginalMessage());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
+  }
+
+  /** The object may be an element of an array that has one to a line. */
+  private static String withoutEndOfElement(String text) {
+    String bare = text.stripTrailing();
+    return bare.endsWith(",") || bare.endsWith("]") ? bare.substring(0, bare.length() - 1) : text;
   }
 
   static Fields of(JsonNode object) {

@@ -47,6 +47,9 @@ public final class JsonLinesParser extends LineParser {
 
   @Override
   void parse(String line, ParsedRecord parsed) {
+    if (Fields.skipsBrackets(line, parsed)) {
+      return;
+    }
     Map<String, Found> found =
         Fields.jsonObject(line.replace(TextInput.UNREADABLE, '\uFFFD'), paths::read);
     if (line.indexOf(TextInput.UNREADABLE) >= 0

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import org.muster.ingest.progress.CiscoKinds;
 
 /**
  * Which kind of message has lately reported a flow, for a Cisco firewall that may report it again
@@ -32,9 +33,6 @@ final class RecentReports {
   private static final int MOST = 65_536;
   private static final int MOST_SECONDS_OF_JITTER = 30;
 
-  /** One kind may date a connection's start late by as long as it was idle, which UDP is. */
-  private static final int MOST_MINUTES_APART = 3;
-
   private final Long2ObjectLinkedOpenHashMap<Kind> kinds = new Long2ObjectLinkedOpenHashMap<>();
 
   synchronized void noteHits(String flow, long millis, Kind kind) {
@@ -51,7 +49,7 @@ final class RecentReports {
   /** Returns whether this kind gives the flow's rows, which the first to report it does. */
   synchronized boolean claim(String flow, long startMillis, Kind kind) {
     long key = keyOf(flow) + startMillis / 60_000;
-    if (near(key, MOST_MINUTES_APART).orElse(kind) != kind) {
+    if (near(key, CiscoKinds.MOST_MINUTES_APART).orElse(kind) != kind) {
       return false;
     }
     remember(key, kind);

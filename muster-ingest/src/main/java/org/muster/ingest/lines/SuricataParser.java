@@ -10,6 +10,9 @@ import org.muster.ingest.Protocols;
 public final class SuricataParser extends LineParser {
   @Override
   void parse(String line, ParsedRecord parsed) {
+    if (Fields.skipsBrackets(line, parsed)) {
+      return;
+    }
     JsonNode object = Fields.jsonObject(line);
     Fields event = Fields.of(object);
     if (!event.text("event_type").equals("flow")) {

@@ -76,6 +76,9 @@ public final class ZeekParser extends LineParser {
   /** A header belongs to tab-separated lines, and says nothing about JSON records. */
   @Override
   void parse(String line, ParsedRecord parsed) {
+    if (Fields.skipsBrackets(line, parsed)) {
+      return;
+    }
     boolean inAnotherLog = header != null && header.startsWith(PATH);
     boolean inLongLog = header != null && header.startsWith(PATH + CONN_LONG);
     if (line.startsWith(LONG_FIELDS) || (inLongLog && line.startsWith(FIELDS))) {

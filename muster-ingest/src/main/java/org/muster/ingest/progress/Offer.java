@@ -30,6 +30,9 @@ public record Offer(
   /** The kind of every log that is a table, whichever format reads it. */
   public static final String TABLES = "records";
 
+  /** The kind of the log of a Cisco firewall. */
+  static final String CISCO = "asa";
+
   /** Enough to compare the rows of two records that lie side by side, in a quarter of the room. */
   private static final long SHORT_DIGEST = 0xffff;
 

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,8 +49,10 @@ public final class RecordIntake {
 
   /**
    * @param fileMillis the time of the records that state none
+   * @param seeksValues see {@link EqualFlows}. A replacement would find the rows that it replaces
    */
-  private record Dating(Duration formerError, long fileMillis, boolean mayBeRedated) {}
+  private record Dating(
+      Duration formerError, long fileMillis, boolean mayBeRedated, boolean seeksValues) {}
 
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
@@ -75,7 +79,7 @@ public final class RecordIntake {
         transaction ->
             admit(
                 offer,
-                new Dating(Duration.ZERO, Long.MIN_VALUE, false),
+                new Dating(Duration.ZERO, Long.MIN_VALUE, false, false),
                 bookmarks,
                 transaction,
                 outcome.clear()));
@@ -136,7 +140,10 @@ public final class RecordIntake {
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(
-              formerError(request, transaction), request.fileMillis(), request.mayBeRedated());
+              formerError(request, transaction),
+              request.fileMillis(),
+              request.mayBeRedated(),
+              !request.replaces());
       Offer offer = request.samples().name(request.offer(), new RecordHashes(transaction));
       admit(offer, dating, List.of(), transaction, outcome);
     } else {
@@ -264,6 +271,13 @@ public final class RecordIntake {
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
+    BitSet equal =
+        dating.seeksValues()
+            ? EqualFlows.in(offer, judgement.records(), transaction)
+            : new BitSet();
+    Set<Row> reported =
+        new CiscoKinds(transaction, offer.kind(), offer.origin())
+            .reported(Iterables.concat(Lists.transform(offer.records(), FileRecord::rows)));
     Map<Destination, BatchPart> parts = new LinkedHashMap<>();
     // A follower's first record goes on from those that it has stored.
     boolean followsACopy = offer.reader().follows();
@@ -272,6 +286,9 @@ public final class RecordIntake {
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
+      if (hash.fate() == Fate.NEW && !reported.isEmpty() && !Collections.disjoint(reported, rows)) {
+        hash = hash.with(Fate.SKIPPED, 0);
+      }
       Admission.Verdict verdict = admission.on(rows, known(hash, barred.on(record), unnamed));
       if (verdict == Admission.Verdict.SKIP_ERASED) {
         outcome.setErasedRows(outcome.getErasedRows() + rows.size());
@@ -307,6 +324,8 @@ public final class RecordIntake {
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + dating.formerError().toMillis()) {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
+      } else if (equal.get(i)) {
+        part.add(record.heldAs(HoldCause.REPEATED_RECORDS, ""));
       } else {
         part.add(record);
         if (judgement.isPossiblyRepeated(i)) {
@@ -387,6 +406,7 @@ public final class RecordIntake {
             part.enter(each.getKey().table(), offer.origin(), transaction)
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         FileRecord line = each.getKey().cutLine();
+        new CiscoKinds(transaction, offer.kind(), offer.origin()).note(part.rows);
         OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
         if (line != null) {
           batch = counter.countCut(batch);

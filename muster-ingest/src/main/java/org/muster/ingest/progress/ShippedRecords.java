@@ -27,6 +27,7 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.Parts;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.Admission.Known;
+import org.muster.store.SiteStore;
 import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
@@ -206,8 +207,11 @@ public final class ShippedRecords {
    *
    * @param open the batch's reports of open connections
    */
-  public void admit(Transaction transaction, Origin origin, OpenFlows counter, List<Flow> open)
+  public void admit(
+      SiteStore store, Transaction transaction, String kind, Origin origin, List<Flow> open)
       throws SQLException, StoreException {
+    OpenFlows counter = new OpenFlows(store, transaction, kind, origin);
+    CiscoKinds cisco = new CiscoKinds(transaction, kind, origin);
     if (!open.isEmpty()
         && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
       transaction.append(counter.count(LogBatch.withoutRows().from(origin), open, false));
@@ -233,7 +237,7 @@ public final class ShippedRecords {
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
     }
-    write(earlier, transaction, origin, batch -> counter.count(batch, open, false));
+    write(earlier, transaction, origin, batch -> counter.count(cisco.admit(batch), open, false));
   }
 
   /** Holds all the records. */

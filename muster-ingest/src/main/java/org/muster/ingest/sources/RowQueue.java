@@ -34,6 +34,7 @@ import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.Setting;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.progress.Admission;
+import org.muster.ingest.progress.CiscoKinds;
 import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
@@ -259,7 +260,7 @@ final class RowQueue implements RecordSink, Closeable {
     Admission admission = Admission.ofCollector(store);
     return new OpenFlows(store, transaction, kind, origin)
         .count(
-            admission.applyTo(batch),
+            new CiscoKinds(transaction, kind, origin).admit(admission.applyTo(batch)),
             open.stream().filter(report -> !admission.keepsOut(report)).toList(),
             false);
   }

@@ -32,7 +32,6 @@ import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
-import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.SiteStore;
@@ -204,9 +203,10 @@ public final class Shipment {
                 // The last number stands for them all, so the gaps come first, to be ended alone.
                 transaction.appendGaps(after == 0 ? lastGaps.get() : List.of(), origin);
                 part.admit(
+                    store,
                     transaction,
+                    shipper.format().kindOfLog(),
                     origin,
-                    new OpenFlows(store, transaction, shipper.format().kindOfLog(), origin),
                     receipts.isEmpty() ? open : List.of());
                 if (transaction.nextSequence() == first) {
                   // Otherwise the reply would name the batch before, which is somebody else's.

@@ -44,7 +44,6 @@ import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.FileRecord;
-import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.ingest.progress.ReplacementPart;
@@ -508,13 +507,7 @@ class CorrectedImportsTest {
       batch.add(new FileRecord(0, line, false, List.of(row), List.of()), line, line);
       store.withdraw(Withdrawal.ofAddress(address));
       store.transact(
-          null,
-          transaction ->
-              batch.admit(
-                  transaction,
-                  Origin.HTTP,
-                  new OpenFlows(store, transaction, "", Origin.HTTP),
-                  List.of()));
+          null, transaction -> batch.admit(store, transaction, "", Origin.HTTP, List.of()));
     }
     assertThat(store.held())
         .extracting(HeldGroup::cause)

@@ -1,25 +1,23 @@
 package org.muster.ingest.files;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.muster.store.batches.Withdrawal;
-import org.muster.store.Snapshot;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.AutoClose;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+import org.muster.store.batches.Withdrawal;
 
 /** The same records come again, written in another way. */
 class OtherFormatTest {
@@ -87,7 +85,9 @@ class OtherFormatTest {
   @Test
   void soDoesOneWhoseMembersAreInAnotherOrderOrThatIsInAnotherKindOfLog() throws Exception {
     load(LogFormat.ZEEK, ZEEK + "\n");
-    load(LogFormat.ZEEK, ZEEK.replace(",\"duration\":1", "").replace("{", "{\"duration\":1,") + "\n");
+    load(
+        LogFormat.ZEEK,
+        ZEEK.replace(",\"duration\":1", "").replace("{", "{\"duration\":1,") + "\n");
     load(LogFormat.NFDUMP, JSON);
     assertThat(bytes()).isEqualTo(1_800);
   }

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Timestamps;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;

@@ -6,6 +6,7 @@ import org.muster.store.erasures.ErasedFormerFlows;
 import org.muster.store.ledger.Gaps;
 import org.muster.store.quarantine.FormerListDoubts;
 import org.muster.store.quarantine.ReleasedRecords;
+import org.muster.store.repeats.CiscoBatches;
 import org.muster.store.repeats.ImportedReports;
 import org.muster.store.repeats.ShippedHashes;
 import org.muster.store.repeats.TotalsTable;
@@ -27,6 +28,7 @@ public final class SideTables {
           new ErasedFormerFlows(),
           new TotalsTable.Upkeep(),
           WaitingStarts.TABLE,
+          new CiscoBatches(),
           RecordHashes.TABLE,
           ShippedHashes.TABLE,
           new TimeSettingsTable(),

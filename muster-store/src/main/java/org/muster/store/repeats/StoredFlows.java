@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.function.Function;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
+import org.muster.store.batches.Origin;
+import org.muster.store.database.Database;
 import org.muster.store.database.Sql;
 import org.muster.store.reading.TableReader;
 import org.muster.store.segments.Period;
@@ -36,6 +38,34 @@ public final class StoredFlows {
   public static ListMultimap<Integer, Found> like(
       Transaction transaction, List<Flow> flows, List<Range<Long>> starts, Range<Long> shiftMillis)
       throws SQLException {
+    return find(transaction, "true", flows, starts, shiftMillis);
+  }
+
+  /** The same, without the rows that one import has stored of one file. */
+  public static ListMultimap<Integer, Found> ofOtherFiles(
+      Transaction transaction,
+      Origin file,
+      List<Flow> flows,
+      List<Range<Long>> starts,
+      Range<Long> shiftMillis)
+      throws SQLException {
+    List<Long> own =
+        Sql.list(
+            transaction.connection(),
+            "SELECT sequence FROM ledger WHERE import_id = ? AND origin = ?",
+            row -> row.getLong(1),
+            file.importId(),
+            file.source());
+    return find(transaction, "batch NOT IN " + Sql.numbers(own), flows, starts, shiftMillis);
+  }
+
+  private static ListMultimap<Integer, Found> find(
+      Transaction transaction,
+      String condition,
+      List<Flow> flows,
+      List<Range<Long>> starts,
+      Range<Long> shiftMillis)
+      throws SQLException {
     TableReader reader = TableReader.ofWriter(transaction.connection(), transaction.before());
     List<String> parts = new ArrayList<>();
     long readUntil = Long.MIN_VALUE;
@@ -43,7 +73,18 @@ public final class StoredFlows {
       long from = Math.max(readUntil, range.lowerEndpoint() + shiftMillis.lowerEndpoint());
       readUntil = range.upperEndpoint() + shiftMillis.upperEndpoint() + 1;
       Period period = new Period(from * 1_000, readUntil * 1_000);
-      parts.add("FROM " + reader.rows(Table.FLOWS, new Restriction(period, null)));
+      parts.add(
+          "FROM "
+              + reader.rows(Table.FLOWS, new Restriction(period, null))
+              + " WHERE "
+              + condition);
+    }
+    String stored = TableReader.balancedUnion(parts);
+    ListMultimap<Integer, Found> found = ArrayListMultimap.create();
+    // Passing the flows costs more than this.
+    if (Database.number(transaction.connection(), "SELECT 1 FROM (" + stored + ") LIMIT 1")
+        .isEmpty()) {
+      return found;
     }
     String sql =
         """
@@ -55,11 +96,7 @@ public final class StoredFlows {
             AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports
         WHERE epoch_ms(ts) - start BETWEEN %d AND %d"""
             .formatted(
-                TableReader.balancedUnion(parts),
-                flows.size(),
-                shiftMillis.lowerEndpoint(),
-                shiftMillis.upperEndpoint());
-    ListMultimap<Integer, Found> found = ArrayListMultimap.create();
+                stored, flows.size(), shiftMillis.lowerEndpoint(), shiftMillis.upperEndpoint());
     Sql.list(
             transaction.connection(),
             sql,
