@@ -108,7 +108,7 @@ final class Purge {
   }
 
   private boolean freeRoom(boolean mayPause) throws StoreException {
-    roomIsFreed = storage.inTurn(open -> roomIsFreed || open.database().checkpoint());
+    roomIsFreed = roomIsFreed || storage.inTurn(open -> open.database().checkpoint());
     Database database = storage.current().database();
     if (!roomIsFreed && mayPause && database.tryToPauseReadings(LONGEST_PAUSE)) {
       try {

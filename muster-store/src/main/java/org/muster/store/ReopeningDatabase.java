@@ -99,6 +99,7 @@ final class ReopeningDatabase implements Closeable {
   private ConfirmedBatches noted = ConfirmedBatches.NONE;
   private boolean hasBeenOpen;
   private boolean isTurnTaken;
+  private boolean hasBorrowed;
   private boolean closed;
 
   /** Each opening publishes the newest head that is on disk. */
@@ -112,7 +113,7 @@ final class ReopeningDatabase implements Closeable {
     reserve = new Reserve(folder, limits.reservedDiskBytes());
   }
 
-  boolean hasRoom(Open current, long neededBytes) throws SQLException {
+  private boolean hasRoom(Open current, long neededBytes) throws SQLException {
     long free = folder.freeBytes() + reserve.heldBytes();
     // The second test takes a statement, which most batches can do without.
     return limits.hasRoom(neededBytes, free, 0)
@@ -121,11 +122,44 @@ final class ReopeningDatabase implements Closeable {
 
   void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
     if (!hasRoom(current, neededBytes)) {
-      throw new StoreException(
-          "The disk of %s is full (%d MB free): make room, or keep fewer logs."
-              .formatted(folder.database(), folder.freeBytes() >> 20),
-          null);
+      throw diskIsFull();
     }
+  }
+
+  StoreException diskIsFull() {
+    return new StoreException(
+        "The disk of %s is full (%d MB free): make room, or keep fewer logs."
+            .formatted(folder.database(), folder.freeBytes() >> 20),
+        null);
+  }
+
+  /** Whether there is room for work that makes none, such as a batch. */
+  boolean hasRoomToAdd(Open current) throws SQLException {
+    long usable = folder.freeBytes() + reserve.spareBytes(Need.LOG);
+    return usable >= StoreLimits.ROOM_FOR_A_SHORT_LOG && hasRoom(current, 0);
+  }
+
+  /** For a turn that is about to write. Any other writer may take what is lent, so it waits. */
+  void borrow(Need need) {
+    hasBorrowed |= need != Need.NONE;
+    reserve.lend(need);
+  }
+
+  /** As {@link #exclusively}, for upkeep that can wait while the disk is full. */
+  void unlessFull(Work<?> work) throws StoreException {
+    survey(
+        current -> {
+          if (hasRoomToAdd(current)) {
+            borrow(Need.LOG);
+            afterEveryBatch(work).run(current);
+          }
+          return true;
+        });
+  }
+
+  /** For work that writes nothing, and needs no batch of the batch log. */
+  <T> T survey(Work<T> work) throws StoreException {
+    return inBareTurn(Need.NONE, prepared(work));
   }
 
   /** Waits for no writer, unless the database has to be opened. */
@@ -220,7 +254,7 @@ final class ReopeningDatabase implements Closeable {
     isTurnTaken = true;
     try (Closeable _ = database::endTurn;
         var _ = database.company().enter(this)) {
-      reserve.lend(need);
+      borrow(need);
       current.log().replaceIfTouched();
       T result = work.run(current);
       note(new ConfirmedBatches(pins.newest().sequence()));
@@ -232,7 +266,8 @@ final class ReopeningDatabase implements Closeable {
       throw e;
     } finally {
       isTurnTaken = false;
-      if (need != Need.NONE) {
+      if (hasBorrowed) {
+        hasBorrowed = false;
         reserve.refill();
       }
     }

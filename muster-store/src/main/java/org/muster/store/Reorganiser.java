@@ -93,7 +93,7 @@ final class Reorganiser {
 
   /** The same, if the disk has room to sort so many rows. */
   void reorganise(long rows, Reorganisation reorganisation) throws StoreException {
-    storage.exclusively(
+    storage.survey(
         open -> {
           storage.checkRoom(open, rows * ROOM_TO_MOVE_A_ROW);
           return true;
@@ -103,7 +103,7 @@ final class Reorganiser {
 
   /** Throws unless the disk has room for a second copy of a table. */
   void checkRoomToCopy(String table) throws StoreException {
-    storage.exclusively(
+    storage.survey(
         open -> {
           storage.checkRoom(open, TableSize.of(open.database().writer(), table).bytes());
           return true;

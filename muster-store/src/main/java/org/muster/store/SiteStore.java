@@ -248,7 +248,7 @@ public final class SiteStore implements Closeable {
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
     return storage.inBareTurn(
-        addsRows ? Need.LOG : Need.ALL,
+        addsRows ? Need.NONE : Need.ALL,
         open -> {
           Receipt first = attempted.get();
           if (first != null && head().sequence() >= first.sequence()) {
@@ -266,8 +266,13 @@ public final class SiteStore implements Closeable {
           if (addsRows && !limits.hasRoom(0, folder.freeBytes(), 0)) {
             // The room inside the database may do, but then no long log of batches may gather.
             open.database().prepareToWrite();
-            storage.checkRoom(open, 0);
+            if (!storage.hasRoomToAdd(open)) {
+              throw storage.diskIsFull();
+            }
+            storage.borrow(Need.LOG);
             open.log().moveToDatabase();
+          } else if (addsRows) {
+            storage.borrow(Need.LOG);
           }
           deleteReplacedBlocklists(open);
           withdrawals.settle(open.database().writer());
@@ -533,18 +538,12 @@ public final class SiteStore implements Closeable {
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */
   public void releaseMemory() throws StoreException {
-    memoryBytes = storage.inTurn(open -> open.database().releaseCachedBlocks());
+    memoryBytes = storage.survey(open -> open.database().releaseCachedBlocks());
   }
 
   /** Has the database take the batch log's batches, unless the disk is too full for that. */
   void emptyBatchLog() throws StoreException {
-    storage.inTurn(
-        open -> {
-          if (storage.hasRoom(open, 0)) {
-            open.log().moveToDatabase();
-          }
-          return true;
-        });
+    storage.unlessFull(_ -> true);
   }
 
   /** As of the last {@link #releaseMemory}. Returns at once. */
@@ -607,7 +606,7 @@ public final class SiteStore implements Closeable {
 
   /** Those that are before both, and never the head. Their idempotency keys go with them. */
   void forgetBatchesBefore(long sequence, long millis) throws StoreException {
-    storage.exclusively(open -> open.ledger().trim(Math.min(sequence, head().sequence()), millis));
+    storage.unlessFull(open -> open.ledger().trim(Math.min(sequence, head().sequence()), millis));
   }
 
   OptionalLong lastCommitMillis() throws StoreException {

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.store.files.Reserve;
+import org.muster.store.files.StoreFolder;
+import org.muster.store.database.StoreLimits;
 import org.muster.core.plan.Table;
 import org.muster.store.batches.Withdrawal;
 
@@ -89,6 +92,41 @@ class ReserveTest {
     try (SiteStore store = SiteStore.open(disk.resolve("logs"), "site")) {
       store.append(flows(10, 40_000));
       assertThat(count(store, Table.FLOWS)).isEqualTo(40_010);
+    }
+  }
+
+  @Test
+  void whatWillWriteNothingLendsNothing() throws Exception {
+    try (SiteStore store = SiteStore.open(disk.resolve("logs"), "site")) {
+      store.append(flows(0, 100_000));
+      takeEveryByte();
+      Files.createLink(disk.resolve("witness"), disk.resolve("logs/.reserve-15"));
+
+      assertThatThrownBy(() -> store.append(flows(100_000, 1))).hasMessageContaining("is full");
+      store.releaseMemory();
+      store.emptyBatchLog();
+      store.forgetBatchesBefore(0, 0);
+      store.reorganiser().deleteHiddenRecords();
+
+      assertThat(Files.isSameFile(disk.resolve("witness"), disk.resolve("logs/.reserve-15")))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void batchesLeaveHalfOfItToRemovalsThoughAnotherWriterTakesAllThatIsLent() throws Exception {
+    Files.createDirectory(disk.resolve("logs"));
+    try (StoreFolder folder = StoreFolder.lock(disk.resolve("logs"))) {
+      Reserve reserve = new Reserve(folder, StoreLimits.DEFAULT.reservedDiskBytes());
+      reserve.refill();
+      for (int batch = 0; batch < 10; batch++) {
+        takeEveryByte();
+        reserve.lend(Reserve.Need.LOG);
+        takeEveryByte();
+        reserve.refill();
+      }
+
+      assertThat(reserve.heldBytes()).isEqualTo(8 << 20);
     }
   }
 

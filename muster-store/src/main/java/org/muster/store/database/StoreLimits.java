@@ -13,7 +13,7 @@ public record StoreLimits(int memoryMegabytes, int threads, long reservedDiskByt
   public static final StoreLimits DEFAULT = new StoreLimits(512, 1, 32L << 20);
 
   /** The write-ahead log cannot use the room inside the database's file. */
-  private static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
+  public static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
 
   /**
    * The file seldom shrinks, so the room that retention has freed inside it counts too. Half of

@@ -70,10 +70,22 @@ public final class Reserve {
     return pieces.stream().mapToLong(Long::longValue).sum();
   }
 
+  /**
+   * What it would lend. Another writer may take that for good, so only a turn that may make room
+   * gets the last half.
+   */
+  public long spareBytes(Need need) {
+    long kept = need == Need.ALL ? 0 : mostBytes / 2;
+    return Math.clamp(heldBytes() - kept, 0, need.bytes());
+  }
+
   /** Gives up files until the disk has the room that a turn needs. */
   public void lend(Need need) {
-    long least = heldBytes() - need.bytes();
-    while (!pieces.isEmpty() && heldBytes() > least && isShortOf(need)) {
+    long least = heldBytes() - spareBytes(need);
+    while (heldBytes() > least && folder.freeBytes() < need.bytes()) {
+      removeLast();
+    }
+    for (int left = need.pieces; left > 0 && !pieces.isEmpty() && lacksInodes(need); left--) {
       removeLast();
     }
   }
@@ -83,8 +95,8 @@ public final class Reserve {
     var _ = piece(pieces.size()).toFile().delete();
   }
 
-  private boolean isShortOf(Need need) {
-    return folder.freeBytes() < need.bytes() || Inodes.of(path).free() < need.pieces;
+  private boolean lacksInodes(Need need) {
+    return Inodes.of(path).free() < need.pieces;
   }
 
   /** Takes back what it has lent, and grows with the store. */
