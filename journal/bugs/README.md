@@ -519,6 +519,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [Refused batches gave the store's reserve away](refused-batches-gave-the-reserve-away.md)
 - [One upload to a frozen disk stopped the HTTP port](upload-stopped-the-http-port.md)
 - [A log that could not be written stopped the peer](stalled-log-stopped-the-peer.md)
 - [Each reopened database leaked heap](reopened-databases-leaked-heap.md)
@@ -685,6 +686,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [An admission undid a move that was made after its request](admission-undid-a-move.md)
 - [A test of the console typed before its form had come](test-typed-before-the-form-came.md)
 - [Long scans kept a short question waiting](long-scans-filled-the-window.md)
 - [A few slow sites held every answer until its ceiling](slow-sites-held-every-answer.md)

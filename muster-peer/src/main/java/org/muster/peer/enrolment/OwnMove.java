@@ -1,6 +1,8 @@
 package org.muster.peer.enrolment;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.identity.SigningKey;
@@ -14,18 +16,18 @@ import org.muster.core.roster.Statement;
 
 /**
  * Keeps a site's move in force. A move belongs to one admission, and a folder that was restored may
- * hold an older admission than the pact does. The peer then signs the move again, for the later
- * one.
+ * hold an older admission than the pact does. A site may also move while its request is being signed. The move is then signed again, for the later
+ * admission.
  */
 public final class OwnMove {
   private OwnMove() {}
 
   /** Watches the roster on behalf of the move among the site's own records, if they hold one. */
   public static void uphold(SiteRecords own, SigningKey key, Directory directory) {
-    own.getRecordsList().stream()
-        .map(Records::statementOf)
-        .filter(Statement::hasMove)
-        .forEach(moved -> directory.onChange(() -> renew(moved.getMove(), key, directory)));
+    if (movesIn(own).findAny().isPresent()) {
+      directory.onChange(
+          () -> renewed(own, key, directory.get()).map(List::of).ifPresent(directory::learn));
+    }
   }
 
   /**
@@ -52,19 +54,27 @@ public final class OwnMove {
     return superseded;
   }
 
-  private static void renew(Statement.Move move, SigningKey key, Directory directory) {
-    Roster roster = directory.get();
-    String site = directory.site();
+  /** The move among these records, signed again if the roster's admission has voided it. */
+  static Optional<SiteRecords> renewed(SiteRecords own, SigningKey key, Roster roster) {
+    String site = own.getSite();
     long generation = roster.generationOf(site);
-    // Generations and sequences are both drawn from the clock, so they show what came last.
-    boolean isLatest = move.getSequence() > Math.max(generation, roster.moveSequenceOf(site));
-    if (generation > move.getGeneration()
-        && isLatest
-        && roster.find(site).filter(now -> now.publicKey().equals(key.publicKey())).isPresent()) {
-      SignedRecord renewed =
-          new Records(roster.charter())
-              .move(site, move.toBuilder().setGeneration(generation).build(), key);
-      directory.learn(List.of(SiteFolder.withAdmission(roster, renewed)));
+    if (roster.find(site).filter(now -> now.publicKey().equals(key.publicKey())).isEmpty()) {
+      return Optional.empty();
     }
+    // Generations and sequences are both drawn from the clock, so they show what came last.
+    return movesIn(own)
+        .filter(move -> move.getGeneration() < generation)
+        .filter(move -> move.getSequence() > Math.max(generation, roster.moveSequenceOf(site)))
+        .max(Comparator.comparingLong(Statement.Move::getSequence))
+        .map(move -> move.toBuilder().setGeneration(generation).build())
+        .map(move -> new Records(roster.charter()).move(site, move, key))
+        .map(record -> SiteFolder.withAdmission(roster, record));
+  }
+
+  private static Stream<Statement.Move> movesIn(SiteRecords own) {
+    return own.getRecordsList().stream()
+        .map(Records::statementOf)
+        .filter(Statement::hasMove)
+        .map(Statement::getMove);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.muster.core.files.DurableFiles;
@@ -137,8 +138,12 @@ public final class SiteFolder {
       throw new IOException("That admission is for another key than " + keyFile + ".");
     }
     expelledSites.addAll(admission.getExpelledSitesList());
-    keep(admitted.recordsOf(site).orElseThrow());
-    return member;
+    SigningKey key = SigningKey.read(keyFile);
+    Optional<SiteRecords> moved =
+        roster.recordsOf(site).flatMap(own -> OwnMove.renewed(own, key, admitted));
+    Roster joined = admitted.with(moved.stream().toList());
+    keep(joined.recordsOf(site).orElseThrow());
+    return memberOf(joined);
   }
 
   /**

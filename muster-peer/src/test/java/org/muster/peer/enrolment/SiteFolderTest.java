@@ -115,6 +115,17 @@ class SiteFolderTest {
   }
 
   @Test
+  void aMoveOutlastsAnAdmissionThatWasAskedForBeforeIt() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    clinic().move("new.example:7400", 0);
+
+    assertThat(clinic().join(admission(charter, 2_000)).address()).isEqualTo("new.example:7400");
+    assertThat(clinic().join(admission(charter, Instant.now().getEpochSecond() + 60)).address())
+        .isEqualTo("clinic.example:7400");
+  }
+
+  @Test
   void onlyTheOperatorsLaterMoveLeavesAMachineBehind() throws IOException {
     Charter charter = enrolClinic();
     clinic().join(admission(charter, 1_000));
