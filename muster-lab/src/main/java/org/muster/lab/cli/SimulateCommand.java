@@ -103,6 +103,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "For hunt: the speed of the first flooded site's machine.")
   double victimsSpeed;
 
+  @Option(
+      names = "--paused-share",
+      defaultValue = "0",
+      description = "For hunt: the share of the surge, such as 0.04, for which a peer is paused.")
+  double pausedShare;
+
   // Shows how a run came to its end. It is off because it prints every frame. Turn it on to trace a
   // seed that failed. The gain was not measured. See journal/simulator.md.
   @Option(names = "--narrate", description = "Prints every frame, fault and reply of one seed.")
@@ -120,6 +126,7 @@ public final class SimulateCommand implements Callable<Integer> {
         || slowSpeed < 0
         || coldFactor <= 0
         || victimsSpeed < 0
+        || pausedShare < 0
         || !isPositive(sites)
         || !isPositive(seconds)
         || !isPositive(cores)) {
@@ -142,7 +149,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 surgeSeconds,
                 seeds == 1 ? threads : 1,
                 cellSize,
-                new Hardships(slowSpeed, coldFactor, victimsSpeed)));
+                new Hardships(slowSpeed, coldFactor, victimsSpeed, pausedShare)));
     PrintWriter out = spec.commandLine().getOut();
     return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
   }

@@ -33,6 +33,7 @@ public final class TimedProcess {
   private boolean hasWork;
   private double owedMillis;
   private long ranAt;
+  private long collectsUntil;
   private double loopMillis;
   private double engineMillis;
   private double asideMillis;
@@ -72,6 +73,11 @@ public final class TimedProcess {
   public void startCold(ColdCode ofLoop, ColdCode ofEngine) {
     coldLoop = ofLoop;
     coldEngine = ofEngine;
+  }
+
+  /** Stops all of its threads, as a full collection of its garbage does. */
+  public void collectFor(long millis) {
+    collectsUntil = Math.max(collectsUntil, now() + millis);
   }
 
   /** Adds to the cost of the callback that is running. */
@@ -162,7 +168,7 @@ public final class TimedProcess {
   }
 
   boolean isRunning() {
-    return !loop.isStopped() && !loop.isPaused();
+    return !loop.isStopped() && !loop.isPaused() && now() >= collectsUntil;
   }
 
   boolean isStopped() {

@@ -70,7 +70,7 @@ public record Conditions(
   String arguments() {
     return withThreads(USUAL.threads).equals(USUAL)
         ? ""
-        : " --table %s --cost-factor %s --flooded-sites %d%s --commit-millis %d --surge-seconds %d --cell-size %d --slow-machine %s --cold-factor %s --victims-machine %s"
+        : " --table %s --cost-factor %s --flooded-sites %d%s --commit-millis %d --surge-seconds %d --cell-size %d --slow-machine %s --cold-factor %s --victims-machine %s --paused-share %s"
             .formatted(
                 table,
                 costFactor,
@@ -81,6 +81,7 @@ public record Conditions(
                 cellSize,
                 hardships.slowSpeed(),
                 hardships.coldFactor(),
-                hardships.victimsSpeed());
+                hardships.victimsSpeed(),
+ hardships.pausedShare());
   }
 }
