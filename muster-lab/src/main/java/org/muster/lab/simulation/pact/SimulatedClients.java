@@ -122,6 +122,14 @@ public final class SimulatedClients {
     return waiting.stream();
   }
 
+  boolean isOwedAReplyBy(Site asker, long moment) {
+    return unanswered()
+        .anyMatch(
+            open ->
+                open.asker().equals(asker)
+                    && open.sentAt() + open.terms().getDeadlineMillis() <= moment);
+  }
+
   /** Every ID that a client has been given, oldest first. */
   public List<String> answerIds() {
     return List.copyOf(answerIds);
