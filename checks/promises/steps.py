@@ -24,7 +24,7 @@ class Steps:
         checkers = {checker for _, checkers in steps for checker in checkers}
         self.expect(
             "who checks",
-            (asker not in checkers or len(self.addressed(query)) == 2) and checkers <= self.addressed(query),
+            (asker not in checkers or len(covered - {asker}) <= 1) and checkers <= self.addressed(query),
             query,
             f"its checkers are {sorted(checkers)}",
         )

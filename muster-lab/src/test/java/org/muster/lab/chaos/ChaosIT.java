@@ -46,8 +46,7 @@ class ChaosIT {
   private void assertPromisesHold(List<Drill> drills) throws Exception {
     Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
     LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
-    // With one in four, just two sites would be older. MixedVersionsTest has that open bug.
-    PactDesign design = fleet.design(null, List.of()).withOlderEvery(3);
+    PactDesign design = fleet.design(null, List.of()).withOlderEvery(VersionsDrill.OLDER_EVERY);
     List<Drill> all = Stream.concat(Stream.of(new VersionsDrill(design)), drills.stream()).toList();
     List<Finding> findings;
     try (LocalFleet pact = new LocalFleet(fleet, design, Optional.empty())) {

@@ -60,13 +60,12 @@ class FollowUpsIT {
     String source = "{\"file\": \"%s\"}".formatted(feed);
     pact.site(0).client().call("PUT", list, BodyPublishers.ofString(source));
     try {
-      // The other tests pause site 2, and a site that stalls again soon may cost its whole cell.
-      pact.site(4).process().pause();
+      pact.site(2).process().pause();
       browser.fill("#deadline", "4");
       browser.fill("#coverage", "50");
       browser.ask("SELECT count(*) FROM flows WHERE dst_ip IN (SELECT ip FROM intel)");
       browser.see("#verdict", "Covers 5 of 6");
-      resume(4);
+      resume(2);
       Files.writeString(feed, "198.51.100.32\n");
       pact.site(0).client().call("PUT", list, BodyPublishers.ofString(source));
 

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
@@ -108,23 +107,13 @@ class UpgradeIT {
             .filter(site -> upgraded.contains(site.site()) != upgraded.contains(asker.site()))
             .map(site -> new Answer.Missing(site.site(), "outdated"))
             .toList();
-    List<String> alike =
-        pact.sites().stream()
-            .map(PactSite::site)
-            .filter(site -> upgraded.contains(site) == upgraded.contains(asker.site()))
-            .toList();
+    int alike = SITES - others.size();
     for (String value : CHANGED_VALUES) {
       Question changed =
           Question.of("SELECT count(DISTINCT " + value + "), count(*) FROM firewall");
-      // Just two alike must be named. MixedVersionsTest has that open bug.
-      Question asked =
-          alike.size() == 2
-              ? changed.addressedTo(Addressees.Sites.named(alike)).withMinCoverage(1)
-              : changed.withMinCoverage((alike.size() - 0.5) / SITES);
-      answers.add(asker.client().ask(asked));
-      assertThat(answers.getLast().manifest().missing())
-          .isEqualTo(alike.size() == 2 ? List.of() : others);
-      assertThat(answers.getLast().rows()).hasToString("[[1, " + alike.size() + "]]");
+      answers.add(asker.client().ask(changed.withMinCoverage((alike - 0.5) / SITES)));
+      assertThat(answers.getLast().manifest().missing()).isEqualTo(others);
+      assertThat(answers.getLast().rows()).hasToString("[[1, " + alike + "]]");
     }
     if (!others.isEmpty()) {
       Question ofAll = Question.of("SELECT max(reverse(rule)) FROM firewall").withMinCoverage(1);

@@ -1,5 +1,6 @@
 package org.muster.protocol.health;
 
+import org.muster.core.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.muster.protocol.overlay.FailureDetector;
@@ -75,6 +76,11 @@ public final class PeerHealth {
   /** See {@link FailureDetector#takeSecondLook}. */
   public boolean takeSecondLook(String site, Runnable over) {
     return detector.takeSecondLook(site, over);
+  }
+
+  /** See {@link FailureDetector#limitTimeouts}. */
+  public Cancellable limitTimeouts(long millis) {
+    return detector.limitTimeouts(millis);
   }
 
   /** See {@link FailureDetector#suggestRelay}. */

@@ -71,6 +71,11 @@ final class Contact {
   /** Whether the timeout that is running was started because a cut seemed to have healed. */
   boolean isAwaitedSinceHealing;
 
+  /** When the timeout that is running began, and when it ends. */
+  long awaitedAt;
+
+  long dueAt;
+
   long heardAt = NEVER;
   long hurriedAt = NEVER;
   long lookedAt = NEVER;

@@ -382,6 +382,26 @@ public final class FailureDetector {
     }
   }
 
+  /**
+   * Keeps late replies from stretching any timeout beyond this, until the result is cancelled. A
+   * short question would be over before it had noticed the next stall.
+   */
+  public Cancellable limitTimeouts(long millis) {
+    if (millis >= TimeoutEstimator.STALL_MILLIS) {
+      return Cancellable.NOTHING;
+    }
+    Cancellable limit = timeouts.limitTo(millis);
+    for (Contact contact : contacts.values()) {
+      if (contact.state.isAwaited()) {
+        long due = contact.awaitedAt + timeouts.millis(contact, loop.now());
+        if (due < contact.dueAt) {
+          timeOutAt(contact, Math.max(due, loop.now()));
+        }
+      }
+    }
+    return limit;
+  }
+
   /** Forgets the sites that have no link and that nobody has asked about lately. */
   void forgetIdle() {
     for (Contact contact : List.copyOf(contacts.values())) {
@@ -575,12 +595,18 @@ public final class FailureDetector {
   private void await(Contact contact, State state) {
     enter(contact, state);
     long timeout = timeouts.millis(contact, loop.now());
-    long due = loop.now() + timeout;
-    contact.timer = loop.schedule(timeout, () -> timedOut(contact, due));
+    contact.awaitedAt = loop.now();
+    timeOutAt(contact, loop.now() + timeout);
     if (contact.isRelayed() && relays.isOutboundOnly(contact.site)) {
       long sentAt = loop.now();
       loop.schedule(timeout / 2, () -> tryOtherRelays(contact, sentAt));
     }
+  }
+
+  private void timeOutAt(Contact contact, long due) {
+    contact.timer.cancel();
+    contact.dueAt = due;
+    contact.timer = loop.schedule(due - loop.now(), () -> timedOut(contact, due));
   }
 
   /** The silence may be the relay's, and a healthy site must not be left out for that. */

@@ -36,6 +36,11 @@ final class RoundTrip {
     return excess;
   }
 
+  /** What the path takes with no queue or stall. */
+  long pathMillis() {
+    return pathMillis < 0 ? ASSUMED_MILLIS : (long) pathMillis;
+  }
+
   /** Few replies take longer. */
   long longMillis(long now) {
     return pathMillis < 0

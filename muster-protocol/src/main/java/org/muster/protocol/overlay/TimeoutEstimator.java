@@ -1,5 +1,9 @@
 package org.muster.protocol.overlay;
 
+import com.google.common.collect.TreeMultiset;
+import com.google.common.collect.SortedMultiset;
+import org.muster.core.runtime.Scope;
+import org.muster.core.runtime.Cancellable;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,11 +21,12 @@ final class TimeoutEstimator {
   private static final long DIALLING_MILLIS = 900;
 
   /** A reply later than this tells of a stall at one site, not of how things are. */
-  private static final long STALL_MILLIS = 3_000;
+  static final long STALL_MILLIS = 3_000;
 
   private static final double HALF_LIFE_MILLIS = 5_000;
 
   private final BooleanSupplier isStarvedHere;
+  private final SortedMultiset<Long> limits = TreeMultiset.create();
 
   /** The contact whose replies have lately been the latest, and by how much. */
   private String slowest = "";
@@ -58,13 +63,27 @@ final class TimeoutEstimator {
     long floor = isStarvedHere.getAsBoolean() ? STALL_MILLIS : FLOOR_MILLIS;
     long slack = Math.max(floor, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.hasLink() && !contact.isRelayed() ? 0 : DIALLING_MILLIS;
-    return contact.roundTrip.longMillis(now) + slack + dialling;
+    long stretched = contact.roundTrip.longMillis(now) + slack;
+    return Math.min(stretched, Math.max(limit(), contact.roundTrip.pathMillis() + floor)) + dialling;
+  }
+
+  private long limit() {
+    return limits.isEmpty() ? Long.MAX_VALUE : limits.elementSet().first();
+  }
+
+  /** Stretches no timeout beyond this, until the result is cancelled. */
+  Cancellable limitTo(long millis) {
+    limits.add(millis);
+    Scope limited = new Scope();
+    limited.add(() -> limits.remove(millis));
+    return limited;
   }
 
   /** Long enough for nearly every reply, but too short to leave a site out for. */
   long usualMillis(Contact contact, long now) {
-    return contact.roundTrip.longMillis(now)
-        + Math.max(FLOOR_MILLIS / 5, (long) lateness(contact, now));
+    long floor = FLOOR_MILLIS / 5;
+    long stretched = contact.roundTrip.longMillis(now) + Math.max(floor, (long) lateness(contact, now));
+    return Math.min(stretched, Math.max(limit() / 2, contact.roundTrip.pathMillis() + floor));
   }
 
   /** The same for any sign of life. A dial gives one after two round trips. */

@@ -106,6 +106,11 @@ public final class Patience {
     return allowedMillis / 5;
   }
 
+  /** The longest timeout that leaves the query time for a failover or two. */
+  public static long forSignOfLifeMillis(Query query) {
+    return query.getTerms().getDeadlineMillis() / 5;
+  }
+
   /** A role may always be behind for this long. */
   public static long leastLagMillis(Query query) {
     return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);

@@ -1,16 +1,14 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -24,18 +22,6 @@ class MixedVersionsTest {
   @ParameterizedTest
   @ValueSource(ints = {7, 15, 40, 150})
   void aChangedQuestionSoonCoversJustTheAskersVersionAndAnyOtherCoversAll(int sites) {
-    askAtEachSite(sites, alike -> alike.size() != 2);
-  }
-
-  @Test
-  @ExpectedFailure(
-      value = "two-sites-of-a-version-get-no-answer",
-      showing = "Too few other members could check")
-  void evenIfOnlyOneOtherSiteHasTheAskersVersion() {
-    askAtEachSite(15, alike -> alike.size() == 2);
-  }
-
-  private static void askAtEachSite(int sites, Predicate<List<String>> isWanted) {
     Trial trial = new Run(Setup.of(sites), _ -> {}, false).found(sites, 0.05);
     for (Site asker : trial.pact.sites().subList(0, Math.min(sites, 21))) {
       List<String> alike =
@@ -44,18 +30,30 @@ class MixedVersionsTest {
               .map(Site::name)
               .toList();
 
-      if (isWanted.test(alike)) {
-        SeenAnswer changed = ask(trial, asker, Shape.CHANGED_OPERATOR);
-        assertThat(changed.covered())
-            .extracting(CoveredSite::getSite)
-            .containsExactlyInAnyOrderElementsOf(alike);
-        assertThat(changed.missing())
-            .isNotEmpty()
-            .allMatch(site -> site.getReason() == MissingSite.Reason.OUTDATED);
-      }
+      SeenAnswer changed = ask(trial, asker, Shape.CHANGED_OPERATOR);
+      assertThat(changed.covered())
+          .extracting(CoveredSite::getSite)
+          .containsExactlyInAnyOrderElementsOf(alike);
+      assertThat(changed.missing())
+          .isNotEmpty()
+          .allMatch(site -> site.getReason() == MissingSite.Reason.OUTDATED);
       assertThat(ask(trial, asker, Shape.TOP_TALKERS).missing()).isEmpty();
     }
     trial.healAndFinish();
+  }
+
+  @Test
+  void theOnlySiteOfItsVersionIsSoonRefusedAndToldWhy() {
+    Trial trial = new Run(Setup.of(1), _ -> {}, false).found(7, 0.05);
+    Site asker = trial.pact.sites().getLast();
+    long askedAt = trial.world.now();
+
+    Reply reply = trial.ask(asker, Shape.CHANGED_OPERATOR);
+
+    assertThat(((Reply.Refused) reply).refusal().getMissingList())
+        .hasSize(6)
+        .allMatch(site -> site.getReason() == MissingSite.Reason.OUTDATED);
+    assertThat(trial.world.now() - askedAt).isLessThan(PROMPT_MILLIS / 2);
   }
 
   private static SeenAnswer ask(Trial trial, Site asker, Shape shape) {

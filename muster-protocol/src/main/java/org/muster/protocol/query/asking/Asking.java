@@ -1,5 +1,8 @@
 package org.muster.protocol.query.asking;
 
+import org.muster.core.query.MissingSite;
+import java.util.List;
+import org.muster.protocol.scheduling.Patience;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +67,7 @@ public final class Asking implements Cancellable {
   private final AnswerReception reception;
   private final FallbackResults fallbacks = new FallbackResults();
 
-  private final Scope storage = new Scope();
+  private final Scope untilEnded = new Scope();
 
   private State state = State.LEARNING_ROSTER;
 
@@ -117,6 +120,7 @@ public final class Asking implements Cancellable {
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.trace().mark("asked");
+    untilEnded.add(context.health().limitTimeouts(Patience.forSignOfLifeMillis(query)));
     job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
       // The sites that it covers may be few, and may all have missed a newcomer.
@@ -158,7 +162,7 @@ public final class Asking implements Cancellable {
   public void cancel() {
     advanceTo(State.ENDED);
     job.cancel();
-    storage.cancel();
+    untilEnded.cancel();
     reception.cancel();
   }
 
@@ -236,7 +240,9 @@ public final class Asking implements Cancellable {
   /** Decides what to do about a refusal, a failure, or word that the pact is overloaded. */
   private void weigh(Holder root, QueryResult result) {
     roots.release(root);
-    if (result instanceof Refused refused && roots.isLastResort(root)) {
+    if (result instanceof Refused refused && isForOutdatedSites(refused) && root.site().equals(context.self())) {
+      finish(refused);
+    } else if (result instanceof Refused refused && roots.isLastResort(root)) {
       // Others do not follow this peer, so its refusal stands only if no root is found in time.
       fallbacks.noteOwnRefusal(refused);
     } else if (!(result instanceof Refused) || !roots.hasWorkingRoot()) {
@@ -251,6 +257,18 @@ public final class Asking implements Cancellable {
       }
     }
     roots.dismiss(root);
+  }
+
+  /** Whether the terms need sites that cannot compute the plan, whoever leads the query. */
+  private boolean isForOutdatedSites(Refused refused) {
+    List<String> outdated =
+        refused.refusal().getMissingList().stream()
+            .filter(site -> site.getReason() == MissingSite.Reason.OUTDATED)
+            .map(MissingSite::getSite)
+            .toList();
+    int members = refused.refusal().getReached() + refused.refusal().getMissingCount();
+    return (double) (members - outdated.size()) / members < query.getTerms().getMinCoverage()
+        || query.getTerms().getRequireSitesList().stream().anyMatch(outdated::contains);
   }
 
   private boolean isBelieved(Holder root, QueryResult result) {
@@ -304,13 +322,13 @@ public final class Asking implements Cancellable {
       return;
     }
     Consumer<String> refuse = why -> end(Refused.of(answered.reached(), why));
-    storage.add(
+    untilEnded.add(
         context
             .loop()
             .schedule(
                 Math.max(0, timetable.giveUpAt() - job.now()),
                 () -> refuse.accept("The answer could not be stored safely by the deadline.")));
-    storage.add(
+    untilEnded.add(
         archive.store(
             query, answered.answer(), stored -> end(answered.withAnswer(stored)), refuse));
   }
@@ -320,7 +338,7 @@ public final class Asking implements Cancellable {
     if (advanceTo(State.ENDED)) {
       job.trace().mark("ended");
       job.trace().end();
-      storage.cancel();
+      untilEnded.cancel();
       done.accept(result);
       reception.cancel();
     }

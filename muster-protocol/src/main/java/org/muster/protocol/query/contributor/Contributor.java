@@ -171,6 +171,9 @@ public final class Contributor {
     if (!appointments.agreesOnCells(query) || appointments.isBarred(responder.caller(), query)) {
       // One of the two rosters will soon have caught up, or another aggregator will soon ask.
       responder.putOff();
+    } else if (!appointments.mayContribute(query)) {
+      // It was away or starting a moment ago, or it would have been the checker.
+      responder.reply(absent(Reason.RECOVERING));
     } else if (appointments.isAggregator(
         responder.caller(), query, request.getQuery(), appointment)) {
       serve(Precedence.assign(query, request.getPrecedence()), request, responder, arrivedAt);

@@ -1,5 +1,7 @@
 package org.muster.protocol.query.question;
 
+import org.muster.core.query.Terms;
+import org.muster.core.query.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -29,7 +31,7 @@ import org.muster.protocol.scheduling.admission.Ticket;
 /**
  * One question at the peer where it was asked. It takes its turn in the pact's line, has each pass
  * planned, runs it as a query, and goes on until {@link PassRules} finds a result final. A pass is
- * asked again if its answer was larger than announced, or if sites took its date for a replay's.
+ * asked again if its answer was larger than announced, if sites took its date for a replay's, or if only this peer could check the one other site that answered.
  */
 public final class Inquiry implements Cancellable {
   private static final long PROGRESS_EVERY_MILLIS = 200;
@@ -55,6 +57,7 @@ public final class Inquiry implements Cancellable {
 
   private final Scope whileOpen = new Scope();
   private Cancellable progressTimer = Cancellable.NOTHING;
+  private Terms terms;
   private long planningSince;
   private long series;
   private int corrections;
@@ -70,6 +73,7 @@ public final class Inquiry implements Cancellable {
     this.loop = loop;
     this.dataflow = dataflow;
     this.question = question;
+    this.terms = question.terms();
     this.planner = planner;
     this.deadline = deadline;
     this.done =
@@ -136,7 +140,7 @@ public final class Inquiry implements Cancellable {
             question.sql(),
             pass.plan(),
             question.asOfMillis(),
-            size.addTo(PassRules.termsFor(pass, question.terms())),
+            size.addTo(PassRules.termsFor(pass, terms)),
             question.analyst(),
             pass instanceof Pass.Scout,
             series,
@@ -174,6 +178,11 @@ public final class Inquiry implements Cancellable {
         && IssueDates.namesAReplay(refused.refusal())
         && !isRedated) {
       isRedated = true;
+      planNext(planned::pass, result);
+    } else if (result instanceof Refused(Outcome.Refusal refusal)
+        && refusal.hasOnlyOtherSite()
+        && !terms.hasOnlyOtherSite()) {
+      terms = terms.toBuilder().setOnlyOtherSite(refusal.getOnlyOtherSite()).build();
       planNext(planned::pass, result);
     } else {
       PassRules.after(planned.pass(), result)

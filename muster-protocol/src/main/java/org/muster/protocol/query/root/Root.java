@@ -1,5 +1,6 @@
 package org.muster.protocol.query.root;
 
+import org.muster.core.query.CoveredSite;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -148,6 +149,7 @@ final class Root implements Cancellable {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     job.trace().mark("led");
     job.gatherEventsWhile(() -> true);
+    job.own(context.health().limitTimeouts(Patience.forSignOfLifeMillis(query)));
     for (int cell = 0; cell < 1 << query.getCellBits(); cell++) {
       groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));
     }
@@ -476,7 +478,7 @@ final class Root implements Cancellable {
       finish(
           CheckedSteps.of(manifest).areAll() && mayResign
               ? new RootReport.Resigned(false)
-              : choice.refusal(UNCHECKED));
+              : refusalForLackOfCheckers(choice));
       return;
     }
     Roster roster = context.overlay().roster();
@@ -489,6 +491,20 @@ final class Root implements Cancellable {
             manifest,
             rows,
             answer -> finish(new QueryResult.Answered(answer, reached, newcomers, chain))));
+  }
+
+  /** If the asker could have done the checks, it is told whose rows it would have to be shown. */
+  private QueryResult.Refused refusalForLackOfCheckers(Choice choice) {
+    List<String> others =
+        choice.manifest().getCoveredList().stream()
+            .map(CoveredSite::getSite)
+            .filter(site -> !site.equals(query.getAskingSite()))
+            .toList();
+    Outcome.Refusal.Builder refusal = choice.refusal(UNCHECKED).refusal().toBuilder();
+    if (others.size() <= 1) {
+      refusal.setOnlyOtherSite(others.isEmpty() ? context.self() : others.getFirst());
+    }
+    return new QueryResult.Refused(refusal.build());
   }
 
   private void runOutOfTime() {

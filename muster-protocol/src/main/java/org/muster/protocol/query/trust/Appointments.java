@@ -90,16 +90,26 @@ public final class Appointments {
   }
 
   /**
-   * Whether the query addresses only its asker and one other site, in a pact that otherwise keeps
-   * rows from askers. That site then charges for all of its rows as disclosed.
+   * Whether only its asker and one other site can contribute to the query, in a pact that otherwise
+   * keeps rows from askers. That site then charges for all of its rows as disclosed.
    */
   public static boolean needsTheAskerToCheck(Query query, Roster roster) {
-    if (!query.getTerms().hasSites() || roster.members().size() < SMALLEST_ENFORCING_PACT) {
+    if (roster.members().size() < SMALLEST_ENFORCING_PACT) {
       return false;
+    }
+    if (query.getTerms().hasOnlyOtherSite() || !query.getTerms().hasSites()) {
+      return query.getTerms().hasOnlyOtherSite();
     }
     List<Member> addressed = Audience.of(query).among(roster.members());
     return addressed.size() == 2
         && addressed.stream().anyMatch(member -> member.site().equals(query.getAskingSite()));
+  }
+
+  /** False for a third site, whose rows the asker would see as the checker of the second. */
+  public boolean mayContribute(Query query) {
+    Terms terms = query.getTerms();
+    return !terms.hasOnlyOtherSite()
+        || List.of(query.getAskingSite(), terms.getOnlyOtherSite()).contains(overlay.self());
   }
 
   /** Whether this site may send its rows to that one. */
