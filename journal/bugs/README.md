@@ -695,7 +695,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
 - [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
+- [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
+- [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
 - [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)

@@ -16,4 +16,4 @@
 
 **Test.** `FalsifyingMemberIT.noAnswerIsFalseInAScopeOfTheAskerAndTheLiar`, `SignedAnswersIT.inAScopeOfTwoTheAskerChecks` and `andPaysForAllTheRowsThatItIsShown`, and `AnswerInspectorTest.itRejectsAStepThatNoCoveredSiteCouldCheck`.
 
-**Cost.** In such a scope, a contribution above the budget for disclosure is declined, such as the 20,000 sources of that test. It needs a grant or a third site. A wider question is refused if only the asker and one other are alive, whatever its `min_coverage`.
+**Cost.** In such a scope, a contribution above the budget for disclosure is declined, such as the 20,000 sources of that test. It needs a grant or a third site. A wider question [was refused](two-sites-of-a-version-get-no-answer.md) if only the asker and one other were alive.

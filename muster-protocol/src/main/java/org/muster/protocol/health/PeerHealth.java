@@ -1,8 +1,8 @@
 package org.muster.protocol.health;
 
-import org.muster.core.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Predicate;
+import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Overlay;
 

@@ -1,10 +1,10 @@
 package org.muster.protocol.overlay;
 
-import com.google.common.collect.TreeMultiset;
 import com.google.common.collect.SortedMultiset;
-import org.muster.core.runtime.Scope;
-import org.muster.core.runtime.Cancellable;
+import com.google.common.collect.TreeMultiset;
 import java.util.function.BooleanSupplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 
 /**
  * How long a probe may go unanswered before its site is suspected.
@@ -64,7 +64,8 @@ final class TimeoutEstimator {
     long slack = Math.max(floor, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.hasLink() && !contact.isRelayed() ? 0 : DIALLING_MILLIS;
     long stretched = contact.roundTrip.longMillis(now) + slack;
-    return Math.min(stretched, Math.max(limit(), contact.roundTrip.pathMillis() + floor)) + dialling;
+    return Math.min(stretched, Math.max(limit(), contact.roundTrip.pathMillis() + floor))
+        + dialling;
   }
 
   private long limit() {
@@ -82,7 +83,8 @@ final class TimeoutEstimator {
   /** Long enough for nearly every reply, but too short to leave a site out for. */
   long usualMillis(Contact contact, long now) {
     long floor = FLOOR_MILLIS / 5;
-    long stretched = contact.roundTrip.longMillis(now) + Math.max(floor, (long) lateness(contact, now));
+    long stretched =
+        contact.roundTrip.longMillis(now) + Math.max(floor, (long) lateness(contact, now));
     return Math.min(stretched, Math.max(limit() / 2, contact.roundTrip.pathMillis() + floor));
   }
 

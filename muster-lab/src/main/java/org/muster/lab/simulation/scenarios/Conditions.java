@@ -82,6 +82,6 @@ public record Conditions(
                 hardships.slowSpeed(),
                 hardships.coldFactor(),
                 hardships.victimsSpeed(),
- hardships.pausedShare());
+                hardships.pausedShare());
   }
 }

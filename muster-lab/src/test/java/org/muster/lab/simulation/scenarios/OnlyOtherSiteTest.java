@@ -1,12 +1,12 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.core.query.Audience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;

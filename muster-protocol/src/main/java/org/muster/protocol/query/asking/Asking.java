@@ -1,13 +1,12 @@
 package org.muster.protocol.query.asking;
 
-import org.muster.core.query.MissingSite;
 import java.util.List;
-import org.muster.protocol.scheduling.Patience;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -28,6 +27,7 @@ import org.muster.protocol.query.wire.QueryResult.Overloaded;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.scheduling.AskerTimetable;
+import org.muster.protocol.scheduling.Patience;
 
 /**
  * One query at the peer where it was asked. It keeps the query at a live root, and has a result by
@@ -240,7 +240,9 @@ public final class Asking implements Cancellable {
   /** Decides what to do about a refusal, a failure, or word that the pact is overloaded. */
   private void weigh(Holder root, QueryResult result) {
     roots.release(root);
-    if (result instanceof Refused refused && isForOutdatedSites(refused) && root.site().equals(context.self())) {
+    if (result instanceof Refused refused
+        && isForOutdatedSites(refused)
+        && root.site().equals(context.self())) {
       finish(refused);
     } else if (result instanceof Refused refused && roots.isLastResort(root)) {
       // Others do not follow this peer, so its refusal stands only if no root is found in time.

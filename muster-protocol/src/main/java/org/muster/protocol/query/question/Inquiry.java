@@ -1,7 +1,5 @@
 package org.muster.protocol.query.question;
 
-import org.muster.core.query.Terms;
-import org.muster.core.query.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -12,8 +10,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Pass;
 import org.muster.core.query.LookUps;
+import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
+import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
@@ -31,7 +31,8 @@ import org.muster.protocol.scheduling.admission.Ticket;
 /**
  * One question at the peer where it was asked. It takes its turn in the pact's line, has each pass
  * planned, runs it as a query, and goes on until {@link PassRules} finds a result final. A pass is
- * asked again if its answer was larger than announced, if sites took its date for a replay's, or if only this peer could check the one other site that answered.
+ * asked again if its answer was larger than announced, if sites took its date for a replay's, or if
+ * only this peer could check the one other site that answered.
  */
 public final class Inquiry implements Cancellable {
   private static final long PROGRESS_EVERY_MILLIS = 200;

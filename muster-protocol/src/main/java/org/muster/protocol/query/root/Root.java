@@ -1,6 +1,5 @@
 package org.muster.protocol.query.root;
 
-import org.muster.core.query.CoveredSite;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import org.muster.core.attestation.CheckedSteps;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Chain;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
