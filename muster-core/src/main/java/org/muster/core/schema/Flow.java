@@ -122,18 +122,28 @@ public record Flow(
             sampling));
   }
 
+  /** Returns the row of the other direction, with these counts and flags. */
+  public Flow reversed() {
+    return withReply(1, 1, tcpFlags).getLast().withCounts(packets, bytes);
+  }
+
   public Flow withCounts(long otherPackets, long otherBytes) {
-    return with(timeMillis, otherPackets, otherBytes);
+    return with(timeMillis, durationMillis, otherPackets, otherBytes);
   }
 
   public Flow startingAt(long millis) {
-    return with(millis, packets, bytes);
+    return during(millis, durationMillis);
   }
 
-  private Flow with(long otherMillis, long otherPackets, long otherBytes) {
+  public Flow during(long startMillis, @Nullable Integer otherDuration) {
+    return with(startMillis, otherDuration, packets, bytes);
+  }
+
+  private Flow with(
+      long otherMillis, @Nullable Integer otherDuration, long otherPackets, long otherBytes) {
     return new Flow(
         otherMillis,
-        durationMillis,
+        otherDuration,
         source,
         destination,
         sourcePort,
