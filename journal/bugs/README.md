@@ -213,7 +213,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [pmacct's flows with microseconds were dated by their export](pmaccts-microseconds-were-ignored.md)
 - [A stray record or another log silenced `partial_window`](partial-window-was-silenced.md)
 - [Parquet's unmarked text was stored with escapes](parquet-text-had-escapes.md)
-- [A connection that is reported as open is in no answer](open-connection-is-in-no-answer.md)
+- [A connection that was reported as open was in no answer](open-connection-is-in-no-answer.md)
 - [One lying member changed a large answer 15 times in 16](one-liar-changed-large-answers.md)
 - [One old gap began and ended at every tick](old-gap-began-and-ended-at-every-tick.md)
 - [In a scope of two, the other site could change the asker's rows](nobody-checked-a-scope-of-two.md)
@@ -701,7 +701,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
 - [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
+- [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
+- [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
 - [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)

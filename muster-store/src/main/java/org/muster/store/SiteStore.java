@@ -52,6 +52,7 @@ import org.muster.store.reading.Head;
 import org.muster.store.reading.Pins;
 import org.muster.store.reading.TableReader;
 import org.muster.store.removals.Removals;
+import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.writing.Bars;
 import org.muster.store.writing.Transaction;
 import org.muster.store.writing.WithdrawalMessages.Bar;
@@ -73,6 +74,7 @@ public final class SiteStore implements Closeable {
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
 
   private final UnstoredGaps unstoredGaps;
+  private final WaitingStarts waitingStarts = new WaitingStarts();
   private final Losses losses = new Losses();
   private final BackdatedBatches backdated = new BackdatedBatches();
 
@@ -181,6 +183,10 @@ public final class SiteStore implements Closeable {
 
   void addBars(List<Bar> bars, boolean areErased) throws StoreException {
     commit(null, false, transaction -> Bars.add(transaction.connection(), bars, areErased));
+  }
+
+  public WaitingStarts waitingStarts() {
+    return waitingStarts;
   }
 
   public RecentErasures recentErasures() {

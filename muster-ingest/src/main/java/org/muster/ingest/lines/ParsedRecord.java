@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -78,6 +80,32 @@ final class ParsedRecord {
 
   void row(Row row) {
     rows.add(row);
+  }
+
+  /**
+   * Passes on a report of an open connection. One that is malformed or in doubt is left out, since
+   * the connection's end repeats it.
+   */
+  void open(Function<ParsedRecord, List<Flow>> reading) {
+    ParsedRecord report = unused();
+    List<Flow> flows;
+    try {
+      flows = reading.apply(report);
+    } catch (MalformedException | IllegalArgumentException | ArithmeticException _) {
+      return;
+    }
+    if (doubt == null && report.doubt == null) {
+      flows.forEach(sink::openFlow);
+    }
+  }
+
+  /** Likewise for a mere start, which the first of the rows describes. */
+  void started(Function<ParsedRecord, List<Flow>> reading) {
+    open(
+        report -> {
+          Flow flow = reading.apply(report).getFirst();
+          return List.of(flow.during(flow.timeMillis(), null).withCounts(0, 0));
+        });
   }
 
   /** See {@link RecordSink#supplement}. */

@@ -1,6 +1,7 @@
 package org.muster.ingest.sources;
 
 import java.util.function.Supplier;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -40,6 +41,11 @@ class ForwardingSink implements RecordSink {
   @Override
   public void runningTotal(RunningTotal total) {
     target.get().runningTotal(total);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    target.get().openFlow(report);
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
@@ -31,6 +32,7 @@ import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.lines.StatedTimes;
 import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.SiteStore;
@@ -85,6 +87,7 @@ public final class Shipment {
   private final RecordDraft sink = new Sink();
   private final Delivery delivery;
   private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
+  private final Supplier<List<Flow>> openFlows = Suppliers.memoize(sink::takeOpenFlows);
   private final List<String> problems = new ArrayList<>();
   private long malformed;
 
@@ -187,6 +190,7 @@ public final class Shipment {
     List<ShippedRecords> parts = records.inParts(ROWS_OF_A_PART);
     AtomicBoolean isNew = new AtomicBoolean();
     List<Receipt> receipts = new ArrayList<>();
+    List<Flow> open = openFlows.get();
     for (ShippedRecords part : parts) {
       int after = parts.size() - receipts.size() - 1;
       RequestKey own = after == 0 ? key : new RequestKey(key.text() + " " + after, key.request());
@@ -199,7 +203,11 @@ public final class Shipment {
                 long first = transaction.nextSequence();
                 // The last number stands for them all, so the gaps come first, to be ended alone.
                 transaction.appendGaps(after == 0 ? lastGaps.get() : List.of(), origin);
-                part.admit(transaction, origin);
+                part.admit(
+                    transaction,
+                    origin,
+                    new OpenFlows(store, transaction, shipper.format().kindOfLog(), origin),
+                    receipts.isEmpty() ? open : List.of());
                 if (transaction.nextSequence() == first) {
                   // Otherwise the reply would name the batch before, which is somebody else's.
                   transaction.append(LogBatch.withoutRows().from(origin));

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -15,11 +16,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.SenderSettings;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.OpenFlows;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.Outage;
 import org.slf4j.Logger;
@@ -58,6 +61,7 @@ public final class Sources implements Closeable {
   private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
+  private final AtomicBoolean watchesStarts = new AtomicBoolean();
 
   /** The listeners and the watches of shippers, with the oldest first. */
   private final List<Closeable> running = new CopyOnWriteArrayList<>();
@@ -101,6 +105,9 @@ public final class Sources implements Closeable {
    * among them are not followed, and are only kept from being taken for rotations.
    */
   public void follow(List<FollowedPath> files) {
+    if (!files.isEmpty()) {
+      watchStarts();
+    }
     followers.follow(files);
   }
 
@@ -110,7 +117,22 @@ public final class Sources implements Closeable {
     return new Shipper(name, format, status, memories.of(format + " from " + name));
   }
 
+  /** A site without a running source needs no thread for this. */
+  private void watchStarts() {
+    if (!watchesStarts.getAndSet(true)) {
+      running.add(
+          new Poller(
+              new SourceStatus("waiting starts"),
+              Duration.ofMillis(500),
+              () -> {
+                OpenFlows.storeDueStarts(store, System.currentTimeMillis());
+                return false;
+              }));
+    }
+  }
+
   private SourceStatus watchShippers(LogFormat format) {
+    watchStarts();
     SourceStatus status = add(nameOfShippers(format), true);
     running.add(new ExporterFile(exporters, status, store));
     return status;
@@ -137,7 +159,7 @@ public final class Sources implements Closeable {
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     AtomicReference<RowQueue> source = new AtomicReference<>();
     return listen(
-        "netflow " + listener,
+        LogFormat.NETFLOW,
         listener,
         (queue, name) -> {
           source.set(queue);
@@ -159,7 +181,7 @@ public final class Sources implements Closeable {
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
   public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
     return listen(
-        "sflow " + listener,
+        LogFormat.SFLOW,
         listener,
         (queue, name) ->
             new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
@@ -169,7 +191,7 @@ public final class Sources implements Closeable {
   public Listener serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
     return listen(
-        format + " " + listener,
+        format,
         listener,
         (queue, name) ->
             new SyslogServer(listener, name, format, options, memories.of(name), queue),
@@ -201,10 +223,12 @@ public final class Sources implements Closeable {
   }
 
   private <T extends Closeable> Listener listen(
-      String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
+      LogFormat format, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
+    watchStarts();
+    String name = format + " " + listener;
     SourceStatus status = add(name, true);
-    RowQueue queue = new RowQueue(store, status);
+    RowQueue queue = new RowQueue(store, status, format);
     Closer parts = Closer.create();
     parts.register(new ExporterFile(exporters, status, store));
     Closeable whole =
