@@ -16,11 +16,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.store.files.Reserve;
-import org.muster.store.files.StoreFolder;
-import org.muster.store.database.StoreLimits;
 import org.muster.core.plan.Table;
 import org.muster.store.batches.Withdrawal;
+import org.muster.store.database.StoreLimits;
+import org.muster.store.files.Reserve;
+import org.muster.store.files.StoreFolder;
 
 /** A store on a small disk of its own, which another program fills. Mounting one needs root. */
 class ReserveTest {

@@ -2,22 +2,21 @@ package org.muster.peer.enrolment;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
-import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Statement;
 
 /**
  * Keeps a site's move in force. A move belongs to one admission, and a folder that was restored may
- * hold an older admission than the pact does. A site may also move while its request is being signed. The move is then signed again, for the later
- * admission.
+ * hold an older admission than the pact does. A site may also move while its request is being
+ * signed. The move is then signed again, for the later admission.
  */
 public final class OwnMove {
   private OwnMove() {}
