@@ -112,11 +112,12 @@ final class Contributions {
     return false;
   }
 
-  OwnRows ofOwnLogs(Query query, Computation computation, JsonPages.Shelf shelf)
+  OwnRows ofOwnLogs(
+      Query query, Optional<CoveredSite> earlier, Computation computation, JsonPages.Shelf shelf)
       throws SQLException, IOException {
-    try (Snapshot snapshot = store.pin()) {
+    try (Snapshot snapshot = earlier.isPresent() ? pin(earlier.get(), query) : store.pin()) {
       // The rows in memory are masked, so a site that masks reads its store.
-      Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
+      Memory kept = earlier.isPresent() || profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
           describeWithLateRecords(snapshot, query),
           computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
@@ -125,9 +126,7 @@ final class Contributions {
 
   Contribution.Rows ofEarlier(Query query, CoveredSite earlier, Computation computation)
       throws SQLException, IOException {
-    boolean readsBlocklist = ScanPeriods.of(query.getPlan()).containsKey(Table.BLOCKLIST);
-    try (Snapshot snapshot =
-        store.pin(earlier, readsBlocklist).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
+    try (Snapshot snapshot = pin(earlier, query)) {
       if (earlier.getMasked() && !profile.pseudonyms().masks()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
@@ -137,6 +136,11 @@ final class Contributions {
           .mergeSnapshot(describe(snapshot, query))
           .build();
     }
+  }
+
+  private Snapshot pin(CoveredSite earlier, Query query) throws IOException {
+    boolean readsBlocklist = ScanPeriods.of(query.getPlan()).containsKey(Table.BLOCKLIST);
+    return store.pin(earlier, readsBlocklist).orElseThrow(() -> new QueryException(SNAPSHOT_GONE));
   }
 
   private CoveredSite describeWithLateRecords(Snapshot snapshot, Query query) throws SQLException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -179,10 +180,14 @@ public final class LocalEngine implements Engine, BatchCodec, EngineLoad {
     return asFuture(done -> finish(query, List.of(), done));
   }
 
-  /** Like {@link #computeAlone}, but answers any plan, from this site's own logs. */
-  public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
+  /**
+   * Like {@link #computeAlone}, but answers any plan, from this site's own logs, as they are or
+   * were.
+   */
+  public CompletableFuture<Computed<OwnRows>> readOwnLogs(
+      Query query, Optional<CoveredSite> earlier) {
     Step<OwnRows> step =
-        computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
+        computation -> contributions.ofOwnLogs(query, earlier, computation, workers.spool()::spill);
     return asFuture(done -> submitScan(query, step, done));
   }
 

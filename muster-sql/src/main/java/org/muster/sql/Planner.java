@@ -29,6 +29,7 @@ import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.rewrite.Sweep;
+import org.muster.sql.rewrite.TwoInstants;
 import org.muster.sql.rewrite.WatchShape;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
@@ -209,6 +210,10 @@ public final class Planner {
     OptionalLong from = attachments.sweptFromMillis();
     QueryTree bound =
         from.isPresent() ? Sweep.over(from.getAsLong(), asOf, binder) : binder.apply(asOf);
+    if (attachments.comparedMillis().isPresent()) {
+      Instant earlier = Instant.ofEpochMilli(attachments.comparedMillis().getAsLong());
+      bound = TwoInstants.of(binder.apply(earlier), bound);
+    }
     reader.accept(bound);
     return bound;
   }

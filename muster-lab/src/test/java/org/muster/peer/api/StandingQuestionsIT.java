@@ -228,6 +228,40 @@ class StandingQuestionsIT {
         .containsExactly("[[\"198.18.1.1\",1]] []", "[[\"198.18.1.2\",1]] []");
   }
 
+  /** Each PUT asks for one tick. The rise is too small to be news by itself. */
+  @Test
+  void twoTicksOverOtherSitesAreComparedInOneQuestion() throws Exception {
+    DescribedApi api = new DescribedApi(pact.site(0));
+    for (int flow = 0; flow < 5; flow++) {
+      plantScan(1, "198.18.2.1");
+      plantScan(flow % 2 + 1, "198.18.2.2");
+    }
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        """
+        {"question": {"min_coverage": 0.6, "sql": "SELECT src_ip, count(*), avg(bytes), max(ts) - min(ts) \
+        FROM flows WHERE src_ip <<= '198.18.2.0/24' AND ts > now() - INTERVAL '15 minutes' \
+        GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 10"}}""");
+    String start =
+        "{\"every_ms\": 600000, \"webhook\": \"http://127.0.0.1:%d\"}"
+            .formatted(webhook.getAddress().getPort());
+    api.call("PUT" + STANDING, start);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
+    pact.site(2).process().kill();
+    try {
+      plantScan(1, "198.18.2.1");
+      api.call("PUT" + STANDING, start);
+      await().atMost(Duration.ofMinutes(1)).until(() -> received.size() > 1);
+    } finally {
+      api.call("DELETE /v1/saved-questions/scans", "");
+      pact.get().start(List.of(pact.site(2)));
+    }
+
+    assertThat(received.get(1).path("changed"))
+        .map(row -> row.get(0).asText() + " " + row.get(1))
+        .containsExactly("198.18.2.1 6");
+  }
+
   @Test
   void aQuestionThatNeedsAbsentNetworkFilesIsNotSavedOverIt() throws Exception {
     DescribedApi api = new DescribedApi(pact.site(0));

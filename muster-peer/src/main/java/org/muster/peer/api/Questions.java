@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
@@ -36,12 +37,17 @@ public interface Questions {
    * @param earlierBatch see {@code Query.earlier_batch}
    * @param isBounded whether it reads no record that is dated after its {@code as_of}
    * @param sweptFromMillis if present, it reads the logs from then on, whatever its window
+   * @param comparedMillis if present, it also gives its rows as of then, with a last column that is
+   *     false in those. Such an answer must not be stored
+   * @param snapshot if present, a local question reads this earlier one
    */
   record Tick(
       long earlierMillis,
       OptionalLong earlierBatch,
       boolean isBounded,
-      OptionalLong sweptFromMillis) {
+      OptionalLong sweptFromMillis,
+      OptionalLong comparedMillis,
+      Optional<CoveredSite> snapshot) {
     static final Tick NONE = new Tick(0, OptionalLong.empty(), false, OptionalLong.empty());
     public static final Warning PAST =
         Warnings.of(
@@ -51,6 +57,32 @@ public interface Questions {
         Warnings.of(
             "until_as_of",
             "This question repeats an earlier instant. It read no record that is dated after its as_of.");
+
+    public Tick(
+        long earlierMillis, OptionalLong earlierBatch, boolean isBounded, OptionalLong sweptFrom) {
+      this(
+          earlierMillis,
+          earlierBatch,
+          isBounded,
+          sweptFrom,
+          OptionalLong.empty(),
+          Optional.empty());
+    }
+
+    public Tick comparedWith(long millis) {
+      return new Tick(
+          0, OptionalLong.empty(), isBounded, sweptFromMillis, OptionalLong.of(millis), snapshot);
+    }
+
+    public Tick over(CoveredSite earlier) {
+      return new Tick(
+          0,
+          OptionalLong.empty(),
+          isBounded,
+          sweptFromMillis,
+          comparedMillis,
+          Optional.of(earlier));
+    }
   }
 
   /**
@@ -130,7 +162,8 @@ public interface Questions {
 
     /** All that planning needs besides the SQL, for the pact and for this site's logs alike. */
     public Attachments attachments(NetworkDirectory networks) {
-      return new Attachments(lists, networks, tick.isBounded(), tick.sweptFromMillis());
+      return new Attachments(
+          lists, networks, tick.isBounded(), tick.sweptFromMillis(), tick.comparedMillis());
     }
 
     public Question reading(AnswerTable table) {

@@ -145,7 +145,8 @@ final class LocalInquiry implements Lanes.Work {
                 .build()
             : planned;
 
-    CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);
+    CompletableFuture<Computed<OwnRows>> work =
+        site.engine().readOwnLogs(asked, question.tick().snapshot());
     var _ = work.thenAccept(computed -> verdict.complete(verdictOf(asked, computed)));
     var _ = verdict.whenComplete((_, _) -> work.cancel(false));
   }

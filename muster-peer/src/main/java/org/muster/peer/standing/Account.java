@@ -28,7 +28,8 @@ import org.muster.sql.rewrite.Window;
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Account {
-  private static final long LONGEST_KEPT_MILLIS = Duration.ofDays(7).toMillis();
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long LONGEST_KEPT_MILLIS = 7 * DAY_MILLIS;
 
   /** What one site is owed for: it was missing from a tick, or has stored records since. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -101,8 +102,8 @@ final class Account {
   /** Unless 0, the clock was set back to this time, and the keys still have their later dates. */
   long setBackAt;
 
-  /** How far it was last set back, less its leaps since. */
-  long setBackBy;
+  /** The latest time from which it has been set back. */
+  long setBackFrom;
 
   /**
    * What each list's {@link Mark#held} was when the clock was set back. The entries that have left
@@ -115,10 +116,14 @@ final class Account {
   /** Unless 0, the next tick is no later than this. */
   long wantedAt;
 
-  /** The latest tick that was answered, and for a local question the last batch that it read. */
+  /** The latest tick that was answered, and for a local question the snapshot that it read. */
   long toldAt;
 
   @Nullable Long batch;
+  String snapshot = "";
+
+  /** Those that have times which may be read again. The newest comes first. */
+  List<Checkpoint> checkpoints = new ArrayList<>();
 
   /** Whether that is the latest tick. Until then nothing else is asked. */
   boolean isAnswered;
@@ -144,8 +149,14 @@ final class Account {
   /** The last time of the records that were there when {@link Mark#nextHeld} was read. */
   long heldAt;
 
-  /** Ticks to ask again only so that their values can be compared over the same sites. */
-  List<Long> comparisons = new ArrayList<>();
+  /**
+   * Unless 0, a tick whose values and sites differ from a later one's. If it is the latest tick, a
+   * comparison has found changes, and it is asked again to report them.
+   */
+  long unlikeSince;
+
+  /** Ticks whose sites have all been read, but never together, as a threshold may need. */
+  Spans piecemeal = new Spans();
 
   /** What has been given up, until that is posted. */
   Spans skipped = new Spans();
@@ -161,11 +172,16 @@ final class Account {
 
   /** Takes up the next tick. Until it is answered, its time is owed. */
   void advance(long asOf, boolean isDated) {
+    if (batch != null && isAnswered && isDated) {
+      Spans read = Spans.of(List.of(new Span(Spans.DAWN, through)));
+      read.removeAll(due());
+      checkpoints.addFirst(new Checkpoint(batch, snapshot, Map.copyOf(lists), read));
+    }
     if (asOf < through) {
       // The clock has been set back. The times after it will come again.
       forget(asOf + 1, Spans.DUSK);
       setBackAt = asOf;
-      setBackBy = through - asOf;
+      setBackFrom = Math.max(setBackFrom, through);
       lists.forEach((name, mark) -> kept.putIfAbsent(name, mark.held));
       keptUntil = Math.min(Math.max(keptUntil, through), asOf + LONGEST_KEPT_MILLIS);
       holdAnew(lists);
@@ -183,24 +199,12 @@ final class Account {
     wantedAt = 0;
     isAnswered = false;
     isTurnOfThePast = true;
-    comparisons.clear();
+    unlikeSince = unlikeSince < asOf ? unlikeSince : 0;
   }
 
   /** Whether a tick at this time may mean that a clock which was set back has been put right. */
   private boolean isLeap(long asOf) {
     return asOf - toldAt > ReportedRows.HOLD_MILLIS;
-  }
-
-  /** A shorter leap is more likely a pause, in which a key may truly have come again. */
-  boolean undoesSetBack(long asOf) {
-    return isLeap(asOf) && asOf - toldAt >= setBackBy;
-  }
-
-  /** A clock may be put right in several steps. Call this before {@link #answered}. */
-  void noteLeap(long everyMillis) {
-    if (isLeap(through) && through - toldAt > 2 * everyMillis) {
-      setBackBy = Math.max(0, setBackBy - (through - toldAt));
-    }
   }
 
   /** The marks by which to read the lists as of this time. */
@@ -235,11 +239,18 @@ final class Account {
     for (Answer.Covered covered : answer.manifest().covered()) {
       members.add(covered.site());
       if (toldAt != 0) {
-        oweLateRecords(covered, shape);
+        oweLateRecords(covered, shape, through);
       }
     }
     sites.keySet().retainAll(members);
     pay(from, through, missing);
+    piecemeal.remove(Spans.DAWN, through - DAY_MILLIS);
+    for (Span span : piecemeal.all()) {
+      if (areOwedFor(span, missing)) {
+        owed.add(span.from(), span.until());
+        piecemeal.remove(span.from(), span.until());
+      }
+    }
     if (!shape.isDated()) {
       forget(Spans.DAWN, Spans.DUSK);
       sites.clear();
@@ -255,7 +266,10 @@ final class Account {
         });
     toldAt = through;
     setBackAt = hasSettled(through) ? 0 : setBackAt;
-    batch = answer.local() ? answer.manifest().covered().getFirst().sequence() : null;
+    if (answer.local()) {
+      batch = answer.manifest().covered().getFirst().sequence();
+      snapshot = answer.manifest().covered().getFirst().snapshot();
+    }
     isAnswered = true;
     Spans due = due();
     setAside =
@@ -264,6 +278,9 @@ final class Account {
                 .flatMap(span -> due.within(span.from(), span.until()).stream())
                 .toList());
     mayRetry = true;
+    Spans toCome = due();
+    toCome.add(through + 1, Spans.DUSK);
+    checkpoints.removeIf(each -> !toCome.removeAll(each.times()));
     if (setBackAt == 0 && through >= heldAt && due.within(Spans.DAWN, heldAt).isEmpty()) {
       heldAt = newestStored(answer);
       versions.forEach((name, version) -> hold(name, version.number()));
@@ -318,15 +335,25 @@ final class Account {
           && site.unheardSince != 0
           && Math.min(site.unheardSince, through - 1) <= span.until()) {
         site.unheardSince = 0;
-        oweLateRecords(covered, shape);
+        oweLateRecords(covered, shape, span.until());
       }
     }
+    boolean wasDue = !due().within(span.from(), span.until()).isEmpty();
     pay(span.from(), span.until(), Findings.missingFrom(answer));
+    if (wasDue && !shape.isPerRecord() && !areOwedFor(span, Findings.missingFrom(answer))) {
+      piecemeal.add(span.from(), span.until());
+    }
+  }
+
+  private boolean areOwedFor(Span span, Set<String> names) {
+    return names.stream()
+        .map(sites::get)
+        .allMatch(site -> site != null && !site.owed.within(span.from(), span.until()).isEmpty());
   }
 
   /** Notes that something past has been asked, with an answer or without. */
   void tried(Span span, boolean hasFailed) {
-    comparisons.remove((Long) span.until());
+    unlikeSince = unlikeSince == span.until() && unlikeSince == through ? 0 : unlikeSince;
     if (!setAside.within(span.from(), span.until()).isEmpty()) {
       retriedUntil = span.until();
       mayRetry = !hasFailed;
@@ -356,18 +383,23 @@ final class Account {
   /**
    * A sweep makes all of the past a question's business. Otherwise that begins with its first tick.
    */
-  private void oweLateRecords(Answer.Covered covered, WatchShape shape) {
+  private void oweLateRecords(Answer.Covered covered, WatchShape shape, long asOf) {
     long earliest =
         lists.isEmpty()
             ? shape.window().filter(_ -> shape.isPerRecord()).map(this::firstRead).orElse(start)
             : Spans.DAWN;
     for (Answer.Gap late :
         Objects.requireNonNullElse(covered.lateRecords(), List.<Answer.Gap>of())) {
+      long to = Timestamps.parse(late.to());
+      long until =
+          shape
+              .window()
+              .filter(_ -> !shape.isPerRecord())
+              .map(each -> each.lastHolding(to, asOf))
+              .orElse(to);
       site(covered.site())
           .owed
-          .add(
-              Math.max(earliest, Timestamps.parse(late.from())),
-              Math.min(through, Timestamps.parse(late.to())));
+          .add(Math.max(earliest, Timestamps.parse(late.from())), Math.min(through, until));
     }
   }
 
@@ -390,6 +422,7 @@ final class Account {
 
   private void forget(long from, long until) {
     owed.remove(from, until);
+    piecemeal.remove(from, until);
     sites.values().forEach(site -> site.owed.remove(from, until));
   }
 

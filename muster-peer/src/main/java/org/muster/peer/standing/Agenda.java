@@ -54,6 +54,7 @@ record Agenda(
     PAST_TICK,
     NEW_ENTRIES,
     OLD_RECORDS,
+    COMPARISON,
     SKIP
   }
 
@@ -122,13 +123,12 @@ record Agenda(
   private Optional<Work> past() {
     List<Span> due = account.due().all();
     if (due.isEmpty()) {
-      return account.comparisons.stream()
-          .filter(_ -> wish.mayOweMore(mostLoad))
-          .map(asOf -> new Work(Kind.PAST_TICK, asOf, asOf))
-          .findFirst();
+      Kind kind = account.unlikeSince == account.through ? Kind.PAST_TICK : Kind.COMPARISON;
+      return Optional.of(new Work(kind, account.unlikeSince, account.through))
+          .filter(_ -> account.unlikeSince != 0 && account.mayRetry && wish.mayOweMore(mostLoad));
     }
-    long lastSkipped =
-        Math.max(forgottenUntil == 0 ? Spans.DAWN : forgottenUntil, beyondAnHour(due));
+    boolean mayRepeat = forgottenUntil != 0 && account.checkpoints.isEmpty();
+    long lastSkipped = Math.max(mayRepeat ? forgottenUntil : Spans.DAWN, beyondAnHour(due));
     // A threshold is applied to all of the past at once only before the first tick.
     long lastSwept =
         account.lists.isEmpty() ? Spans.DAWN : shape.isPerRecord() ? Spans.DUSK : account.start - 1;

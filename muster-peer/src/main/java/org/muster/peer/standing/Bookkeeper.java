@@ -37,7 +37,11 @@ record Bookkeeper(State state, Events events) {
       default -> {
         state.debt++;
         state.debtMillis += Pacing.costMillis(result);
-        enterPast(reading, verdict, shape);
+        if (reading.work.kind() == Agenda.Kind.COMPARISON) {
+          enterComparison(reading, verdict);
+        } else {
+          enterPast(reading, verdict, shape);
+        }
       }
     }
   }
@@ -45,6 +49,9 @@ record Bookkeeper(State state, Events events) {
   private void enterTick(Reading reading, Verdict verdict, WatchShape shape) {
     Account account = state.account;
     Work work = reading.work;
+    if (account.through == 0 && shape.isPerRecord()) {
+      account.owed.add(work.span().from(), work.asOf());
+    }
     account.advance(work.asOf(), shape.isDated());
     Findings found = reading.found;
     News news = reading.news;
@@ -68,15 +75,15 @@ record Bookkeeper(State state, Events events) {
       post(events.recovered());
     }
     if (!state.reported.isAbout(answer, reading.settings)) {
+      account.checkpoints.clear();
       account.lists.replaceAll(
           (name, mark) -> Mark.before(reading.versions.getOrDefault(name, mark.version())));
     }
     report(reading, verdict, answer, news);
-    account.noteLeap(reading.settings.everyMillis());
     account.answered(
         work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
-    if (news.unlikeTick() != 0 && shape.isDated()) {
-      account.comparisons.addAll(List.of(news.unlikeTick(), work.asOf()));
+    if (account.unlikeSince == 0 && shape.isDated()) {
+      account.unlikeSince = news.unlikeTick();
     }
     state.problem = null;
     state.lastTick =
@@ -87,6 +94,17 @@ record Bookkeeper(State state, Events events) {
             answer.manifest().covered().size(),
             answer.manifest().members(),
             answer.warnings());
+  }
+
+  /** Without an answer it is tried after the next tick, unless it would fail again. */
+  private void enterComparison(Reading reading, Verdict verdict) {
+    Account account = state.account;
+    account.isTurnOfThePast = false;
+    account.mayRetry = isAnswer(verdict) || lastingProblem(reading, verdict).isPresent();
+    if (account.mayRetry) {
+      state.reported = state.reported.outdated(reading.changedKeys);
+      account.unlikeSince = reading.changedKeys.isEmpty() ? 0 : account.through;
+    }
   }
 
   /** Without an answer it is tried again later, unless it would fail again, or is old. */

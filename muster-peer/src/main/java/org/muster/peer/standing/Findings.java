@@ -49,14 +49,6 @@ record Findings(Answer answer, Map<Long, Group> groups) {
    * @param grouped the positions of the columns by which the question groups
    */
   static Findings of(Answer answer, Set<Integer> grouped, Settings settings) {
-    int mostRows = mostRows(answer);
-    // A local answer comes in pages.
-    long count = Math.max(answer.totalRows(), answer.rows().size());
-    if (count > mostRows || count > answer.rows().size()) {
-      throw new IllegalArgumentException(
-          "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
-              .formatted(count, Math.min(mostRows, answer.rows().size())));
-    }
     List<Integer> keys = keysOf(answer, grouped, settings.keyColumns());
     if (settings.onlyNew() && keys.isEmpty() && answer.rows().size() > 1) {
       throw new IllegalArgumentException(
@@ -78,6 +70,31 @@ record Findings(Answer answer, Map<Long, Group> groups) {
           groups.put(key, new Group(rows, digest, totalsOf(rows)));
         });
     return new Findings(answer, groups);
+  }
+
+  /** Without the keys that have the same rows in the others. */
+  Findings less(Findings others) {
+    Map<Long, Group> rest = new LinkedHashMap<>(groups);
+    others.groups.forEach(
+        (key, other) ->
+            rest.computeIfPresent(key, (_, own) -> own.digest == other.digest ? null : own));
+    return new Findings(answer, rest);
+  }
+
+  List<List<JsonNode>> rows() {
+    return groups.values().stream().flatMap(group -> group.rows.stream()).toList();
+  }
+
+  /** Throws {@link IllegalArgumentException} if there are too many rows to remember. */
+  Findings checked() {
+    // A local answer comes in pages.
+    long unread = Math.max(0, answer.totalRows() - answer.rows().size());
+    if (unread > 0 || rows().size() > mostRows(answer)) {
+      throw new IllegalArgumentException(
+          "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
+              .formatted(unread + rows().size(), Math.min(mostRows(answer), answer.rows().size())));
+    }
+    return this;
   }
 
   static Set<String> missingFrom(Answer answer) {

@@ -1,12 +1,18 @@
 package org.muster.peer.standing;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.core.attestation.Subject.UsedList;
@@ -46,6 +52,9 @@ final class Reading {
   volatile @Nullable Findings found;
   volatile ReportedRows.@Nullable News news;
 
+  /** What a comparison has found. */
+  volatile Set<Long> changedKeys = Set.of();
+
   /** Why the answer does not suit a standing question, if it does not. */
   volatile String objection = "";
 
@@ -53,7 +62,12 @@ final class Reading {
   private final ReportedRows reported;
   private final Map<String, Mark> marks;
   private final Questions.Tick tick;
-  private Map<Long, Findings.Group> foundAnyway = Map.of();
+  private final List<Checkpoint> checkpoints;
+
+  /** All of the latest answer, and of those whose rows are no news. */
+  private volatile @Nullable Findings latest;
+
+  private final List<Findings> old = new ArrayList<>();
 
   /** Call it with the question's lock. */
   Reading(
@@ -71,9 +85,12 @@ final class Reading {
     Account account = state.account;
     boolean isSetBack = account.toldAt > work.asOf() && work.kind() == Kind.NEXT_TICK;
     reported =
-        work.kind() == Kind.NEXT_TICK
-            ? redated(state.reported, account, work.asOf())
+        work.kind() == Kind.NEXT_TICK && account.hasSettled(work.asOf())
+            ? state.reported.setBackTo(work.asOf())
             : state.reported;
+    boolean mayRepeat =
+        work.span().from() <= Math.max(account.setBackFrom, reported.forgottenUntil());
+    checkpoints = mayRepeat || work.isSweep() ? List.copyOf(account.checkpoints) : List.of();
     marks = account.marksAt(work.asOf());
     long earlier =
         switch (work.kind()) {
@@ -94,11 +111,6 @@ final class Reading {
             work.isSweep() ? OptionalLong.of(from) : OptionalLong.empty());
   }
 
-  private static ReportedRows redated(ReportedRows rows, Account account, long asOf) {
-    ReportedRows reached = rows.reaching(asOf, account.undoesSetBack(asOf));
-    return account.hasSettled(asOf) ? reached.setBackTo(asOf) : reached;
-  }
-
   /** A question that does not depend on the time finds all at each tick, so it needs no bound. */
   Pact.Result ask(Question saved) throws IOException, InterruptedException, ExecutionException {
     boolean isDated = outline.shape().isDated();
@@ -114,13 +126,48 @@ final class Reading {
       chosen.put(list.getKey(), entries.list());
       versions.put(list.getKey(), entries.version());
     }
-    if (!work.isSweep()) {
-      return put(question, chosen);
+    if (work.kind() == Kind.COMPARISON) {
+      Questions.Tick both = tick.comparedWith(work.span().from());
+      return put(question.asOf(work.asOf(), both), chosen, this::compareInstants);
+    } else if (work.isSweep()) {
+      question =
+          question.under(
+              question.terms().toBuilder()
+                  .setDeadlineMillis(Questions.MAX_DEADLINE_MILLIS)
+                  .build());
     }
-    Question patient =
-        question.under(
-            question.terms().toBuilder().setDeadlineMillis(Questions.MAX_DEADLINE_MILLIS).build());
-    return work.kind() == Kind.NEW_ENTRIES ? sweep(patient, chosen) : put(patient, chosen);
+    return work.kind() == Kind.NEW_ENTRIES ? sweep(question, chosen) : readAnew(question, chosen);
+  }
+
+  /** If it finds anything in times that were read before, the snapshots of then are asked too. */
+  private Pact.Result readAnew(Question question, Map<String, AttachedList> chosen)
+      throws IOException, InterruptedException, ExecutionException {
+    Pact.Result result = put(question, chosen, this::isNews);
+    Findings present = latest;
+    List<UsedList> read = lists;
+    long reached = Spans.DAWN;
+    for (Checkpoint before : checkpoints) {
+      long until = before.reach(work.span());
+      if (present == null
+          || !reported.isAbout(present.answer(), settings)
+          || (news != null && news.isEmpty())
+          || until <= reached) {
+        continue;
+      }
+      reached = until;
+      for (Map.Entry<String, Mark> list : marks.entrySet()) {
+        long swept = before.swept(list.getKey(), list.getValue());
+        chosen.put(list.getKey(), select(list.getKey(), 0, swept, list.getValue().held()).list());
+      }
+      Pact.Result then =
+          put(question.asOf(until, tick.over(before.covered())), chosen, this::noteOld);
+      if (then.verdict() instanceof Verdict.Overloaded) {
+        return then;
+      }
+      lists = read;
+      var _ = suits(() -> judge(present));
+    }
+    return result;
   }
 
   /**
@@ -137,17 +184,13 @@ final class Reading {
       return new Pact.Result(new Verdict.Unstored(), 0, 0);
     } else if (marks.values().stream().anyMatch(each -> each.swept() > 0)) {
       chosen.put(work.list(), select(work.list(), 0, 0, 0).list());
-      Pact.Result without = put(question, chosen);
-      Findings anyway = found;
-      if (anyway == null) {
+      Pact.Result without = put(question, chosen, this::noteOld);
+      if (old.isEmpty()) {
         return without;
       }
-      foundAnyway = anyway.groups();
-      found = null;
-      news = null;
     }
     chosen.put(work.list(), added.list());
-    return put(question, chosen);
+    return put(question, chosen, this::isNews);
   }
 
   private Entries select(String list, long addedAfter, long addedBy, long held) throws IOException {
@@ -159,45 +202,71 @@ final class Reading {
             new Selection(addedAfter, addedBy, leftAfter, outline.shape().matched().get(list)));
   }
 
-  private Pact.Result put(Question bare, Map<String, AttachedList> chosen)
+  private Pact.Result put(
+      Question bare, Map<String, AttachedList> chosen, Predicate<Answer> isWorthStoring)
       throws InterruptedException, ExecutionException {
     Question question = services.lists().attachTo(bare, chosen);
     lists = question.lists().stream().map(list -> UsedList.of(list.reference())).toList();
-    return services.pact().ask(question, this::isWorthStoring);
+    return services.pact().ask(question, json -> suits(() -> isWorthStoring.test(parse(json))));
   }
 
-  private boolean isWorthStoring(ByteString json) {
-    if (json.size() > MOST_ANSWER_BYTES) {
-      objection =
-          "The answer has over %d MB, which is too much for a standing question. Add a LIMIT."
-              .formatted(MOST_ANSWER_BYTES >> 20);
-      return false;
-    }
+  private boolean suits(ReadingRoom.Reading<Boolean, RuntimeException> test) {
     try {
-      Answer answer =
-          ReadingRoom.read(ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
-      if (work.kind() != Kind.NEXT_TICK && !reported.isAbout(answer, settings)) {
-        return false;
-      }
-      Findings rows = Findings.of(answer, outline.grouped(), settings);
-      foundAnyway.forEach(
-          (key, other) ->
-              rows.groups()
-                  .computeIfPresent(key, (_, own) -> own.digest() == other.digest() ? null : own));
-      long since =
-          work.kind() == Kind.NEW_ENTRIES
-              ? work.asOf() - ReportedRows.HOLD_MILLIS
-              : work.span().from();
-      ReportedRows.News compared =
-          work.isSweep()
-              ? reported.compareSweep(rows, settings, since, work.asOf())
-              : reported.compare(rows, settings, work.asOf());
-      found = rows;
-      news = compared;
-      return !compared.isEmpty();
+      objection = "";
+      return test.read();
     } catch (IOException | IllegalArgumentException unsuitable) {
       objection = String.valueOf(unsuitable.getMessage());
       return false;
     }
+  }
+
+  private static Answer parse(ByteString json) throws IOException {
+    checkArgument(
+        json.size() <= MOST_ANSWER_BYTES,
+        "The answer has over %s MB, which is too much for a standing question. Add a LIMIT.",
+        MOST_ANSWER_BYTES >> 20);
+    return ReadingRoom.read(ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
+  }
+
+  private boolean noteOld(Answer answer) {
+    old.add(Findings.of(answer, outline.grouped(), settings));
+    return false;
+  }
+
+  private boolean isNews(Answer answer) {
+    return (work.kind() == Kind.NEXT_TICK || reported.isAbout(answer, settings))
+        && judge(Findings.of(answer, outline.grouped(), settings));
+  }
+
+  private boolean judge(Findings all) {
+    latest = all;
+    Findings fresh = old.stream().reduce(all, Findings::less);
+    long since =
+        work.kind() == Kind.NEW_ENTRIES
+            ? work.asOf() - ReportedRows.HOLD_MILLIS
+            : work.span().from();
+    ReportedRows.News compared =
+        work.isSweep()
+            ? reported.compareSweep(fresh.checked(), settings, since, work.asOf())
+            : reported.compare(all.checked(), settings, work.asOf()).among(fresh);
+    found = work.isSweep() ? fresh : all;
+    news = compared;
+    return !compared.isEmpty();
+  }
+
+  private boolean compareInstants(Answer both) {
+    changedKeys = Set.copyOf(rowsOf(both, true).less(rowsOf(both, false)).groups().keySet());
+    return false;
+  }
+
+  private Findings rowsOf(Answer both, boolean isLater) {
+    int width = both.columns().size() - 1;
+    List<List<JsonNode>> rows =
+        both.rows().stream()
+            .filter(row -> row.get(width).asBoolean() == isLater)
+            .map(row -> row.subList(0, width))
+            .toList();
+    Answer one = both.showing(both.columns().subList(0, width), rows, List.of());
+    return Findings.of(one, outline.grouped(), settings);
   }
 }

@@ -12,9 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -29,7 +29,7 @@ import org.muster.peer.standing.Findings.Group;
  *
  * <ul>
  *   <li>Changed values are news if two answers over the same sites differ. Otherwise they are news
- *       only if a number has grown by more than a quarter.
+ *       if a number has grown by more than a quarter, or they are {@link #outdated}.
  *   <li>A row has not gone while a site that may have held it is missing.
  * </ul>
  *
@@ -39,7 +39,6 @@ import org.muster.peer.standing.Findings.Group;
  *     or keys
  * @param absences the sites that answers lacked, by {@link Sighting#sites}
  * @param forgottenUntil ticks up to this time may have had keys for which there was no more room
- * @param former the dates that keys had before the clock was set back
  */
 record ReportedRows(
     String sql,
@@ -47,16 +46,11 @@ record ReportedRows(
     List<String> keyColumns,
     Map<Long, Known> keys,
     Map<Long, Set<String>> absences,
-    long forgottenUntil,
-    Map<Long, Known> former) {
+    long forgottenUntil) {
   static final ReportedRows NONE =
-      new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0, Map.of());
+      new ReportedRows("", List.of(), List.of(), Map.of(), Map.of(), 0);
   static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
   private static final double CLEAR_GROWTH = 0.25;
-
-  ReportedRows {
-    former = Objects.requireNonNullElse(former, Map.of());
-  }
 
   /**
    * @param seenAt the latest tick that had the key
@@ -70,7 +64,8 @@ record ReportedRows(
   /**
    * What was last reported for a key.
    *
-   * @param agreed the latest answer that had these values, which was as of {@code agreedAt}
+   * @param agreed the latest answer that had these values, which was as of {@code agreedAt}. That
+   *     is 0 once they are known to be outdated
    * @param fullest the answer with the most sites among those that had them
    * @param latest the answer that last had the key
    */
@@ -98,9 +93,14 @@ record ReportedRows(
               digest, totals, asOf, new Sighting(digest, seen.sites, seen.missing), fullest, seen);
     }
 
+    Values outdated() {
+      return new Values(digest, totals, 0, agreed, fullest, latest);
+    }
+
     boolean areChangedBy(Group group, Sighting seen) {
       return seen.digest != digest
-          && (seen.contradicts(agreed)
+          && (agreedAt == 0
+              || seen.contradicts(agreed)
               || seen.contradicts(fullest)
               || seen.contradicts(latest)
               || exceeds(group.totals(), totals, CLEAR_GROWTH));
@@ -123,7 +123,7 @@ record ReportedRows(
   /**
    * What is news in an answer.
    *
-   * @param unlikeTick unless 0, the tick before, which had other values but also other sites
+   * @param unlikeTick unless 0, an earlier tick, which had other values but also other sites
    * @param next what to remember once it has been reported
    */
   record News(
@@ -133,6 +133,15 @@ record ReportedRows(
       ReportedRows next) {
     boolean isEmpty() {
       return appeared.isEmpty() && changed.isEmpty();
+    }
+
+    News among(Findings fresh) {
+      Predicate<List<JsonNode>> isFresh = Set.copyOf(fresh.rows())::contains;
+      return new News(
+          appeared.stream().filter(isFresh).toList(),
+          changed.stream().filter(isFresh).toList(),
+          unlikeTick,
+          next);
     }
   }
 
@@ -161,34 +170,24 @@ record ReportedRows(
   /** Otherwise what was seen under a clock that was far ahead would be no news until that time. */
   ReportedRows setBackTo(long now) {
     Map<Long, Known> redated = new HashMap<>(keys);
-    Map<Long, Known> dates = new HashMap<>(former);
-    keys.forEach(
-        (key, known) -> {
-          if (Math.max(known.seenAt, known.goneAt) > now) {
-            redated.put(key, new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values));
-            dates.put(key, new Known(known.seenAt, known.goneAt, List.of(), null));
-          }
-        });
+    redated.replaceAll(
+        (_, known) ->
+            Math.max(known.seenAt, known.goneAt) > now
+                ? new Known(Math.min(now, known.seenAt), 0, known.peaks, known.values)
+                : known);
     return new ReportedRows(
-        sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil), dates);
+        sql, columns, keyColumns, redated, absences, Math.min(now, forgottenUntil));
   }
 
-  /**
-   * If the clock leaps over a key's former date, that was right, and its records are read again.
-   */
-  ReportedRows reaching(long now, boolean isLeap) {
-    Map<Long, Known> redated = new HashMap<>(keys);
-    Map<Long, Known> ahead = new HashMap<>();
-    former.forEach(
-        (key, dates) -> {
-          Known known = keys.get(key);
-          if (known != null && dates.seenAt > now) {
-            ahead.put(key, dates);
-          } else if (known != null && isLeap && known.seenAt <= dates.seenAt) {
-            redated.put(key, new Known(dates.seenAt, dates.goneAt, known.peaks, known.values));
-          }
-        });
-    return new ReportedRows(sql, columns, keyColumns, redated, absences, forgottenUntil, ahead);
+  /** These keys have truly changed, so their next values are news over any sites. */
+  ReportedRows outdated(Set<Long> changed) {
+    Map<Long, Known> marked = new HashMap<>(keys);
+    marked.replaceAll(
+        (key, known) ->
+            changed.contains(key) && known.values != null
+                ? new Known(known.seenAt, known.goneAt, known.peaks, known.values.outdated())
+                : known);
+    return new ReportedRows(sql, columns, keyColumns, marked, absences, forgottenUntil);
   }
 
   private static boolean exceeds(List<Double> totals, List<Double> earlier, double share) {
@@ -243,12 +242,7 @@ record ReportedRows(
       if (known == null || (known.goneAt != 0 && asOf > known.goneAt)) {
         noteNew(key, group);
       } else if (asOf < known.seenAt) {
-        Values values = known.values;
-        if (values != null && asOf == values.agreedAt) {
-          values =
-              new Values(values.digest, values.totals, asOf, seen, values.fullest, values.latest);
-        }
-        next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), values));
+        noteOfThePast(key, known, group);
       } else {
         long goneAt = known.goneAt == asOf ? 0 : known.goneAt;
         Values values = known.values;
@@ -261,8 +255,8 @@ record ReportedRows(
           peaks = greater(peaks, group.totals());
           values = new Values(group, asOf, seen);
         } else {
-          if (seen.digest != values.digest && values.agreedAt == known.seenAt) {
-            unlikeTick = Math.max(unlikeTick, known.seenAt);
+          if (seen.digest != values.digest && seen.digest != values.latest.digest) {
+            unlikeTick = unlikeTick == 0 ? known.seenAt : Math.min(unlikeTick, known.seenAt);
           }
           values = values.after(asOf, seen);
         }
@@ -275,9 +269,12 @@ record ReportedRows(
       if (known == null || (known.goneAt != 0 && known.seenAt < since)) {
         noteNew(key, group);
       } else {
-        next.put(
-            key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), known.values));
+        noteOfThePast(key, known, group);
       }
+    }
+
+    void noteOfThePast(long key, Known known, Group group) {
+      next.put(key, new Known(known.seenAt, known.goneAt, peaksAfter(known, group), known.values));
     }
 
     void noteNew(long key, Group group) {
@@ -331,13 +328,7 @@ record ReportedRows(
           changed,
           unlikeTick,
           new ReportedRows(
-              answer.sql(),
-              answer.columns(),
-              settings.keyColumns(),
-              next,
-              lacked,
-              forgotten,
-              isContinued ? former : Map.of()));
+              answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
     }
   }
 }

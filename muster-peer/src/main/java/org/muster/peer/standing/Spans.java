@@ -54,6 +54,13 @@ final class Spans {
     times.remove(range(from, until));
   }
 
+  /** Returns whether it had any of them. */
+  boolean removeAll(Spans others) {
+    boolean hadAny = others.times.asRanges().stream().anyMatch(times::intersects);
+    times.removeAll(others.times);
+    return hadAny;
+  }
+
   private static Range<Long> range(long from, long until) {
     return Range.closedOpen(from, Math.max(from, until + 1));
   }

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Timestamps;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
@@ -68,6 +67,7 @@ class AlarmsTest {
   private boolean hasToken = true;
   private boolean hasFaults;
   private boolean areFaultsBrief;
+  private boolean isAwayAtFirst;
   private boolean isLive = true;
   private int targets = 1;
   private List<String> sites;
@@ -95,6 +95,13 @@ class AlarmsTest {
   @MethodSource("seeds")
   void underFaultsEachMatchIsReportedOnceOrSkipped(int seed) throws Exception {
     hasFaults = true;
+    run(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSiteThatIsAwayAtFirstIsOwedForAllOfTheFirstWindow(int seed) throws Exception {
+    isAwayAtFirst = true;
     run(seed);
   }
 
@@ -145,13 +152,11 @@ class AlarmsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "clock-wrong-both-ways-repeats-alarms", showing = "reports of Flow")
   void aClockThatIsFarAheadAndThenFarBehindRepeatsNoAlarm() throws Exception {
     underFaultsEachMatchIsReportedOnceOrSkipped(30);
   }
 
   @Test
-  @ExpectedFailure(value = "forgotten-keys-are-swept-again", showing = "reports of Flow")
   void aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten() throws Exception {
     startLocally();
     long first = now + SECOND;
@@ -168,7 +173,10 @@ class AlarmsTest {
       passMinutes(6);
     }
     store("a", first, target(0));
+    store("a", now - 5 * 60 * SECOND, target(9));
     settle(90 * SECOND);
+
+    assertThat(events.values()).noneMatch(event -> event.path("code").asText().equals("skipped"));
   }
 
   /** This seed draws a local watch without a threshold. */
@@ -284,6 +292,10 @@ class AlarmsTest {
     for (String list : isLocal ? List.of("one", "two") : List.<String>of()) {
       feeds.putAll(list, List.of("192.0.2.1", target(0)));
       refresh(list);
+    }
+    if (isAwayAtFirst && !isLocal) {
+      logs.away.add("b");
+      logs.flows.add(new Flow("b", "10.9.0.1", target(0), windowStart.applyAsLong(now), now - DAY));
     }
     store(now - DAY);
     Settings settings =

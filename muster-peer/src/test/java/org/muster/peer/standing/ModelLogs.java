@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.muster.core.plan.ListEncoding;
+import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions;
@@ -98,6 +99,7 @@ final class ModelLogs implements Pact {
         .forEach(name -> columns.addObject().put("name", name).put("type", "inet"));
     ArrayNode rows = answer.putArray("rows");
     flows.stream()
+        .limit(tick.snapshot().map(CoveredSite::getSequence).orElse(Long.MAX_VALUE))
         .filter(flow -> !away.contains(flow.site) && flow.millis >= from && flow.millis <= until)
         .filter(flow -> question.lists().isEmpty() || listed.contains(flow.target))
         .forEach(flow -> rows.addArray().add(flow.source).add(flow.target));
@@ -114,7 +116,12 @@ final class ModelLogs implements Pact {
       if (away.contains(site)) {
         missing.addObject().put("site", site);
       } else {
-        ObjectNode entry = covered.addObject().put("site", site).put("sequence", flows.size());
+        ObjectNode entry =
+            covered
+                .addObject()
+                .put("site", site)
+                .put("sequence", flows.size())
+                .put("snapshot", "01");
         flows.stream()
             .filter(flow -> flow.site.equals(site))
             .mapToLong(Flow::millis)

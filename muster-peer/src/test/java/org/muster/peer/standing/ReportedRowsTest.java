@@ -138,9 +138,9 @@ class ReportedRowsTest {
 
   @Test
   void wideRowsAreRememberedOnlyIfTheyAreFew() throws IOException {
-    assertThat(Findings.of(wideAnswer(100), Set.of(), settings).groups()).hasSize(100);
+    assertThat(Findings.of(wideAnswer(100), Set.of(), settings).checked().groups()).hasSize(100);
     Answer many = wideAnswer(101);
-    assertThatThrownBy(() -> Findings.of(many, Set.of(), settings))
+    assertThatThrownBy(() -> Findings.of(many, Set.of(), settings).checked())
         .hasMessageContaining("a standing question may have 100.");
   }
 

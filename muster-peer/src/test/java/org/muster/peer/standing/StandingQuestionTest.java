@@ -11,6 +11,8 @@ import static org.muster.peer.saved.JsonFiles.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -43,7 +46,6 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
@@ -137,7 +139,7 @@ class StandingQuestionTest {
     private ArrayNode tellOfLateRecords() {
       ArrayNode covered = JSON.createArrayNode();
       covered.addObject().put("site", "here");
-      if (missing.length == 0) {
+      if (!List.of(missing).contains("there")) {
         covered.addObject().put("site", "there");
       }
       ArrayNode spans = covered.get(covered.size() - 1).withArrayProperty("late_records");
@@ -165,8 +167,20 @@ class StandingQuestionTest {
     }
 
     private ByteString answer(String id, ArrayNode covered) {
+      String found = rowsAsOf.getOrDefault(asOfs.getLast(), rows);
+      OptionalLong compared = ticks.getLast().comparedMillis();
+      if (compared.isPresent()) {
+        String earlier = rowsAsOf.getOrDefault(compared.getAsLong(), rows);
+        found =
+            Joiner.on(',')
+                .skipNulls()
+                .join(
+                    Strings.emptyToNull(earlier.replace("]", ", false]")),
+                    Strings.emptyToNull(found.replace("]", ", true]")));
+      }
       return ByteString.copyFromUtf8(
-          SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows), missing)
+          SampleAnswers.json(id, found, missing)
+              .replace("precision\"}", compared.isEmpty() ? "precision\"}" : "precision\"}, {}")
               .replace("SELECT now()", SQL)
               .replace("2027-01-04T13:00:00.000Z", Timestamps.format(asOfs.getLast()))
               .replace("\"covered\": []", "\"covered\": " + covered)
@@ -781,7 +795,6 @@ class StandingQuestionTest {
   }
 
   @Test
-  @ExpectedFailure(value = "changes-under-churn-are-hidden", showing = "a report of the fall")
   void aFallIsFoundThoughEveryAnswerLacksAnotherSite() throws Exception {
     pact.whileAsked = () -> pact.missing = new String[] {"site-" + pact.asOfs.size()};
     pact.rows = "['192.0.2.1', 100, 1]";
@@ -793,6 +806,48 @@ class StandingQuestionTest {
     assertThat(posted)
         .as("a report of the fall")
         .anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
+  }
+
+  @Test
+  void noChangeIsInventedThoughEveryAnswerLacksAnotherSite() throws Exception {
+    pact.whileAsked =
+        () -> {
+          pact.missing = new String[] {"site-" + pact.asOfs.size()};
+          pact.rows = "['192.0.2.1', %d, 1]".formatted(100 - pact.asOfs.size() % 7);
+        };
+    passAndCatchUp(10);
+
+    assertThat(posted).hasSize(1);
+  }
+
+  /** The site adds the present length of the window to a late record's time, here 15 minutes. */
+  @Test
+  void aLateRecordIsOwedUntilAWindowThatBeginsAtTheHourLetsItGo() throws Exception {
+    ObjectNode body =
+        JSON.createObjectNode()
+            .put("sql", SQL.replace("now() - INTERVAL '15' MINUTE", "date_trunc('hour', now())"));
+    new JsonFiles<>(new FileDisk(folder.resolve("saved")), SavedQuestion.class)
+        .write("scans", new SavedQuestion("scans", "", "alice", "", body));
+    long hour = now;
+    passAndCatchUp(74);
+    IntStream.range(45, 60).forEach(minute -> pact.rowsAsOf.put(hour + minute * MINUTE, SCAN));
+    pact.lateRecords.add(hour + 5 * MINUTE);
+    passAndCatchUp(20);
+
+    assertThat(values("type")).containsExactly("rows");
+  }
+
+  @Test
+  void aThresholdThatNeedsTwoSitesIsFoundThoughTheyRestartInTurn() throws Exception {
+    long attack = now + 2 * MINUTE;
+    pact.whileAsked = () -> pact.rowsAsOf.put(attack, pact.missing.length == 0 ? SCAN : "");
+    pass(1);
+    for (String[] away : new String[][] {{"there"}, {"yonder"}, {}}) {
+      pact.missing = away;
+      passAndCatchUp(3);
+    }
+
+    assertThat(values("type")).containsExactly("rows");
   }
 
   @Test

@@ -25,17 +25,20 @@ public final class Attachments {
   private final NetworkDirectory directory;
   private final boolean logsEndNow;
   private final OptionalLong sweptFromMillis;
+  private final OptionalLong comparedMillis;
   private final Map<ListReference, ByteString> contents = new ConcurrentHashMap<>();
 
   public Attachments(List<AttachedList> given, NetworkDirectory directory) {
-    this(given, directory, false, OptionalLong.empty());
+    this(given, directory, false, OptionalLong.empty(), OptionalLong.empty());
   }
 
   public Attachments(
       List<AttachedList> given,
       NetworkDirectory directory,
       boolean logsEndNow,
-      OptionalLong sweptFromMillis) {
+      OptionalLong sweptFromMillis,
+      OptionalLong comparedMillis) {
+    this.comparedMillis = comparedMillis;
     this.sweptFromMillis = sweptFromMillis;
     this.logsEndNow = logsEndNow;
     this.given = given;
@@ -92,6 +95,11 @@ public final class Attachments {
   /** If present, the question reads the logs from then until {@code now()}, whatever its window. */
   public OptionalLong sweptFromMillis() {
     return sweptFromMillis;
+  }
+
+  /** If present, the question also gives its rows as of then. See {@code TwoInstants}. */
+  public OptionalLong comparedMillis() {
+    return comparedMillis;
   }
 
   public List<String> names() {

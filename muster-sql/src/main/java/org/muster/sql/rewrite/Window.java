@@ -46,6 +46,16 @@ public record Window(List<Edge> starts, List<Edge> ends) {
   }
 
   /**
+   * The last instant whose window may have a record, given when that would leave if the window
+   * stayed as long as it is at {@code asOf}. One that begins at a whole hour grows.
+   */
+  public long lastHolding(long leavesAt, long asOf) {
+    return starts.stream()
+        .mapToLong(edge -> edge.lastReaching(leavesAt - (asOf - edge.at(asOf))))
+        .reduce(leavesAt, Math::max);
+  }
+
+  /**
    * The longest interval at which the query can be asked again and again, and leave nothing out.
    */
   public long stride() {

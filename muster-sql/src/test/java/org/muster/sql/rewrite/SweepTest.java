@@ -231,7 +231,8 @@ class SweepTest {
   }
 
   private static Plan plan(String sql, OptionalLong sweptFrom) {
-    Attachments attachments = new Attachments(LISTS, NetworkDirectory.NONE, false, sweptFrom);
+    Attachments attachments =
+        new Attachments(LISTS, NetworkDirectory.NONE, false, sweptFrom, OptionalLong.empty());
     return new Planner().planLocally(sql, attachments, NOW, CostEstimator.TYPICAL, _ -> {});
   }
 }
