@@ -40,6 +40,3 @@ On real processes, two watches that 0.4.0 had run were upgraded by a kill, with 
 - `peer/standing` grew from 2,885 lines to about 3,600, though it was not meant to. The five kinds of tick and their classes went, but the account for each site, the causes of warnings, pauses, damaged files and whole reports are new.
 - A member's peer that restarts with its clock set forward can overlook what it stored between its last tick and that restart.
 - Ticks have milliseconds. With a window that begins at a whole hour, a record inside the last millisecond of the hour is in none.
-- A sweep of late records [repeats an alarm](bugs/forgotten-keys-are-swept-again.md) whose key is no longer among the latest 10,000, or that 0.4.0 had forgotten.
-- [A clock that is far ahead and then far behind](bugs/clock-wrong-both-ways-repeats-alarms.md) can repeat an alarm.
-- [A fall under churn](bugs/changes-under-churn-are-hidden.md) is still not reported.

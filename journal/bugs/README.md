@@ -234,7 +234,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
 - [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
 - [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
-- [Under churn, a standing question reports no fall](changes-under-churn-are-hidden.md)
+- [A watch owed less than it had missed](watch-owed-too-little.md)
+- [Under churn, a standing question reported no fall](changes-under-churn-are-hidden.md)
 - [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
 - [An address that two feeds list was never swept](address-in-two-feeds-was-never-swept.md)
 - [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
@@ -508,8 +509,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
 - [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
 - [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
@@ -693,8 +694,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)

@@ -1,13 +1,23 @@
-# Under churn, a standing question reports no fall
+# Under churn, a standing question reported no fall
 
-**Open.** A wrong answer.
+**Fixed.** A wrong answer.
 
 **Found by** a model tester, by reading.
 
-**How it showed.** If every answer lacks other sites, a count that falls from 100 to 10 is not reported. Nor is a rise of under a quarter.
+**How it showed.** If every answer lacked other sites, a count that fell from 100 to 10 was not reported. Nor was a rise of under a quarter.
 
 **Cause.** An answer does not say which site gave what, so a missing site could explain any fall.
 
-**Tried.** [Asking the last two ticks again](changes-were-hidden-or-invented.md) settles it when coverage holds still for two questions. Reporting every fall of a quarter was not built: one missing site halves a count of two. Asking both ticks of just the common sites, by name, is still to be tried.
+**Fix.** Both ticks are asked as one question (`TwoInstants`). It has one manifest, so a difference in it is real, for any aggregate. It is never stored. The keys that differ are marked, and the latest tick is asked again to report them with an ordinary answer's ID. If there is no room for that, the next tick does.
 
-**Test.** `StandingQuestionTest.aFallIsFoundThoughEveryAnswerLacksAnotherSite`, which is expected to fail.
+**Options that lost.**
+
+- [Asking the two ticks again](changes-were-hidden-or-invented.md), one after the other, needs coverage to hold still. This replaces it.
+- Asking each of just the other's sites, by name, proves a change only if more sites give a larger number. That is false for an average or a minimum. Not built.
+- `EXCEPT` between the two needs no further column, but takes the last digit of a sum of doubles for a change. Not built.
+
+**A wrong guess.** At first a comparison waited until nothing was owed. With a late record at each tick and no budget to spare, no fall had been reported after 30 ticks. Now it goes first after ten.
+
+**Test.** `StandingQuestionTest.aFallIsFoundThoughEveryAnswerLacksAnotherSite`, `andThoughLateRecordsTakeAllTheRoomForPastTicks` and `noChangeIsInventedThoughEveryAnswerLacksAnotherSite`. The scripted pact had to learn the new question. `StandingQuestionsIT.twoTicksOverOtherSitesAreComparedInOneQuestion` asks it of real peers.
+
+**Cost.** Without `--only-new`, a tick whose values and sites both differ costs a question of twice the size, and one more tick if anything has changed. In a large pact that is most ticks. They are paced like any past tick, so a watch that is at its limit is asked half as often. That was not measured at scale. A question without `now()` has no earlier instant, and is still judged by growth alone.

@@ -1,6 +1,6 @@
 # A standing question hid or invented changes
 
-**Fixed.** A wrong answer. A limit stays.
+**Fixed.** A wrong answer. [What stayed](changes-under-churn-are-hidden.md) is fixed too.
 
 **Found by** a model tester, on real processes.
 

@@ -1,6 +1,6 @@
 # A clock that was a day behind lost and repeated a watch's alarms
 
-**Fixed.** A missed alarm, and a repeated one. [A limit stays](clock-wrong-both-ways-repeats-alarms.md).
+**Fixed.** A missed alarm, and a repeated one. The keys' two dates [have since been replaced](clock-wrong-both-ways-repeats-alarms.md).
 
 **Found by** `AlarmsTest`, in 2 of 80 seeds. A model tester then showed the repeat on real processes, with libfaketime. The loss showed only against modelled logs.
 

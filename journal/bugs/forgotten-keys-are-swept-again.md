@@ -1,6 +1,6 @@
-# After 10,000 keys, a late record repeats a local watch's alarms
+# After 10,000 keys, a late record repeated a local watch's alarms
 
-**Open.** Repeated alarms, and a needless skip. It takes no fault.
+**Fixed.** Repeated alarms, and a needless skip. It took no fault.
 
 **Found by** a model tester, on real processes. The design had foreseen the repeat.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A site tells only the times of late records, so all records of those times are swept again. Only the latest 10,000 keys are remembered, and a sweep may have 5,000 rows.
 
-**Tried.** Nothing was built. Skipping such times, as a watch without lists does, would trade the repeats for the late record's own alarm. The cure is a sweep of only the batches that are new, which no scan can ask for yet.
+**Fix.** The store remembers what the watch cannot. A `Checkpoint` names a snapshot, the lists' versions, and the times that had been read of it. If reading those times again finds anything, the same question is put to that snapshot, as a replay is. What it gives too is no news, and does not count towards the 5,000 rows.
 
-**Test.** `AlarmsTest.aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten`, which is expected to fail.
+**Options that lost.** Neither was built. A scan of only the new batches would be cheaper, but is wrong for a threshold, and the rows in memory and the hourly summaries know no batches. Remembering more keys only moves the limit.
+
+**Test.** `AlarmsTest.aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten`, and on real processes `OwnWatchIT.aLateRecordAmongThousandsOfReportedOnesBringsOnlyItsOwnAlarm`.
+
+**Cost.** Such a sweep runs twice. One with over 100,000 rows or 8 MB, old and new together, is still `skipped`. If the store no longer has the snapshot, as after a restore, the remembered keys alone decide.

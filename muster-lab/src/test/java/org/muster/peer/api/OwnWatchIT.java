@@ -185,6 +185,31 @@ class OwnWatchIT {
     assertThat(api.call("GET " + WATCH, "").json().at("/sweeps/0/rows").asInt()).isOne();
   }
 
+  /** A sweep may have 5,000 rows, and 10,000 keys are remembered. */
+  @Test
+  void aLateRecordAmongThousandsOfReportedOnesBringsOnlyItsOwnAlarm() throws Exception {
+    store(
+        Duration.ofDays(3),
+        IntStream.range(0, 12_000)
+            .mapToObj(n -> "10.3.%d.%d,198.19.1.%d".formatted(n / 250, n % 250, n / 4_000))
+            .toArray(String[]::new));
+    watch(pact.site(0).client(), url() + "/hook");
+    for (int round = 0; round < 3; round++) {
+      feed += "198.19.1.%d\n".formatted(round);
+      awaitAlarms(4_000 * (round + 1));
+    }
+    String around =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n%s,10.4.0.1,198.19.1.0,6,1,60\n%s,10.4.0.2,192.0.2.7,6,1,60\n"
+            .formatted(
+                Instant.now().minus(Duration.ofDays(4)), Instant.now().minus(Duration.ofDays(2)));
+    assertThat(api.call("POST /v1/tables/flows", around).status()).isEqualTo(200);
+    awaitAlarms(12_001);
+    awaitTicksFor(Duration.ofSeconds(2));
+
+    assertThat(alarms(_ -> true)).hasSize(12_001).doesNotHaveDuplicates();
+    assertThat(events.values()).noneMatch(event -> event.has("code"));
+  }
+
   @Test
   void onlyATokenThatMayAskLocallyStartsReadsOrKeepsIt() throws Exception {
     PactSite home = pact.site(0);

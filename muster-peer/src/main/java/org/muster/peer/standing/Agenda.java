@@ -32,6 +32,8 @@ record Agenda(
   /** Late records that would take more ticks than these are swept, if the question can be. */
   private static final int MOST_BEFORE_A_SWEEP = 4;
 
+  private static final int MOST_BEFORE_A_COMPARISON = 10;
+
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Something that is owed, and the times that it stands for. It is asked as of the last. */
@@ -65,6 +67,7 @@ record Agenda(
     }
     return newEntries()
         .or(() -> account.isTurnOfThePast ? Optional.empty() : tick)
+        .or(this::comparison)
         .or(this::past)
         .or(() -> tick);
   }
@@ -120,13 +123,19 @@ record Agenda(
         .findFirst();
   }
 
+  /** It waits for what is owed, but not for ever. */
+  private Optional<Work> comparison() {
+    long since = account.unlikeSince;
+    Kind kind = since == account.through ? Kind.PAST_TICK : Kind.COMPARISON;
+    boolean isOverdue =
+        account.through - since > MOST_BEFORE_A_COMPARISON * wish.intervalWithin(mostLoad);
+    return Optional.of(new Work(kind, since, account.through))
+        .filter(_ -> since != 0 && account.mayRetry && wish.mayOweMore(mostLoad))
+        .filter(_ -> isOverdue || account.due().isEmpty());
+  }
+
   private Optional<Work> past() {
     List<Span> due = account.due().all();
-    if (due.isEmpty()) {
-      Kind kind = account.unlikeSince == account.through ? Kind.PAST_TICK : Kind.COMPARISON;
-      return Optional.of(new Work(kind, account.unlikeSince, account.through))
-          .filter(_ -> account.unlikeSince != 0 && account.mayRetry && wish.mayOweMore(mostLoad));
-    }
     boolean mayRepeat = forgottenUntil != 0 && account.checkpoints.isEmpty();
     long lastSkipped = Math.max(mayRepeat ? forgottenUntil : Spans.DAWN, beyondAnHour(due));
     // A threshold is applied to all of the past at once only before the first tick.

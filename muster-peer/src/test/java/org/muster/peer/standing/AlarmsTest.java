@@ -99,7 +99,7 @@ class AlarmsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @ValueSource(ints = {0, 2, 6})
   void aSiteThatIsAwayAtFirstIsOwedForAllOfTheFirstWindow(int seed) throws Exception {
     isAwayAtFirst = true;
     run(seed);

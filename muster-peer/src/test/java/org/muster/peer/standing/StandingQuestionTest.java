@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -806,6 +807,22 @@ class StandingQuestionTest {
     assertThat(posted)
         .as("a report of the fall")
         .anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
+  }
+
+  @Test
+  void andThoughLateRecordsTakeAllTheRoomForPastTicks() throws Exception {
+    pact.budgetShare = 0.5 / 60;
+    long fall = now + 40 * MINUTE;
+    pact.whileAsked = () -> pact.missing = new String[] {"site-" + pact.asOfs.size()};
+    LongStream.rangeClosed(0, 40)
+        .forEach(ago -> pact.rowsAsOf.put(fall - ago * MINUTE, "['192.0.2.1', 100, 1]"));
+    pact.rows = "['192.0.2.1', 10, 1]";
+    for (int minute = 0; minute < 70; minute++) {
+      pact.lateRecords.add(now - 10 * MINUTE);
+      passAndCatchUp(1);
+    }
+
+    assertThat(posted).anyMatch(event -> event.at("/changed/0/1").asInt() == 10);
   }
 
   @Test
