@@ -2,6 +2,7 @@ package org.muster.protocol.health;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Overlay;
 
@@ -75,6 +76,11 @@ public final class PeerHealth {
   /** See {@link FailureDetector#takeSecondLook}. */
   public boolean takeSecondLook(String site, Runnable over) {
     return detector.takeSecondLook(site, over);
+  }
+
+  /** See {@link FailureDetector#limitTimeouts}. */
+  public Cancellable limitTimeouts(long millis) {
+    return detector.limitTimeouts(millis);
   }
 
   /** See {@link FailureDetector#suggestRelay}. */

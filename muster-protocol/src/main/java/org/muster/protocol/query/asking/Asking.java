@@ -1,5 +1,6 @@
 package org.muster.protocol.query.asking;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Charge;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -27,6 +29,7 @@ import org.muster.protocol.query.wire.QueryResult.Overloaded;
 import org.muster.protocol.query.wire.QueryResult.Refused;
 import org.muster.protocol.query.wire.RootReport;
 import org.muster.protocol.scheduling.AskerTimetable;
+import org.muster.protocol.scheduling.Patience;
 
 /**
  * One query at the peer where it was asked. It keeps the query at a live root, and has a result by
@@ -66,7 +69,7 @@ public final class Asking implements Cancellable {
   private final AnswerReception reception;
   private final FallbackResults fallbacks = new FallbackResults();
 
-  private final Scope storage = new Scope();
+  private final Scope untilEnded = new Scope();
 
   private State state = State.LEARNING_ROSTER;
 
@@ -119,6 +122,7 @@ public final class Asking implements Cancellable {
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.trace().mark("asked");
+    untilEnded.add(context.health().limitTimeouts(Patience.forSignOfLifeMillis(query)));
     job.own(context.loop().schedule(Math.max(0, timetable.giveUpAt() - job.now()), this::giveUp));
     if (Audience.of(query).isOpenEnded() && !query.getScout()) {
       // The sites that it covers may be few, and may all have missed a newcomer.
@@ -165,7 +169,7 @@ public final class Asking implements Cancellable {
   public void cancel() {
     advanceTo(State.ENDED);
     job.cancel();
-    storage.cancel();
+    untilEnded.cancel();
     reception.cancel();
   }
 
@@ -243,7 +247,11 @@ public final class Asking implements Cancellable {
   /** Decides what to do about a refusal, a failure, or word that the pact is overloaded. */
   private void weigh(Holder root, QueryResult result) {
     roots.release(root);
-    if (result instanceof Refused refused && roots.isLastResort(root)) {
+    if (result instanceof Refused refused
+        && isForOutdatedSites(refused)
+        && root.site().equals(context.self())) {
+      finish(refused);
+    } else if (result instanceof Refused refused && roots.isLastResort(root)) {
       // Others do not follow this peer, so its refusal stands only if no root is found in time.
       fallbacks.noteOwnRefusal(refused);
     } else if (!(result instanceof Refused) || !roots.hasWorkingRoot()) {
@@ -258,6 +266,18 @@ public final class Asking implements Cancellable {
       }
     }
     roots.dismiss(root);
+  }
+
+  /** Whether the terms need sites that cannot compute the plan, whoever leads the query. */
+  private boolean isForOutdatedSites(Refused refused) {
+    List<String> outdated =
+        refused.refusal().getMissingList().stream()
+            .filter(site -> site.getReason() == MissingSite.Reason.OUTDATED)
+            .map(MissingSite::getSite)
+            .toList();
+    int members = refused.refusal().getReached() + refused.refusal().getMissingCount();
+    return (double) (members - outdated.size()) / members < query.getTerms().getMinCoverage()
+        || query.getTerms().getRequireSitesList().stream().anyMatch(outdated::contains);
   }
 
   private boolean isBelieved(Holder root, QueryResult result) {
@@ -311,13 +331,13 @@ public final class Asking implements Cancellable {
       return;
     }
     Consumer<String> refuse = why -> end(Refused.of(answered.reached(), why));
-    storage.add(
+    untilEnded.add(
         context
             .loop()
             .schedule(
                 Math.max(0, timetable.giveUpAt() - job.now()),
                 () -> refuse.accept("The answer could not be stored safely by the deadline.")));
-    storage.add(
+    untilEnded.add(
         archive.store(
             query, answered.answer(), stored -> end(answered.withAnswer(stored)), refuse));
   }
@@ -327,7 +347,7 @@ public final class Asking implements Cancellable {
     if (advanceTo(State.ENDED)) {
       job.trace().mark("ended");
       job.trace().end();
-      storage.cancel();
+      untilEnded.cancel();
       done.accept(result);
       reception.cancel();
     }
