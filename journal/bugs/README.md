@@ -178,7 +178,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 - [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
-- [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's connection counted twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's refusal counts twice in two imports](ftds-refusals-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
@@ -496,7 +497,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
 - [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
-- [Flows that come again in another format count twice](another-format-counts-twice.md)
+- [Flows that came again in another format counted twice](another-format-counts-twice.md)
 - [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
@@ -861,6 +862,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
 - [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
-- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
+- [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)
+- [A JSON array with one object to a line lost all but its last record](json-array-was-malformed.md)
+- [A Cisco sender's memory was rewritten with each batch](cisco-memory-was-rewritten.md)
+- [A table that few sites need cost every store a block](waiting-starts-cost-every-store-a-block.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

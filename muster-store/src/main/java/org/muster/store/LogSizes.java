@@ -66,7 +66,7 @@ final class LogSizes {
       }
     }
     long sideBytes = 0;
-    for (SideTable table : SideTables.ALL) {
+    for (SideTable table : SideTables.in(connection)) {
       sideBytes += TableSize.of(connection, table.name()).bytes();
     }
     fixedBytes =

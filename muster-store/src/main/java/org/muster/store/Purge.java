@@ -132,7 +132,7 @@ final class Purge {
                   "DELETE FROM %s WHERE ts < %s"
                       .formatted(Schema.name(table), StoredTables.timestamp(mark)));
             }
-            for (SideTable table : SideTables.ALL) {
+            for (SideTable table : SideTables.in(connection)) {
               table.dropBefore(connection, mark);
             }
           });
@@ -220,7 +220,9 @@ final class Purge {
         "batch NOT IN (SELECT sequence FROM ledger WHERE withdrawn_by <= %d)"
             .formatted(lastWithdrawal));
     kept.put(HeldArea.TABLE, "true");
-    SideTables.WITH_RECORDS.forEach(table -> kept.put(table, "true"));
+    inWritersTurn(
+        connection ->
+            SideTables.withRecordsIn(connection).forEach(table -> kept.put(table, "true")));
 
     for (Map.Entry<String, String> table : kept.entrySet()) {
       reorganiser.checkRoomToCopy(table.getKey());

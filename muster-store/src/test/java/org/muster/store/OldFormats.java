@@ -21,7 +21,7 @@ public final class OldFormats {
     Ledger.COLUMNS_OF_FORMAT_5.forEach(
         column -> columns.add(column.substring(0, column.indexOf(' '))));
     List<String> tables = new ArrayList<>(List.of("tombstones", "held", "upgrade"));
-    SideTables.ALL.forEach(table -> tables.add(table.name()));
+    SideTables.ALWAYS.forEach(table -> tables.add(table.name()));
     if (format < 4) {
       columns.addAll(List.of("expired_rows", "newest_timely"));
     }

@@ -22,15 +22,25 @@ final class AsaConnections {
   /** A teardown may be sent again. These are kept apart, so that they displace no open one. */
   private final Long2ObjectLinkedOpenHashMap<Boolean> closed = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final MemoryChanges changes;
+
+  AsaConnections(MemoryChanges changes) {
+    this.changes = changes;
+  }
+
   synchronized void built(Fields message, boolean firstBegan) {
-    remember(open, keyOf(message), firstBegan);
+    long key = keyOf(message);
+    remember(open, key, firstBegan);
+    changes.add(key, firstBegan ? FIRST_BEGAN : 0);
   }
 
   /** Returns whether the first side began; null if that is not known. */
   synchronized @Nullable Boolean tornDown(Fields message) {
     long key = keyOf(message);
     if (open.containsKey(key)) {
-      remember(closed, key, open.remove(key));
+      boolean firstBegan = open.remove(key);
+      remember(closed, key, firstBegan);
+      changes.add(key, firstBegan ? CLOSED | FIRST_BEGAN : CLOSED);
     }
     return closed.get(key);
   }
@@ -45,6 +55,9 @@ final class AsaConnections {
   }
 
   synchronized void restore(long key, byte flags) {
+    if ((flags & CLOSED) != 0) {
+      open.remove(key);
+    }
     remember((flags & CLOSED) == 0 ? open : closed, key, (flags & FIRST_BEGAN) != 0);
   }
 

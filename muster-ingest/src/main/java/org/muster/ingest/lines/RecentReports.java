@@ -35,6 +35,12 @@ final class RecentReports {
 
   private final Long2ObjectLinkedOpenHashMap<Kind> kinds = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final MemoryChanges changes;
+
+  RecentReports(MemoryChanges changes) {
+    this.changes = changes;
+  }
+
   synchronized void noteHits(String flow, long millis, Kind kind) {
     remember(keyOf(flow) + millis / 1_000, kind);
   }
@@ -83,6 +89,7 @@ final class RecentReports {
 
   private void remember(long key, Kind kind) {
     kinds.putAndMoveToLast(key, kind);
+    changes.add(key, kind.flag);
     if (kinds.size() > MOST) {
       kinds.removeFirst();
     }

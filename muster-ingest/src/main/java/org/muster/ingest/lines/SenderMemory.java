@@ -2,6 +2,7 @@ package org.muster.ingest.lines;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -22,12 +23,16 @@ public final class SenderMemory {
   final CutMessages cuts = new CutMessages();
   final AsaConnections connections;
   final RecentReports reports;
+  private final MemoryChanges changes;
 
   public SenderMemory() {
-    this(new AsaConnections(), new RecentReports());
+    changes = new MemoryChanges();
+    connections = new AsaConnections(changes);
+    reports = new RecentReports(changes);
   }
 
-  private SenderMemory(AsaConnections connections, RecentReports reports) {
+  private SenderMemory(AsaConnections connections, RecentReports reports, MemoryChanges changes) {
+    this.changes = changes;
     this.reports = reports;
     this.connections = connections;
   }
@@ -36,12 +41,12 @@ public final class SenderMemory {
    * Returns a memory that shares only the saved part, for a parser that may read any line again.
    */
   public SenderMemory forAnotherReading() {
-    return new SenderMemory(connections, reports);
+    return new SenderMemory(connections, reports, changes);
   }
 
   /** Returns a memory for an import's next file, which must not store these reports' rows again. */
   public SenderMemory forTheNextFile() {
-    return new SenderMemory(new AsaConnections(), reports);
+    return new SenderMemory(new AsaConnections(changes), reports, changes);
   }
 
   void noteLine(Writer writer, boolean isMessage) {
@@ -60,6 +65,14 @@ public final class SenderMemory {
   /** Returns the part that later lines cannot show again. */
   public ByteString save() {
     return connections.save().concat(reports.save());
+  }
+
+  /**
+   * Returns what to restore after all that was saved or taken before; nothing if only {@link #save}
+   * can tell.
+   */
+  public Optional<ByteString> takeChanges() {
+    return changes.take();
   }
 
   public void restore(ByteString saved) {

@@ -82,7 +82,7 @@ final class EqualFlows {
 
   /**
    * One time may be the other without its fraction. Otherwise times that differ are of two devices.
-   * A named device's flow may well be another's to the millisecond.
+   * A named device's flow may well be another's to the millisecond, and so may two sampled packets.
    */
   private static boolean areEqual(Flow ours, Flow stored, Offer offer) {
     long apart = Math.abs(ours.timeMillis() - stored.timeMillis());
@@ -92,8 +92,8 @@ final class EqualFlows {
     return ours.bytes() == stored.bytes()
         && ours.packets() == stored.packets()
         && (apart == 0 ? offer.device().isEmpty() : apart < SECOND && isRounded)
-        && (duration == null
-            || storedDuration == null
-            || Math.abs(duration - storedDuration) <= SECOND);
+        && (duration == null || storedDuration == null
+            ? ours.packets() != 1
+            : Math.abs(duration - storedDuration) <= SECOND);
   }
 }

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,55 +21,34 @@ final class SenderMemories implements Closeable {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
   private final Disk disk;
-  private final Map<String, SenderMemory> byFile = new ConcurrentHashMap<>();
-  private final Map<String, ByteString> saved = new HashMap<>();
+  private final Map<String, Saved> bySender = new ConcurrentHashMap<>();
   private @Nullable Poller saving;
 
   SenderMemories(Disk disk) {
     this.disk = disk;
   }
 
-  synchronized SenderMemory of(String sender) {
-    if (saving == null) {
-      saving = new Poller(new SourceStatus("open connections"), SAVE_EVERY, this::save);
-    }
-    return byFile.computeIfAbsent(fileOf(sender), this::read);
+  SenderMemory of(String sender) {
+    return savedOf(sender).memory;
   }
 
   /** Returns once all that is known of a sender is on the disk. */
   void saveNow(String sender) throws IOException {
-    write(fileOf(sender), of(sender));
+    savedOf(sender).write();
   }
 
-  private static String fileOf(String sender) {
-    return "sender-" + Hashing.farmHashFingerprint64().hashString(sender, UTF_8);
-  }
-
-  private SenderMemory read(String file) {
-    SenderMemory memory = new SenderMemory();
-    try {
-      disk.read(file).ifPresent(memory::restore);
-    } catch (IOException unreadable) {
-      LOG.warn("A sender's open connections are forgotten: {}", unreadable.toString());
+  private synchronized Saved savedOf(String sender) {
+    if (saving == null) {
+      saving = new Poller(new SourceStatus("open connections"), SAVE_EVERY, this::save);
     }
-    return memory;
+    return bySender.computeIfAbsent(sender, Saved::new);
   }
 
   private boolean save() throws IOException {
-    for (Map.Entry<String, SenderMemory> each : byFile.entrySet()) {
-      write(each.getKey(), each.getValue());
+    for (Saved each : bySender.values()) {
+      each.write();
     }
     return false;
-  }
-
-  private void write(String file, SenderMemory memory) throws IOException {
-    synchronized (saved) {
-      ByteString present = memory.save();
-      if (!present.equals(saved.getOrDefault(file, ByteString.EMPTY))) {
-        disk.write(file, present);
-        saved.put(file, present);
-      }
-    }
   }
 
   @Override
@@ -78,6 +56,54 @@ final class SenderMemories implements Closeable {
     if (saving != null) {
       saving.close();
       save();
+    }
+  }
+
+  /** One memory, as a file of the whole and one of the changes since. */
+  private final class Saved {
+    final SenderMemory memory = new SenderMemory();
+    private final String file;
+    private final String fileOfChanges;
+    private ByteString changes = ByteString.EMPTY;
+
+    /** Changes may cost so many more bytes, before it is cheaper to write the whole anew. */
+    private long allowance;
+
+    private boolean hasFailed;
+
+    Saved(String sender) {
+      file = "sender-" + Hashing.farmHashFingerprint64().hashString(sender, UTF_8);
+      fileOfChanges = file + "-changes";
+      try {
+        disk.read(file).ifPresent(memory::restore);
+        changes = disk.read(fileOfChanges).orElse(ByteString.EMPTY);
+        memory.restore(changes);
+      } catch (IOException unreadable) {
+        LOG.warn("A sender's open connections are forgotten: {}", unreadable.toString());
+      }
+      var _ = memory.takeChanges();
+    }
+
+    synchronized void write() throws IOException {
+      ByteString more = memory.takeChanges().filter(_ -> !hasFailed).orElse(null);
+      if (more != null && more.isEmpty()) {
+        return;
+      }
+      hasFailed = true;
+      if (more != null && changes.size() + more.size() <= allowance) {
+        changes = changes.concat(more);
+        allowance -= changes.size();
+        disk.write(fileOfChanges, changes);
+      } else {
+        ByteString whole = memory.save();
+        disk.write(file, whole);
+        allowance = whole.size();
+        if (!changes.isEmpty()) {
+          disk.write(fileOfChanges, ByteString.EMPTY);
+          changes = ByteString.EMPTY;
+        }
+      }
+      hasFailed = false;
     }
   }
 }

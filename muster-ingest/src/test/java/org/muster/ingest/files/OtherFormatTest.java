@@ -1,17 +1,20 @@
 package org.muster.ingest.files;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.store.SampleRows;
@@ -119,6 +122,29 @@ class OtherFormatTest {
     store.withdraw(new Withdrawal.OfImport(first, true));
     load(LogFormat.ASA, isEventFirst ? TEARDOWN : EVENT);
     assertThat(bytes()).isEqualTo(1_000);
+  }
+
+  @Test
+  @ExpectedFailure(value = "ftds-refusals-count-twice", showing = "the refusal's rows")
+  void anFtdsRefusalInTwoImportsCountsOnce() throws Exception {
+    load(LogFormat.ASA, EVENT.replace("430003", "430002").replace("Allow", "Block"));
+    load(
+        LogFormat.ASA,
+        "2027-01-03T11:00:00Z fw : %FTD-4-106023: Deny tcp src a:10.0.0.5/40000 dst b:192.0.2.1/443\n");
+    assertThat(SampleRows.count(store, Table.FIREWALL)).as("the refusal's rows").isOne();
+  }
+
+  @Test
+  @ExpectedFailure(value = "ftds-old-file-is-held", showing = "held teardowns")
+  void aFileWhoseEventsWereOnceSkippedHoldsNothing() throws Exception {
+    String log =
+        IntStream.range(0, 3)
+            .mapToObj(port -> (TEARDOWN + EVENT).replace("40000", "4000" + port))
+            .collect(joining());
+    load(LogFormat.ASA, log.replace("430003", "430001"));
+    load(LogFormat.ASA, log);
+    assertThat(bytes()).isEqualTo(3_000);
+    assertThat(store.head().heldRecords()).as("held teardowns").isZero();
   }
 
   @Test

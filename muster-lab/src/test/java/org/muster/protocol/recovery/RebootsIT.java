@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
@@ -37,17 +36,30 @@ class RebootsIT {
 
   private static final String ALL = "true";
 
+  /** The disk and the witnesses end up just as they are after a clean stop and a mere reboot. */
   @Test
-  @ExpectedFailure(value = "reboot-leaves-a-needless-gap", showing = "rebooted")
-  void aRebootThatLostNothingLeavesNoGapWhileItsWitnessesAreUp(@TempDir Path folder)
-      throws Exception {
+  void aBatchThatAnImageHasLostAfterACleanStopIsInAGap(@TempDir Path folder) throws Exception {
     try (TestPact pact = TestPact.up(folder.resolve("pact"), PactDesign.of(3))) {
       PactSite site = pact.site(1);
+      List<PactSite> witnesses = List.of(pact.site(0), pact.site(2));
       ingest(site, 1);
-      reboot(site, "true");
-      pact.start(List.of(site));
+      site.process().stop();
+      reboot(site, "cp -al $0 $0.image && cp -a $1 $1.image");
+      for (PactSite witness : witnesses) {
+        witness.process().kill();
+      }
+      site.process().start();
+      Instant time = Instant.now();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> ship(site.client(), time) != null);
 
-      assertThat(gaps(site, ALL)).isEmpty();
+      reboot(site, "cp -alf $0.image/. $0 && rm -r $1 && mv $1.image $1");
+      pact.start(pact.sites());
+      String second =
+          "ts BETWEEN TIMESTAMPTZ '%s' AND TIMESTAMPTZ '%s'".formatted(time.minusSeconds(1), time);
+      assertThat(gaps(site, second)).containsExactly("rebooted");
     }
   }
 

@@ -11,8 +11,19 @@ import org.muster.core.schema.IpAddress;
 public interface SideTable {
   String name();
 
-  /** As in CREATE TABLE. A store that lacks the table gets it when it is opened. */
+  /** As in CREATE TABLE. */
   String columns();
+
+  /** Each table costs room, so one that most stores never need is made only when it is written. */
+  default void makeIfAbsent(Connection connection) throws SQLException {
+    Database.execute(connection, "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(name(), columns()));
+  }
+
+  default boolean existsIn(Connection connection) throws SQLException {
+    return !Sql.list(
+            connection, "SELECT 1 FROM duckdb_tables() WHERE table_name = ?", _ -> 1, name())
+        .isEmpty();
+  }
 
   /**
    * Forgets whole batches.

@@ -72,7 +72,7 @@ public final class StoreFormat implements Database.Format {
                 database.writer(),
                 "SELECT 1 FROM duckdb_columns() WHERE table_name || '.' || column_name IN ('held.line', 'running_totals.heard_at', 'owner.former_batch') HAVING count(*) = 3")
             .isPresent()
-        && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
+        && SideTables.ALWAYS.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;
     }
     LOG.info("Upgrading the logs to format {}", CURRENT);
@@ -127,9 +127,8 @@ public final class StoreFormat implements Database.Format {
   }
 
   private static void addSideTables(Database database) throws SQLException {
-    for (SideTable table : SideTables.ALL) {
-      database.execute(
-          "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
+    for (SideTable table : SideTables.ALWAYS) {
+      table.makeIfAbsent(database.writer());
     }
     for (String table : List.of(HeldArea.TABLE, new FormerListDoubts().name())) {
       database.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS line BIGINT");

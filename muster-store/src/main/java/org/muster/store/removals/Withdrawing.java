@@ -301,7 +301,7 @@ public final class Withdrawing {
       restoreEarlierBlocklist();
     }
     heldRecords += new HeldArea(connection).drop(Filter.where("batch" + listed));
-    for (SideTable table : SideTables.ALL) {
+    for (SideTable table : SideTables.in(connection)) {
       if (!spared.contains(table)) {
         table.withdrawBatches(connection, "batch" + listed);
       }
@@ -403,7 +403,7 @@ public final class Withdrawing {
             .formatted(among);
     heldRecords =
         new HeldArea(connection).drop(new Filter(naming.condition() + held, naming.parameters()));
-    for (SideTable table : SideTables.ALL) {
+    for (SideTable table : SideTables.in(connection)) {
       table.eraseAddress(connection, address);
     }
     return Kind.ERASURE;
@@ -413,7 +413,7 @@ public final class Withdrawing {
     Period earlier = new Period(Long.MIN_VALUE, millis * 1000);
     hide(earlier.condition(), new Restriction(earlier, null), false);
     completeFromMillis = Math.max(completeFromMillis, millis);
-    for (SideTable table : SideTables.ALL) {
+    for (SideTable table : SideTables.in(connection)) {
       table.dropBefore(connection, millis);
     }
     return Kind.SIZE_LIMIT;

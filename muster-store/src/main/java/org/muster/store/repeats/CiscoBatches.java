@@ -12,10 +12,15 @@ import org.muster.store.writing.Transaction;
 
 /** Which batches have a Cisco firewall's teardowns, and which its events. No row shows that. */
 public final class CiscoBatches implements SideTable {
+  public static final SideTable TABLE = new CiscoBatches();
+
+  private CiscoBatches() {}
+
   /** Says that the transaction's next batch has flows of one kind, which begin at these times. */
   public static void add(
       Transaction transaction, String source, boolean areEvents, Range<Long> starts)
       throws SQLException {
+    TABLE.makeIfAbsent(transaction.connection());
     Sql.update(
         transaction.connection(),
         "INSERT INTO cisco_batches VALUES (?, ?, ?, ?, ?)",
@@ -30,6 +35,7 @@ public final class CiscoBatches implements SideTable {
   public static Set<Long> with(
       Transaction transaction, String apartFrom, boolean areEvents, Range<Long> starts)
       throws SQLException {
+    TABLE.makeIfAbsent(transaction.connection());
     return Set.copyOf(
         Sql.list(
             transaction.connection(),

@@ -42,6 +42,7 @@ public final class WaitingStarts {
     if (dueMillis != null && dueMillis < earliestDueMillis) {
       earliestDueMillis = dueMillis;
     }
+    TABLE.makeIfAbsent(transaction.connection());
     Sql.update(
         transaction.connection(),
         "INSERT INTO waiting_starts VALUES (?, ?, ?, ?, ?, ?, ?)",
@@ -62,6 +63,10 @@ public final class WaitingStarts {
 
   /** Removes those that are due before a span of time, or after it, as the clock was set back. */
   public List<Group> takeOutside(Transaction transaction, Range<Long> ahead) throws SQLException {
+    if (!TABLE.existsIn(transaction.connection())) {
+      earliestDueMillis = Long.MAX_VALUE;
+      return List.of();
+    }
     List<Group> taken =
         take(transaction, "due NOT BETWEEN ? AND ?", ahead.lowerEndpoint(), ahead.upperEndpoint());
     earliestDueMillis =
@@ -77,7 +82,9 @@ public final class WaitingStarts {
 
   public static List<Group> takeOfImport(Transaction transaction, String importId)
       throws SQLException {
-    return take(transaction, "import_id = ?", importId);
+    return TABLE.existsIn(transaction.connection())
+        ? take(transaction, "import_id = ?", importId)
+        : List.of();
   }
 
   /** Returns false only if the {@link TotalsTable} has no entry that is filed under this kind. */
