@@ -1,5 +1,6 @@
 package org.muster.peer.access;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
@@ -8,6 +9,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.files.TextInput;
 import org.muster.peer.api.Caller;
@@ -91,33 +94,65 @@ public record TokenFile(Path path) {
     String token = Tokens.draw();
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token), limits);
-    if (!change(entries -> entries.stream().noneMatch(named(name)) && entries.add(entry))) {
-      throw new IOException(name + " already has a token. Revoke it first.");
-    }
+    edit(
+        entries -> {
+          if (entries.stream().anyMatch(named(name))) {
+            throw new IOException(name + " already has a token. Revoke it first.");
+          }
+          entries.add(entry);
+          write(entries);
+        });
     return token;
   }
 
   public void revoke(String name) throws IOException {
-    if (!change(entries -> entries.removeIf(named(name)))) {
-      throw new IOException("No token is named " + name + ". See `muster token list`.");
-    }
+    edit(
+        entries -> {
+          if (!entries.removeIf(named(name))) {
+            throw new IOException("No token is named " + name + ". See `muster token list`.");
+          }
+          try {
+            write(entries);
+          } catch (IOException diskIsFull) {
+            commentOut(name);
+          }
+        });
+  }
+
+  private interface Edit {
+    void apply(List<Entry> entries) throws IOException;
   }
 
   /**
    * Edits the file under a lock. Without the lock, a concurrent addition could undo a revocation.
    */
-  private boolean change(Predicate<List<Entry>> edit) throws IOException {
+  private void edit(Edit edit) throws IOException {
     Path lockFile = path.resolveSibling(path.getFileName() + ".lock");
     try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
         var _ = channel.lock()) {
-      List<Entry> entries = read();
-      if (!edit.test(entries)) {
-        return false;
-      }
-      String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
-      Ownership.replace(path, ByteString.copyFromUtf8(text));
+      edit.apply(read());
       Ownership.inherit(lockFile);
-      return true;
+    }
+  }
+
+  private void write(List<Entry> entries) throws IOException {
+    String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
+    Ownership.replace(path, ByteString.copyFromUtf8(text));
+  }
+
+  /** It changes one byte in place, which needs no room. */
+  private void commentOut(String name) throws IOException {
+    Matcher line =
+        Pattern.compile("(?m)^\\h*" + Pattern.quote(name) + " ")
+            .matcher(Files.readString(path, ISO_8859_1));
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
+      while (line.find()) {
+        file.write(ByteBuffer.wrap(new byte[] {'#'}), line.start());
+      }
+      file.force(true);
+    }
+    if (read().stream().anyMatch(named(name))) {
+      throw new IOException("Cannot rewrite " + path + ", so the token still works. Make room.");
     }
   }
 

@@ -41,6 +41,22 @@ class TokensTest {
     assertThat(callers.find("secret").orElseThrow().rights()).contains(Right.ADMINISTER);
   }
 
+  /** The name leaves room for that of the lock, but not for that of a draft. */
+  @Test
+  void aTokenIsRevokedThoughNoNewFileCanBeWritten() throws IOException {
+    TokenFile first = new TokenFile(folder.resolve("tokens"));
+    String alice = first.add("alice", Set.of(Right.ASK));
+    String alicea = first.add("alice.a", Set.of(Right.ASK));
+    TokenFile file = new TokenFile(Files.move(first.path(), folder.resolve("t".repeat(240))));
+    Files.setLastModifiedTime(file.path(), FileTime.fromMillis(0));
+    Callers callers = new Callers("", file);
+
+    file.revoke("alice");
+
+    assertThat(callers.find(alice)).isEmpty();
+    assertThat(callers.find(alicea)).isPresent();
+  }
+
   @Test
   void limitsOutlastOtherChangesAndAnExpiredTokenIsAsIfRevoked() throws IOException {
     TokenFile file = new TokenFile(folder.resolve("tokens"));
