@@ -11,3 +11,5 @@
 **Test.** `SavedWorkIT.aWatchStillReadsItsFeedThoughAListOfThatNameIsAttached`, which now also demands that notice.
 
 **Cost.** One more call when a saved question or a recipe is opened.
+
+**Attempt to break it.** A model tester went through the first report's steps in Chromium, and it was gone.

@@ -11,3 +11,5 @@
 **Test.** `BackupTest.aBackupWithASettingThatIsGoneIsRestored`, with and without a live configuration.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester restored a backup of 0.4.0 with that setting, with and without a live configuration.

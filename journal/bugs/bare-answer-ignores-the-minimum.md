@@ -13,3 +13,5 @@
 **Test.** `PartialAnswersIT.anEarlierAnswerBelowTheMinimumIsRefusedInEitherForm`, `theCoverageAndTheMinimumHoldThroughAChainOfAnswers` and `theLastAnswerCanBeBuiltOnThoughItsColumnsShareAName`.
 
 **Cost.** Under such terms the answer is fetched twice. A `SET muster.min_coverage = 0.9` that is rolled back now leaves a doubt, like any other value.
+
+**Attempt to break it.** It held for a model tester, with psycopg and asyncpg, and with answers that 0.4.0 had stored.

@@ -13,3 +13,5 @@
 **Test.** `PartialAnswersIT.aQuestionOverAnEarlierAnswerNamesTheSitesThatItLacked` and `theCoverageAndTheMinimumHoldThroughAChainOfAnswers`.
 
 **Cost.** With one of those two columns, each answer of the chain is fetched once more, after the question. That was not timed.
+
+**Attempt to break it.** It held for a model tester, with psycopg and asyncpg, and with answers that 0.4.0 had stored.

@@ -13,3 +13,5 @@
 **Test.** `PartialAnswersIT.anEmptyAnswerDoesNotHideTheCoverageThatWasAskedFor`, and `pythonsDriversAreToldWhatAnAnswerLacks` with pandas, SQLAlchemy, both psycopgs and asyncpg.
 
 **Cost.** A dashboard with such a column shows an error where it showed "no data". As any error does, it makes a driver roll back.
+
+**Attempt to break it.** It held for a model tester, with psycopg and asyncpg, and with answers that 0.4.0 had stored.

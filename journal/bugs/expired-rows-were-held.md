@@ -11,3 +11,5 @@
 **Test.** `PostedRowsTest.aRowOfTheAddressThatIsOlderThanRetentionExpiresAndIsNotHeld`.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester saw such rows expire and none held. They stayed out when retention was lengthened.

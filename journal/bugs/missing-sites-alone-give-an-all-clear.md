@@ -13,3 +13,5 @@
 **Test.** `FollowUpsIT.aQuestionThatCountsSitesIsNotAskedOfTheMissingAlone`, and `onlyAnswersThatAddUpAreAskedOfTheMissingAlone`.
 
 **Cost.** Such a question is charged again at the sites that had answered it.
+
+**Attempt to break it.** A model tester went through the first report's steps in Chromium, and it was gone.

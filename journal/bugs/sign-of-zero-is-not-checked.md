@@ -22,3 +22,5 @@ That changes what the cast means, so it is plan version 2.
 **Test.** `TotalFunctionTest.noTextOfACheckedStepHasTheSignOfAZero` and `unlessTheCastItselfComputesThatZero`. They replace an expected failure of `RowDigestsTest`, which demanded the option that lost. At 9e0877216 the tester's script found no dispute in six askings.
 
 **Cost.** `min(z)::text` is `0` where PostgreSQL, depending on the order of its rows, gives `-0`. docs/sql.md says so. The recording of the new version takes 570 kB.
+
+**Attempt to break it.** A model tester had peers of 700m, 1g and 2g answer 33 such questions over 360,000 flows, with no dispute. Four answers of 0.4.0 with such casts verified, and replayed as matching. A cast that runs at the sites keeps the sign, which the manual had denied. No lying peer was tried.

@@ -11,3 +11,5 @@
 **Test.** `HealthReportTest.aReadySiteThatReachesOneOfSevenOthersHasAProblem`.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester froze six of eight peers. The problem showed after 15 s, and cleared when they woke. No large pact was tried.

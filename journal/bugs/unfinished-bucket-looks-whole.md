@@ -11,3 +11,5 @@
 **Test.** `FollowUpsIT.aBucketThatHasNotEndedIsPaleThoughTheRangeCoversIt`.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester went through the first report's steps in Chromium, and it was gone.
