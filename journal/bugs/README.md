@@ -12,7 +12,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 ## Lost data
 
 - [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
-- [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
+- [A pattern's new name lost its first file with no gap](new-names-files-left-no-gap.md)
+- [A preallocated log that was filled out of order lost lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
 - [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
@@ -236,7 +237,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
 - [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
 - [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
-- [Under churn, a standing question reports no fall](changes-under-churn-are-hidden.md)
+- [A watch owed less than it had missed](watch-owed-too-little.md)
+- [Under churn, a standing question reported no fall](changes-under-churn-are-hidden.md)
 - [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
 - [An address that two feeds list was never swept](address-in-two-feeds-was-never-swept.md)
 - [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
@@ -493,9 +495,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
-- [Another log's archive is stored as a followed log's](unseen-twins-archive-is-stored.md)
+- [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
 - [Flows that come again in another format count twice](another-format-counts-twice.md)
-- [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
+- [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
 - [An empty answer hid its coverage](empty-answer-hides-its-coverage.md)
@@ -510,8 +512,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
 - [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
 - [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
@@ -700,11 +702,11 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
 - [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)
@@ -858,6 +860,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
+- [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
+- [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
 - [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)
