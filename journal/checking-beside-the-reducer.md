@@ -68,3 +68,8 @@ The aggregator must keep its contributions, since the root may name another chec
 | Received blocks outside the heap | Their space would come back only with a full collection, or else by hand, while the engine, the links and the hashing may each still read them |
 | A higher priority for these steps | They have one already: one thread of the engine is kept for them, at the priority of the process |
 | Reducers that merge the first seals while the last are awaited | Each row would be merged once more, just when processors are short |
+
+## An attempt to break it
+
+A model tester had seven peers answer 522 questions, most of two passes, with wide shuffles, new batches, 40 pauses and four kills. All matched DuckDB over their manifests, and no step was disputed.
+28 aggregators and five reducers failed over, with no refusal. The tester did not confirm that previews ran, or that a round kept its seals.

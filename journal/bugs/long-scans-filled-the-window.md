@@ -11,3 +11,5 @@
 **Test.** `LineTest.longScansHoldUpNoOtherQuestion`.
 
 **Cost.** The window bounds a crowd of such questions less tightly. That was not measured.
+
+**Attempt to break it.** A model tester overloaded six peers with 150 analysts. With deadlines of 30 s there were 490 answers and no refusal, and with 29 s 435 and eight. No reply was overdue.
