@@ -7,6 +7,7 @@
 **Cause.** `Pseudonyms.show` knows only some spellings, and no list of them can be whole.
 
 **Fix.** Each own IPv4 network now brings its 6to4 and NAT64 (`64:ff9b::/96`) forms, as it did its IPv6-mapped one. That masks them in text, and also in `src_ip` and `dst_ip`, where they were shown too.
+At first they were placed with the other blocks, largest first. That moved 0.4.0's pseudonyms under one of 9,000 secrets for a site that owns all of IPv4, so they are now placed last. A form that overlaps a listed network is left to that.
 
 **What is left.** A host's name, and its address as one number. A site does not know its hosts' names, and under 10.0.0.0/8 16 million numbers of nine digits would be rewritten, such as rules' IDs.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `NamedLists.readBy` goes by words.
 
-**Fix.** The words only say which lists to offer the planner. One that the question's sites may not see is offered as *barred*, and the binder rejects the question where a name resolves to it.
+**Fix.** The words only say which lists to offer the planner. One that the question's sites may not see is offered as *barred*, without its rows, and the binder rejects the question where a name resolves to it.
 To bind the SQL once more before attaching lost on paper, since that would parse on the thread of the HTTP port.
 
 **Test.** `NamedListsTest.aRestrictedListLetsAQuestionBeThatOnlySharesItsName`, which had been expected to fail. It and the tests of the labels now plan the question.

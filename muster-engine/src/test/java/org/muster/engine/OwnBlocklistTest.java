@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
@@ -52,8 +53,8 @@ class OwnBlocklistTest {
   /** Narrower, wider, equal, single, foreign, and one that holds the pseudonyms. */
   private static final List<List<String>> BLOCKLISTS =
       List.of(
-          List.of("10.1.200.0/24"),
-          List.of("10.0.0.0/8"),
+          List.of("10.1.200.0/24", "10.1.0.0/16"),
+          List.of("10.0.0.0/8", "10.0.0.0/15"),
           List.of("8000::/1"),
           List.of("10.1.2.3", "10.1.0.0/16", "8.8.8.0/24"),
           List.of(
@@ -104,6 +105,11 @@ class OwnBlocklistTest {
             "SELECT reason, count(*) FROM recent r JOIN blocklist b ON b.site = r.site AND network && src_ip GROUP BY 1",
             "SELECT a.reason, b.reason FROM blocklist a JOIN blocklist b ON a.site = b.site AND a.network <<= b.network",
             "SELECT reason, count(*) FROM recent r JOIN blocklist b ON b.site = r.site AND nullif(src_ip, dst_ip) <<= network GROUP BY 1",
+            "SELECT src_port, reason, count(*) FROM recent r JOIN blocklist b ON %s::inet GROUP BY 1, 2",
+            "SELECT src_port, reason, count(*) FROM recent r JOIN (SELECT site, network, reason FROM blocklist UNION ALL SELECT site, '9.9.9.0/24', 'z' FROM sites) b ON %s GROUP BY 1, 2",
+            "SELECT src_port, count(*) FROM recent r JOIN (SELECT site, CASE WHEN reason < 'e' THEN network END network FROM blocklist) b ON %s GROUP BY 1",
+            "SELECT DISTINCT ON (src_port) src_port, reason FROM (SELECT DISTINCT ON (r.site, src_port) src_port, reason FROM recent r JOIN blocklist b ON %s ORDER BY r.site, src_port, masklen(network) DESC) longest",
+            "SELECT reason, 1 FROM blocklist WHERE '10.1.9.9' << network AND masklen(network) < 16",
             "SELECT count(*), count(DISTINCT network) FROM blocklist")
         .map(sql -> sql.replace("%s", HOLDS) + " ORDER BY 1, 2");
   }
@@ -132,6 +138,16 @@ class OwnBlocklistTest {
         .contains("\"b d\"");
     assertThat(fromMemory.run(plan(reasons.formatted("10.1.200.1")), 1)).contains("\"d\"");
     assertThat(fromMemory.run(plan(reasons.formatted("10.1.2.3")), 1)).contains("\"d\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.1.2.0/24", "10.1.200.0/24", "10.1.0.0/16", "10.0.0.0/15"})
+  void aNetworkThatTheAskerMixesInWithTheEntriesHoldsNoPseudonym(String network) {
+    list(BLOCKLISTS.getLast());
+    String sql =
+        "SELECT count(*) FROM recent r JOIN (SELECT site, network, reason FROM blocklist UNION ALL SELECT site, '%s', 'z' FROM sites) b ON %s WHERE reason || src_port > 'z' AND src_ip <<= 'e000::/4'";
+
+    assertThat(fromMemory.run(plan(sql.formatted(network, HOLDS)), 1)).isEqualTo("[[0]]");
   }
 
   private static void assertSameRows(String sql) {

@@ -3,22 +3,27 @@ package org.muster.core.masking;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 
 /**
  * What masking hides about one version of a site's blocklist: which pseudonyms lie in an entry that
- * is narrower or wider than one of the site's own networks. Thread-safe once all are added.
+ * is narrower or wider than one of the site's own networks. Only the result of testing an address
+ * against an entry may leave the site. Thread-safe once all are added.
  */
 public final class MaskedBlocklist {
   /** DuckDB asks for each part of a value in turn, for 2,048 rows at a time. */
   private static final int CACHE_SIZE = 1 << 12;
 
-  private static final int BYTES_PER_ENTRY = 200;
+  private static final int BYTES_PER_ENTRY = 400;
 
-  private record Cached(IpNetwork shown, IpNetwork logged) {}
+  private record Cached(IpAddress shown, IpNetwork real) {}
 
   private final Pseudonyms pseudonyms;
-  private final Map<IpNetwork, IpNetwork> partsByOpaque = new HashMap<>();
+  private final Map<IpNetwork, IpNetwork> entriesByShown = new HashMap<>();
+
+  /** A test of one entry against another sees only the first address of the inner one. */
+  private final Map<IpAddress, IpNetwork> ownByFirstShown = new HashMap<>();
 
   /** Empty unless an entry lacks hosts. Threads may race here, since an element is immutable. */
   private @Nullable Cached[] cache = new Cached[0];
@@ -29,14 +34,18 @@ public final class MaskedBlocklist {
 
   /** Takes an entry as it is stored. */
   public void add(IpNetwork entry) {
+    if (entry.bits() == entry.address().width()) {
+      return;
+    }
+    IpNetwork shown = pseudonyms.show(entry);
     if (pseudonyms.changesMembersOf(entry)) {
-      IpNetwork shown = pseudonyms.show(entry);
+      entriesByShown.put(shown, entry);
       if (!shown.equals(entry)) {
-        partsByOpaque.put(shown, entry);
+        ownByFirstShown.put(shown.address(), entry);
       }
-      if (cache.length == 0) {
-        cache = new Cached[CACHE_SIZE];
-      }
+      cache = isFaithful() ? new Cached[CACHE_SIZE] : cache;
+    } else if (pseudonyms.hostOf(shown.address()).isPresent()) {
+      entriesByShown.put(shown, entry);
     }
   }
 
@@ -46,24 +55,29 @@ public final class MaskedBlocklist {
   }
 
   public long bytes() {
-    return (long) BYTES_PER_ENTRY * (1 + partsByOpaque.size() + cache.length);
+    return (long) BYTES_PER_ENTRY * (1 + entriesByShown.size() + cache.length / 2);
   }
 
   /**
-   * What to use in place of an entry, or of any address that is tested against one. Only the test's
-   * result may leave the site.
+   * The entry with own hosts that is shown like this, or null. Any other network must be tested as
+   * it is shown: one that the asker has chosen would read a host's address out bit by bit.
    */
-  public IpNetwork unmasked(IpNetwork shown) {
-    if (!Pseudonyms.RANGE.contains(shown.address())) {
-      return pseudonyms.blurred(shown);
+  public @Nullable IpNetwork entryShownAs(IpNetwork shown) {
+    return entriesByShown.get(shown);
+  }
+
+  /** What to test against such an entry, in place of this address. */
+  public IpNetwork unmasked(IpAddress shown) {
+    if (!Pseudonyms.RANGE.contains(shown)) {
+      return pseudonyms.unmasked(shown);
     }
     int slot = shown.hashCode() & (CACHE_SIZE - 1);
     Cached cached = cache[slot];
     if (cached == null || !cached.shown.equals(shown)) {
-      IpNetwork part = partsByOpaque.get(shown);
-      cached = new Cached(shown, part == null ? pseudonyms.behind(shown) : part);
+      IpNetwork part = ownByFirstShown.get(shown);
+      cached = new Cached(shown, part == null ? pseudonyms.unmasked(shown) : part);
       cache[slot] = cached;
     }
-    return cached.logged;
+    return cached.real;
   }
 }

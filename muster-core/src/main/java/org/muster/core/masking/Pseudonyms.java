@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
 import org.muster.core.schema.IpAddress;
@@ -41,6 +42,9 @@ public final class Pseudonyms {
    */
   private static final int MOST_HOST_BITS = 121;
 
+  /** A part that were shown larger than this might well hold other sites' pseudonyms. */
+  private static final int MOST_PART_BITS = 96;
+
   private static final int MOST_PLACEMENT_ATTEMPTS = 1_000;
   private static final int CACHE_SIZE = 1 << 16;
 
@@ -48,6 +52,9 @@ public final class Pseudonyms {
 
   private final HashFunction keyed;
   private final IpNetwork opaque;
+
+  /** Every block, the opaque one too. It does not change once they have been placed. */
+  private final List<IpNetwork> taken = new ArrayList<>();
 
   /** The blocks, sorted by the own networks that they stand for. Those networks do not overlap. */
   private final Block[] blocks;
@@ -61,18 +68,24 @@ public final class Pseudonyms {
   /** Throws {@link IllegalArgumentException} if the networks are too large to fit in the range. */
   public Pseudonyms(byte[] secret, List<IpNetwork> ownNetworks) {
     keyed = Hashing.hmacSha256(secret);
-    List<IpNetwork> taken = new ArrayList<>();
     List<Block> placed = new ArrayList<>();
-    List<IpNetwork> largestFirst = new ArrayList<>(withIpv6Forms(ownNetworks));
+    List<IpNetwork> largestFirst = new ArrayList<>(withMappedForms(ownNetworks));
     largestFirst.sort(Comparator.comparingInt(Pseudonyms::hostBits).reversed());
-    for (IpNetwork own : largestFirst) {
-      ByteBuffer key = ByteBuffer.wrap(keyed.hashString("hosts of " + own, UTF_8).asBytes());
-      IpNetwork shown = place(own.toString(), hostBits(own), taken);
-      placed.add(new Block(own, shown, Hashing.sipHash24(key.getLong(), key.getLong())));
-    }
+    largestFirst.forEach(own -> placed.add(blockFor(own)));
     opaque = place("the opaque block", Long.SIZE, taken);
+    // These come last, so that they move no pseudonym that release 0.4.0 has given out.
+    largestFirst.stream()
+        .flatMap(Pseudonyms::translatedForms)
+        .filter(form -> largestFirst.stream().noneMatch(own -> overlap(own, form)))
+        .forEach(form -> placed.add(blockFor(form)));
     blocks = placed.stream().sorted(Comparator.comparing(Block::own)).toArray(Block[]::new);
     cache = new Cached[blocks.length == 0 ? 0 : CACHE_SIZE];
+  }
+
+  private Block blockFor(IpNetwork own) {
+    ByteBuffer key = ByteBuffer.wrap(keyed.hashString("hosts of " + own, UTF_8).asBytes());
+    IpNetwork shown = place(own.toString(), hostBits(own), taken);
+    return new Block(own, shown, Hashing.sipHash24(key.getLong(), key.getLong()));
   }
 
   /** Whether a column of the common schema can hold an address, and so is shown masked. */
@@ -125,8 +138,8 @@ public final class Pseudonyms {
   /**
    * Returns how a network is shown. A single host of this site becomes its pseudonym, and a whole
    * network of this site becomes its block. Any other part of an own network is scattered by the
-   * permutation, so it becomes an opaque address that matches no host. A network that is wider than
-   * an own one tells nothing of a host, and stays as it is.
+   * permutation, so it becomes a network of its size that holds no pseudonym. A network that is
+   * wider than an own one tells nothing of a host, and stays as it is.
    */
   public IpNetwork show(IpNetwork network) {
     IpAddress first = network.address();
@@ -137,6 +150,12 @@ public final class Pseudonyms {
     }
     if (block != null && network.equals(around)) {
       return block.shown();
+    }
+    if (block != null && hostBits(network) > 0) {
+      return place(
+          "the part " + network,
+          Math.min(hostBits(network), MOST_PART_BITS),
+          new ArrayList<>(taken));
     }
     IpAddress host =
         hostBits(network) == 0 ? replacement(first.family(), first.high(), first.low()) : null;
@@ -154,28 +173,18 @@ public final class Pseudonyms {
     return masks() && overlap(network, RANGE) && network.bits() < RANGE.bits();
   }
 
-  /** The host behind a pseudonym, and the own network behind more of its block. */
-  IpNetwork behind(IpNetwork shown) {
-    for (Block block : blocks) {
-      if (block.shown().contains(shown.address()) && shown.bits() >= block.shown().bits()) {
-        IpAddress host = block.hostOf(shown.address());
-        return hostBits(shown) == 0 ? new IpNetwork(host, host.width()) : block.own();
-      }
-    }
-    return shown;
-  }
-
   /**
-   * For a real address or part of an own network, which only a question can have brought: a network
-   * that lies in all that are wider than the own one, and in no other. Any other stays as it is.
+   * Where an address lies among the real ones. A real address of the site's own can only have been
+   * brought by a question. It lies in all networks that are wider than the own one, and in no
+   * other.
    */
-  IpNetwork blurred(IpNetwork network) {
-    IpAddress first = network.address();
-    Block block = blockOf(first.family(), first.high(), first.low());
-    if (block == null || network.bits() < block.own().bits()) {
-      return network;
+  IpNetwork unmasked(IpAddress shown) {
+    Block block = blockOf(shown.family(), shown.high(), shown.low());
+    if (block != null) {
+      return block.own().bits() == 0 ? RANGE : IpNetwork.holding(shown, block.own().bits() - 1);
     }
-    return block.own().bits() == 0 ? RANGE : IpNetwork.holding(first, block.own().bits() - 1);
+    IpAddress host = RANGE.contains(shown) ? hostOf(shown).orElse(shown) : shown;
+    return new IpNetwork(host, host.width());
   }
 
   /** The text, with a pseudonym for each own address that is written in it. */
@@ -299,14 +308,14 @@ public final class Pseudonyms {
    * Picks a block that overlaps none that is taken. Only its first 64 bits are drawn, so that a
    * small network's pseudonyms are short to write and cheap to send.
    */
-  private IpNetwork place(String name, int hostBits, List<IpNetwork> taken) {
+  private IpNetwork place(String name, int hostBits, List<IpNetwork> others) {
     checkArgument(hostBits <= MOST_HOST_BITS, "%s is too large to be masked", name);
     for (int attempt = 0; attempt < MOST_PLACEMENT_ATTEMPTS; attempt++) {
       long drawn = keyed.hashString("place " + attempt + " of " + name, UTF_8).asLong();
       IpAddress inside = IpAddress.ipv6(RANGE.address().high() | drawn >>> RANGE.bits(), 0);
       IpNetwork block = IpNetwork.holding(inside, inside.width() - hostBits);
-      if (taken.stream().noneMatch(other -> overlap(block, other))) {
-        taken.add(block);
+      if (others.stream().noneMatch(other -> overlap(block, other))) {
+        others.add(block);
         return block;
       }
     }
@@ -314,23 +323,28 @@ public final class Pseudonyms {
   }
 
   /**
-   * Adds the IPv6-mapped, NAT64 and 6to4 forms of each IPv4 network. Some sensors log a host in
-   * such a form, which would identify it just as well.
+   * Adds the IPv6-mapped form of each IPv4 network. Some sensors log a host in that form, which
+   * would identify it just as well.
    */
-  private static List<IpNetwork> withIpv6Forms(List<IpNetwork> networks) {
+  private static List<IpNetwork> withMappedForms(List<IpNetwork> networks) {
     List<IpNetwork> all = new ArrayList<>(networks);
     for (IpNetwork network : networks) {
       if (network.address().family() == 4) {
         all.add(new IpNetwork(IpAddress.parse("::ffff:" + network.address()), 96 + network.bits()));
-        all.add(
-            new IpNetwork(IpAddress.parse("64:ff9b::" + network.address()), 96 + network.bits()));
-        all.add(
-            new IpNetwork(
-                IpAddress.ipv6(0x2002L << 48 | network.address().low() << 16, 0),
-                16 + network.bits()));
       }
     }
     return new SiteNetworks(all).outermost();
+  }
+
+  /** An IPv4 network as NAT64 and 6to4 write it. */
+  private static Stream<IpNetwork> translatedForms(IpNetwork network) {
+    IpAddress first = network.address();
+    return first.family() == 4
+        ? Stream.of(
+            new IpNetwork(IpAddress.parse("64:ff9b::" + first), 96 + network.bits()),
+            new IpNetwork(
+                IpAddress.ipv6(0x2002L << 48 | first.low() << 16, 0), 16 + network.bits()))
+        : Stream.empty();
   }
 
   private static boolean overlap(IpNetwork one, IpNetwork other) {

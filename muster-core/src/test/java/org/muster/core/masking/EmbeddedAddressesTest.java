@@ -1,8 +1,10 @@
 package org.muster.core.masking;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.IpAddress;
@@ -26,6 +28,15 @@ class EmbeddedAddressesTest {
 
     assertThat(mask.pseudonymOf(logged).flatMap(mask::hostOf)).contains(logged);
     assertThat(mask.pseudonymOf(IpAddress.parse(address.replace("a01:", "a02:")))).isEmpty();
+  }
+
+  /** Under this secret, the block for 6to4 would like the place of the one for IPv4. */
+  @Test
+  void thoseFormsMoveNoPseudonymOfRelease040() {
+    Pseudonyms crowded =
+        new Pseudonyms("7426".getBytes(UTF_8), List.of(IpNetwork.parse("0.0.0.0/0")));
+
+    assertThat(crowded.show("10.1.2.3")).isEqualTo("e571:182a:afe3:e0b0::54de:2cc0");
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -102,7 +103,10 @@ class PseudonymsTest {
     IpAddress host = shown("10.1.2.3");
     assertThat(site.show(IpNetwork.parse("10.1.2.3"))).isEqualTo(new IpNetwork(host, 128));
     assertThat(site.show(IpNetwork.parse("10.1.0.0/16"))).isEqualTo(IpNetwork.holding(host, 112));
-    assertThat(site.show(IpNetwork.parse("10.1.2.0/24")).address()).matches(site::isOpaque);
+    IpNetwork part = site.show(IpNetwork.parse("10.1.2.0/24"));
+    assertThat(part.bits()).isEqualTo(120);
+    assertThat(part.address()).matches(Pseudonyms.RANGE::contains);
+    assertThat(site.loggedAs(part)).contains(List.of());
     assertThat(site.show(IpNetwork.holding(host, 112)).address()).matches(site::isOpaque);
     for (String wider : new String[] {"10.0.0.0/8", "2001:db8::/31", "e000::/3", "11.0.0.0/8"}) {
       assertThat(site.show(IpNetwork.parse(wider))).hasToString(wider);

@@ -16,6 +16,9 @@ import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.MaskedBlocklist;
+import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -29,6 +32,10 @@ public final class AddedFunctions {
   /** An address has the first three. */
   private static final List<Field> NETWORK_FIELDS =
       List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
+
+  private interface Unmasking {
+    @Nullable IpNetwork apply(MaskedBlocklist list, IpNetwork shown);
+  }
 
   private AddedFunctions() {}
 
@@ -50,13 +57,20 @@ public final class AddedFunctions {
     }
     // These are volatile so that a kept statement cannot remember what they gave another site.
     try (var siteName = scalar("site_name", VARCHAR);
-        var unmasked =
-            scalar("unmasked_network", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
+        var address =
+            scalar("unmasked_address", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
+        var entry =
+            scalar("unmasked_entry", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
         var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
       siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
-      unmasked
+      address
           .withVolatile()
-          .withVectorizedFunction(AddedFunctions::unmaskedPart)
+          .withVectorizedFunction(
+              (in, out) -> unmask(in, out, (list, host) -> list.unmasked(host.address())))
+          .register(connection);
+      entry
+          .withVolatile()
+          .withVectorizedFunction((in, out) -> unmask(in, out, MaskedBlocklist::entryShownAs))
           .register(connection);
       listed.withVolatile().withVectorizedFunction(ListedFunction::apply).register(connection);
     }
@@ -84,11 +98,13 @@ public final class AddedFunctions {
     writePart(arguments, result, AddedFunctions::masked);
   }
 
-  private static void unmaskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+  private static void unmask(
+      DuckDBDataChunkReader arguments, DuckDBWritableVector result, Unmasking change) {
+    MaskedBlocklist list = Execution.current().blocklist();
     writePart(
         arguments,
         result,
-        shown -> Masking.unmask(shown.vectors(), Execution.current().blocklist()));
+        shown -> Masking.replace(shown.vectors(), network -> change.apply(list, network)));
   }
 
   private static void writePart(

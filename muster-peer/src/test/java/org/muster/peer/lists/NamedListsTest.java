@@ -476,6 +476,7 @@ class NamedListsTest {
   void aRestrictedListLetsAQuestionBeThatOnlySharesItsName(String sql) throws Exception {
     put(TWO, Tlp.RED);
     assertThat(plan(asking(sql)).getListsList()).isEmpty();
+    assertThat(lists.attachTo(asking(sql)).lists()).allMatch(list -> list.content().isEmpty());
   }
 
   private String label() throws Exception {

@@ -131,10 +131,10 @@ public record AttachedList(
         Optional.empty());
   }
 
-  /** The same list, which a question is rejected for reading. */
+  /** The list without its rows, which a question is rejected for reading. */
   public AttachedList barred(String why) {
     return new AttachedList(
-        reference, content, columnNames, columnTypes, pseudonymous, Optional.of(why));
+        reference, ByteString.EMPTY, columnNames, columnTypes, pseudonymous, Optional.of(why));
   }
 
   /** Whether all the numbers are exact numerics at the largest of their scales. */

@@ -31,9 +31,39 @@ record JoinConditions(List<Expression> all, int leftWidth) {
 
   /** An IP_IN with the address on one side and the network on the other. */
   Optional<Expression> containment() {
-    return all.stream()
-        .filter(each -> each.getCall().getOperator() == Call.Operator.IP_IN && spansSides(each))
-        .findFirst();
+    return all.stream().filter(this::isContainment).findFirst();
+  }
+
+  /**
+   * For a condition {@code COALESCE(a, b)} of two containments, the conditions of two inner joins
+   * that together have this one's pairs, and that can each be hashed. Otherwise none.
+   */
+  List<JoinConditions> alternatives() {
+    for (Expression condition : all) {
+      List<Expression> tests = condition.getCall().getArgumentsList();
+      if (condition.getCall().getOperator() == Call.Operator.COALESCE
+          && tests.size() == 2
+          && tests.stream().allMatch(this::isContainment)) {
+        Call.Builder isNull =
+            Call.newBuilder().setOperator(Call.Operator.IS_NULL).addArguments(tests.getFirst());
+        Expression undecided = condition.toBuilder().setCall(isNull).build();
+        return List.of(
+            replacing(condition, List.of(tests.getFirst())),
+            replacing(condition, List.of(tests.getLast(), undecided)));
+      }
+    }
+    return List.of();
+  }
+
+  private JoinConditions replacing(Expression condition, List<Expression> others) {
+    List<Expression> changed = new ArrayList<>(all);
+    changed.remove(condition);
+    changed.addAll(others);
+    return new JoinConditions(changed, leftWidth);
+  }
+
+  private boolean isContainment(Expression condition) {
+    return condition.getCall().getOperator() == Call.Operator.IP_IN && spansSides(condition);
   }
 
   boolean isOnLeft(Expression expression) {

@@ -56,6 +56,16 @@ final class Joins {
 
   private Select inner(Select left, Select right) {
     Optional<Expression> containment = conditions.containment();
+    List<JoinConditions> alternatives =
+        containment.isEmpty() ? conditions.alternatives() : List.of();
+    if (!alternatives.isEmpty()) {
+      Supplier<Select> lefts = names.share(left);
+      Supplier<Select> rights = names.share(right);
+      return names.union(
+          alternatives.stream()
+              .map(each -> new Joins(names, leaves, each).inner(lefts.get(), rights.get()))
+              .toList());
+    }
     Select first = names.close(left);
     Select second = names.close(right);
     if (containment.isEmpty()) {

@@ -127,7 +127,9 @@ final class Operators {
       case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
       case UNMASKED ->
-          MaskedColumns.partwise("unmasked_network", AddressSql.convert(argument(0), type));
+          MaskedColumns.partwise(
+              argument(0).kind() == Type.Kind.CIDR ? "unmasked_entry" : "unmasked_address",
+              AddressSql.convert(argument(0), type));
       case BUCKET -> new Value(type, bucket(1));
       case IN_BUCKETS -> new Value(type, "in_buckets(%s, %s)".formatted(bucket(2), sql(1)));
       case CONCAT -> concatenation();

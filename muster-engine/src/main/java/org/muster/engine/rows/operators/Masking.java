@@ -2,7 +2,8 @@ package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.core.masking.MaskedBlocklist;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.schema.IpAddress;
@@ -60,11 +61,16 @@ public final class Masking {
     return parts;
   }
 
-  /** Changes a column of networks into what is tested against the site's blocklist. */
-  public static List<Vector> unmask(List<Vector> parts, MaskedBlocklist blocklist) {
+  /** Changes each network in a column. */
+  public static List<Vector> replace(
+      List<Vector> parts, Function<IpNetwork, @Nullable IpNetwork> change) {
     for (int row = 0, rows = parts.getFirst().size(); row < rows; row++) {
-      if (!parts.getFirst().isNull(row)) {
-        IpNetwork network = blocklist.unmasked(networkAt(parts, row));
+      IpNetwork network = parts.getFirst().isNull(row) ? null : change.apply(networkAt(parts, row));
+      if (network == null) {
+        for (Vector part : parts) {
+          part.setNull(row);
+        }
+      } else {
         parts.get(0).values()[row] = network.address().family();
         parts.get(1).values()[row] = network.address().high();
         parts.get(2).values()[row] = network.address().low();
