@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -120,6 +121,26 @@ class OwnBlocklistTest {
     assertSameRows(sql);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT host(src_ip), count(*) FROM recent r WHERE EXISTS (SELECT FROM blocklist b WHERE %s) GROUP BY src_ip ORDER BY min(src_port)",
+        "SELECT src_ip, network, count(*) FROM recent r JOIN blocklist b ON %s GROUP BY 1, 2 ORDER BY min(src_port), min(reason)"
+      })
+  void whatMatchesIsShownMasked(String sql) {
+    List<String> entries = BLOCKLISTS.getLast();
+    list(entries);
+    Plan plan = plan(sql.formatted(HOLDS));
+    String expected =
+        Pattern.compile("\"([^\"]+)\"")
+            .matcher(plain.run(plan, 1))
+            .replaceAll(value -> '"' + shown(value.group(1)) + '"');
+
+    assertThat(expected).contains(MASK.show("10.1.200.1")).doesNotContain("10.1.2", "2001:db8");
+    assertThat(fromMemory.run(plan, 1)).isEqualTo(expected);
+    assertThat(fromStore.run(plan, 1)).isEqualTo(expected);
+  }
+
   @Test
   @ExpectedFailure(value = "masked-hosts-miss-their-blocklist", showing = "10.1.200.0/24")
   void norOneThatIsMadeAfterTheRowsHaveLeft() {
@@ -148,6 +169,10 @@ class OwnBlocklistTest {
         "SELECT count(*) FROM recent r JOIN (SELECT site, network, reason FROM blocklist UNION ALL SELECT site, '%s', 'z' FROM sites) b ON %s WHERE reason || src_port > 'z' AND src_ip <<= 'e000::/4'";
 
     assertThat(fromMemory.run(plan(sql.formatted(network, HOLDS)), 1)).isEqualTo("[[0]]");
+  }
+
+  private static String shown(String value) {
+    return value.contains("/") ? MASK.show(IpNetwork.parse(value)).toString() : MASK.show(value);
   }
 
   private static void assertSameRows(String sql) {
