@@ -236,6 +236,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
 - [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
 - [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
+- [A late flow was missed if its entry had left the list](late-flow-of-an-entry-that-left.md)
+- [A watch took its window for longer than it was](watch-misread-its-window.md)
+- [An upgraded watch does not make up the sweeps that 0.4.0 missed](upgrade-trusts-earlier-sweeps.md)
 - [A watch owed less than it had missed](watch-owed-too-little.md)
 - [Under churn, a standing question reported no fall](changes-under-churn-are-hidden.md)
 - [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
@@ -604,6 +607,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Whoever saved a question could change another's watch of it](author-changed-anothers-watch.md)
 - [A mistyped SET left the next question wide](mistyped-verb-left-the-scope-wide.md)
 - [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
 - [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)

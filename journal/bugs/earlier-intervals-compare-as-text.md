@@ -12,10 +12,12 @@
 - An array is held as a plan holds one.
 - Which times had a zone is found by binding the answer's SQL again, with its lists' columns unknown. A time that came from such a list gets the type of `now()`, for which `AT TIME ZONE` asks for a cast and does not guess.
 
-**Options that lost.** Giving lists a type for intervals changes their bytes, and answers that were built on them name those bytes by hash. So intervals stay text. Arrays could not, so `verify` takes either form. Calling such columns `timestamptz` in answers would break programs that read the type's name, and mend no stored answer.
+**Options that lost.** Giving lists a type for intervals changes their bytes, and answers that were built on them name those bytes by hash. So intervals stay text. Arrays could not, so `verify` and a replay take either form. Calling such columns `timestamptz` in answers would break programs that read the type's name, and mend no stored answer.
 
 **What stays.** A numeric with over 18 decimals is a double, as the manual says.
 
 **Test.** `PartialAnswersIT.anEarlierAnswerKeepsItsTypes` holds 20 uses to what the same question gives as a subquery, and 18 of them failed before. Also `anEarlierAnswersIntervalsCompareByTheirLength`, `aTimeIsConvertedAsInItsQuestionOrNotAtAll` and `AnswerListsTest`.
 
-**Cost.** Reading an answer with times binds one more statement, which was not timed. A site can replay a question of 0.4.0 over an answer with arrays only while it still has that list.
+**Cost.** Reading an answer with times binds one more statement, which was not timed.
+
+**Attempt to break it.** A model tester found that a question of 0.4.0 over an answer with arrays could no longer be replayed, since asking again brought the new bytes. A replay now makes an earlier answer's list itself, in whichever form the plan names. Test: `ListsIT.aReplayMakesTheListOfAnEarlierAnswerAgain`.

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static org.muster.lab.testpact.Launcher.muster;
 
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Addressees;
@@ -56,6 +59,26 @@ class TokenLimitsIT {
     assertThatThrownBy(() -> dashboard.ask(Question.of(PANEL))).hasMessageContaining("its share");
     assertThat(dashboard.ask(Question.of(PANEL).addressedTo(new Addressees.Local())).rows())
         .isEmpty();
+  }
+
+  @Test
+  void whoeverSavedAQuestionCannotChangeAnothersWatchOfIt() throws Exception {
+    PactSite home = pact.site(0);
+    MusterClient author = new MusterClient(home.url(), add("author", "--share=1%"));
+    String watch = "/v1/standing-questions/hers";
+    BodyPublisher daily = BodyPublishers.ofString("{\"every_ms\": 86400000}");
+    author.save("hers", "", Question.of("SELECT 1"));
+    home.client().call("PUT", watch, daily);
+
+    for (ThrowingCallable change :
+        List.<ThrowingCallable>of(
+            () -> author.save("hers", "", Question.of("SELECT 2")),
+            () -> author.call("PUT", watch, daily),
+            () -> author.call("DELETE", "/v1/saved-questions/hers", BodyPublishers.noBody()))) {
+      assertThatThrownBy(change).hasMessageContaining("Only operator");
+    }
+    home.client().call("DELETE", watch, BodyPublishers.noBody());
+    author.save("hers", "", Question.of("SELECT 2"));
   }
 
   @Test

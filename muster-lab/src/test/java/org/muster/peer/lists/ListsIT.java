@@ -104,6 +104,20 @@ class ListsIT {
   }
 
   @Test
+  void aReplayMakesTheListOfAnEarlierAnswerAgain() throws IOException {
+    String ports =
+        "SELECT src_ip, array_agg(DISTINCT dst_port) AS ports FROM flows GROUP BY 1 LIMIT 50";
+    String over =
+        "SELECT count(*) FROM flows JOIN muster_answer('%s') USING (src_ip) WHERE ports[1] = dst_port";
+    String first = pact.site(0).client().ask(Question.of(ports)).id();
+    String id = pact.site(0).client().ask(Question.of(over.formatted(first))).id();
+    pact.site(3).process().kill();
+    pact.start(pact.sites().subList(3, 6));
+
+    assertThat(pact.site(3).client().get("/v1/contributions/" + id).path("outputs")).isNotEmpty();
+  }
+
+  @Test
   void aPageWithoutAddressesHasTheColumnsOfContextToo() throws Exception {
     assertThat(muster(0, "query", "--context", "--format", "csv", "SELECT NULL::inet AS ip").out())
         .isEqualTo("ip,ip_asn,ip_owner,ip_country\n,,,\n");

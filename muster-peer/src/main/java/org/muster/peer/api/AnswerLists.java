@@ -70,13 +70,11 @@ public final class AnswerLists {
     return list.readAs(List.copyOf(types));
   }
 
-  /** How another answer may name it. Up to release 0.4.0, an array was held as its JSON. */
-  public static List<UsedList> namesOf(ByteString json) throws IOException {
+  /** The lists that it may have been. Up to release 0.4.0, an array was held as its JSON. */
+  public static List<AttachedList> formsOf(ByteString json) throws IOException {
     Answer answer = parse(json);
-    return Stream.of(
-            listOf(answer, AnswerLists::arrayText), listOf(answer, (array, _) -> array.toString()))
-        .map(list -> UsedList.of(list.reference()))
-        .toList();
+    return List.of(
+        listOf(answer, AnswerLists::arrayText), listOf(answer, (array, _) -> array.toString()));
   }
 
   private static AttachedList listOf(Answer answer, BiFunction<JsonNode, String, String> arrays) {

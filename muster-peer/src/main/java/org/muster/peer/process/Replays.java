@@ -10,13 +10,16 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Subject;
 import org.muster.core.execution.Computed;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
@@ -30,7 +33,9 @@ import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.packing.Batches;
+import org.muster.peer.api.AnswerLists;
 import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Replies;
 import org.muster.peer.api.Routes;
 import org.muster.peer.audit.AuditFiles;
@@ -38,6 +43,8 @@ import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.lists.AnswerReferences;
+import org.muster.sql.lists.AttachedList;
 
 /**
  * Shows an operator what their site put into an answer, by computing it again. No data leaves the
@@ -81,14 +88,45 @@ record Replays(
           LoggedRelease logged =
               LoggedRelease.find(AuditFiles.under(stateDir), answer.subject(), snapshot);
           Plan plan = planOf(answer.subject(), logged);
-          return questions
-              .keptLists(plan)
-              .thenCompose(lists -> replay(plan, lists, snapshot, logged));
+          return listsOf(plan).thenCompose(lists -> replay(plan, lists, snapshot, logged));
         }
       }
       return refuse(409, "not_covered", "This answer does not cover " + site + ".");
     } catch (IOException | InvalidQueryException problem) {
       return refuse(422, "query_failed", String.valueOf(problem.getMessage()));
+    }
+  }
+
+  /** Those that this peer still has, or can make again from a stored answer. */
+  private CompletableFuture<List<ByteString>> listsOf(Plan plan) {
+    List<ByteString> found = new ArrayList<>();
+    CompletableFuture<?> all = CompletableFuture.completedFuture(found);
+    for (ListReference list : plan.getListsList()) {
+      all =
+          all.thenCompose(_ -> questions.kept(list))
+              .thenCompose(
+                  kept -> kept.isPresent() ? CompletableFuture.completedFuture(kept) : remade(list))
+              .thenAccept(content -> content.ifPresent(found::add));
+    }
+    return all.thenApply(_ -> found);
+  }
+
+  private CompletableFuture<Optional<ByteString>> remade(ListReference list) {
+    return AnswerReferences.idOfList(list.getName())
+        .map(id -> questions.fetch(id, resources.replayThreads, text -> contentOf(list, text)))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()))
+        .thenApply(content -> content.flatMap(Function.identity()));
+  }
+
+  private static Optional<ByteString> contentOf(ListReference list, ByteString answer) {
+    try {
+      return ReadingRoom.read(ReadingRoom.bytesOfTree(answer), () -> AnswerLists.formsOf(answer))
+          .stream()
+          .filter(form -> form.reference().equals(list))
+          .map(AttachedList::content)
+          .findFirst();
+    } catch (IOException | IllegalArgumentException noList) {
+      return Optional.empty();
     }
   }
 

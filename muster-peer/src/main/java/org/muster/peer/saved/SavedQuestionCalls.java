@@ -47,6 +47,9 @@ public final class SavedQuestionCalls {
     /** Throws unless the caller may have this asked in place of what has its name. */
     void checkReplacement(SavedQuestion entry, Caller caller) throws HttpException;
 
+    /** Throws unless the caller may change what asks it, if anything does. */
+    void checkMayChange(String name, Caller caller) throws HttpException;
+
     void delete(String name) throws IOException;
   }
 
@@ -130,6 +133,7 @@ public final class SavedQuestionCalls {
 
   private JsonNode delete(Call call) throws HttpException, IOException {
     saved.brief(call.name()).checkMayChange(call.caller());
+    dependants.checkMayChange(call.name(), call.caller());
     dependants.delete(call.name());
     saved.delete(call.name());
     return JSON.createObjectNode().put("deleted", true);

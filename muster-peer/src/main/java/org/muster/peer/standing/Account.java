@@ -1,6 +1,7 @@
 package org.muster.peer.standing;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -150,6 +151,12 @@ final class Account {
   long heldAt;
 
   /**
+   * What each list's {@link Mark#held} was up to these times, for records that come late. They are
+   * kept for an hour.
+   */
+  TreeMap<Long, Map<String, Long>> former = new TreeMap<>();
+
+  /**
    * Unless 0, a tick whose values and sites differ from a later one's. If it is the latest tick, a
    * comparison has found changes, and it is asked again to report them.
    */
@@ -180,6 +187,7 @@ final class Account {
     if (asOf < through) {
       // The clock has been set back. The times after it will come again.
       forget(asOf + 1, Spans.DUSK);
+      former.tailMap(asOf).clear();
       setBackAt = asOf;
       setBackFrom = Math.max(setBackFrom, through);
       lists.forEach((name, mark) -> kept.putIfAbsent(name, mark.held));
@@ -211,13 +219,33 @@ final class Account {
   Map<String, Mark> marksAt(long asOf) {
     Map<String, Mark> marks = new TreeMap<>(lists);
     if (isLeap(asOf)) {
-      marks.replaceAll((name, mark) -> mark.holding(oldestNeeded(name, mark), mark.nextHeld));
+      lower(marks, kept);
     }
     return marks;
   }
 
+  /** The same for a time that is read again. */
+  Map<String, Mark> marksOfThePast(long time) {
+    Map<String, Mark> marks = new TreeMap<>(lists);
+    lower(marks, former.getOrDefault(listedUntil(time), Map.of()));
+    return marks;
+  }
+
+  private static void lower(Map<String, Mark> marks, Map<String, Long> held) {
+    marks.replaceAll(
+        (name, mark) ->
+            mark.holding(Math.min(mark.held, held.getOrDefault(name, mark.held)), mark.nextHeld));
+  }
+
+  /** The last time that has the same entries as this one. */
+  long listedUntil(long time) {
+    return Objects.requireNonNullElse(former.ceilingKey(time), Spans.DUSK);
+  }
+
   long oldestNeeded(String list, Mark mark) {
-    return Math.min(mark.held, kept.getOrDefault(list, mark.held));
+    return Stream.concat(Stream.of(kept), former.values().stream())
+        .map(held -> held.getOrDefault(list, mark.held))
+        .reduce(mark.held, Math::min);
   }
 
   /** {@link #heldAt} is by another clock, so no entry may be let go on its account. */
@@ -243,7 +271,7 @@ final class Account {
       }
     }
     sites.keySet().retainAll(members);
-    pay(from, through, missing);
+    pay(former.isEmpty() ? from : Math.max(from, former.lastKey() + 1), through, missing);
     piecemeal.remove(Spans.DAWN, through - DAY_MILLIS);
     for (Span span : piecemeal.all()) {
       if (areOwedFor(span, missing)) {
@@ -282,6 +310,12 @@ final class Account {
     toCome.add(through + 1, Spans.DUSK);
     checkpoints.removeIf(each -> !toCome.removeAll(each.times()));
     if (setBackAt == 0 && through >= heldAt && due.within(Spans.DAWN, heldAt).isEmpty()) {
+      former.headMap(through - ReportedRows.HOLD_MILLIS).clear();
+      if (heldAt != 0
+          && !versions.isEmpty()
+          && lists.values().stream().anyMatch(mark -> mark.held != mark.nextHeld)) {
+        former.putIfAbsent(heldAt, Map.copyOf(Maps.transformValues(lists, Mark::held)));
+      }
       heldAt = newestStored(answer);
       versions.forEach((name, version) -> hold(name, version.number()));
     }

@@ -109,7 +109,10 @@ record Agenda(
   private long reach(long asOf) {
     return shape
         .window()
-        .map(window -> Math.max(asOf + 1, window.lastReaching(window.last(asOf) + 1)))
+        .map(
+            window ->
+                Math.clamp(
+                    window.lastReaching(window.last(asOf) + 1), asOf + 1, asOf + window.stride()))
         .orElse(Spans.DUSK);
   }
 
@@ -148,7 +151,10 @@ record Agenda(
     return inTurn(due)
         .filter(_ -> wish.mayOweMore(mostLoad))
         .map(
-            span -> {
+            whole -> {
+              Span span =
+                  new Span(
+                      whole.from(), Math.min(whole.until(), account.listedUntil(whole.from())));
               if (span.from() <= lastSwept
                   && (ticksFor(span) > MOST_BEFORE_A_SWEEP || span.from() <= lastSkipped)) {
                 long from = shape.isPerRecord() ? span.from() : Spans.DAWN;
@@ -157,6 +163,7 @@ record Agenda(
               }
               // Sites that have come back cannot tell the latest tick itself what they have stored.
               long latest = account.through - (account.unheardSince() == 0 ? 0 : 1);
+              latest = Math.min(latest, account.listedUntil(span.from()));
               long asOf = Math.max(span.from(), Math.min(latest, firstTickFor(span.from())));
               return new Work(Kind.PAST_TICK, firstRead(span.from(), asOf), asOf);
             });

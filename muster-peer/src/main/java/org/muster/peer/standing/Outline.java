@@ -73,7 +73,7 @@ record Outline(
       limits.add(
           Warnings.of(
               "unknown_window",
-              "The question uses now() in a way that gives no window, so records may fall between its ticks. Compare ts with now() less an interval."));
+              "No window can be read from the question, so records may fall between its ticks. Compare ts with now() less an interval."));
     }
     named.removeIf(_ -> !saved.isLocal());
     named.stream()

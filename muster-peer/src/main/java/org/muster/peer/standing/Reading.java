@@ -91,7 +91,10 @@ final class Reading {
     boolean mayRepeat =
         work.span().from() <= Math.max(account.setBackFrom, reported.forgottenUntil());
     checkpoints = mayRepeat || work.isSweep() ? List.copyOf(account.checkpoints) : List.of();
-    marks = account.marksAt(work.asOf());
+    marks =
+        work.kind() == Kind.PAST_TICK || work.kind() == Kind.OLD_RECORDS
+            ? account.marksOfThePast(work.span().from())
+            : account.marksAt(work.asOf());
     long earlier =
         switch (work.kind()) {
           // A site that does not remember the earlier tick goes by its age, so that must be past.

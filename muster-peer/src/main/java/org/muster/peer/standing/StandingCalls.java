@@ -77,13 +77,11 @@ public final class StandingCalls {
     }
     boolean isLocal = request.dryRun() ? request.local() : saved.brief(call.name()).asksLocally();
     StandingQuestions.checkRight(call.caller(), isLocal);
+    standing.checkMayChange(call.name(), call.caller());
     Settings settings =
         new Settings(
             call.name(),
-            standing
-                .ownerWhoMay(call.name(), webhook, isLocal)
-                .filter(call.caller()::mayActFor)
-                .orElse(call.caller().name()),
+            standing.ownerWhoMay(call.name(), webhook, isLocal).orElse(call.caller().name()),
             checked("The interval", request.everyMs()),
             lifetime(request.expiresInMs(), isLocal),
             webhook,
@@ -108,24 +106,16 @@ public final class StandingCalls {
   }
 
   private JsonNode renew(Call call) throws HttpException, IOException {
-    checkMayChange(call);
+    standing.checkMayChange(call.name(), call.caller());
     StandingQuestions.checkRight(call.caller(), standing.find(call.name()).settings().isLocal());
     standing.renew(call.name());
     return standing.describe(call.name(), call.caller());
   }
 
   private JsonNode delete(Call call) throws HttpException, IOException {
-    checkMayChange(call);
+    standing.checkMayChange(standing.find(call.name()).settings().name(), call.caller());
     standing.delete(call.name());
     return JSON.createObjectNode().put("deleted", true);
-  }
-
-  private void checkMayChange(Call call) throws HttpException {
-    String analyst = standing.find(call.name()).settings().analyst();
-    if (!call.caller().mayActFor(analyst)) {
-      throw new HttpException(
-          403, "forbidden", "Only " + analyst + " or an administrator can change this question.");
-    }
   }
 
   /** A local question spends no budget at other sites, so it need not expire. */

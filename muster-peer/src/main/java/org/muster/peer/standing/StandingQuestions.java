@@ -194,6 +194,16 @@ public final class StandingQuestions implements Closeable, Dependants {
   public void checkReplacement(SavedQuestion entry, Caller caller) throws HttpException {
     checkScope(entry.name(), entry.asksLocally());
     checkRight(caller, entry.asksLocally());
+    checkMayChange(entry.name(), caller);
+  }
+
+  @Override
+  public void checkMayChange(String name, Caller caller) throws HttpException {
+    String analyst = settingsOf(name).map(Settings::analyst).orElse(caller.name());
+    if (!caller.mayActFor(analyst)) {
+      throw new HttpException(
+          403, "forbidden", "Only " + analyst + " or an administrator can change this question.");
+    }
   }
 
   static void checkRight(Caller caller, boolean isLocal) throws HttpException {

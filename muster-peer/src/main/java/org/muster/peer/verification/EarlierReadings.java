@@ -71,7 +71,7 @@ public final class EarlierReadings {
         .forEach(why -> problems.add("It builds on answer " + id + ". " + why));
     waiting.add(earlier.subject());
     try {
-      return AnswerLists.namesOf(text);
+      return AnswerLists.formsOf(text).stream().map(list -> UsedList.of(list.reference())).toList();
     } catch (IllegalArgumentException unreadable) {
       throw new IOException(
           "It cannot have read answer " + id + ". " + unreadable.getMessage(), unreadable);

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.muster.core.attestation.Subject.UsedList;
 import org.muster.sql.lists.AttachedList;
 
 class AnswerListsTest {
@@ -18,14 +17,13 @@ class AnswerListsTest {
         {"id": "01", "rows": [[[22, null], "25:00:00"]],
          "columns": [{"name": "ports", "type": "integer[]"}, {"name": "span", "type": "interval"}]}""";
 
-    assertThat(AnswerLists.namesOf(ByteString.copyFromUtf8(answer)))
+    assertThat(AnswerLists.formsOf(ByteString.copyFromUtf8(answer)))
         .containsExactly(heldAs("v22,n"), heldAs("[22,null]"));
   }
 
-  private static UsedList heldAs(String ports) {
+  private static AttachedList heldAs(String ports) {
     List<AttachedList.Column> texts =
         List.of(new AttachedList.Column("ports", "text"), new AttachedList.Column("span", "text"));
-    return UsedList.of(
-        AttachedList.ofAnswer("01", texts, List.of(List.of(ports, "25:00:00"))).reference());
+    return AttachedList.ofAnswer("01", texts, List.of(List.of(ports, "25:00:00")));
   }
 }

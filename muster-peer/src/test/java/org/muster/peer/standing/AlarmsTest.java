@@ -11,6 +11,7 @@ import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +55,9 @@ class AlarmsTest {
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<String> everListed = new HashSet<>();
 
-  /** The flows that have been stored while their targets were listed. */
+  private final Map<String, Long> leftAt = new HashMap<>();
+
+  /** The flows that have been stored while their targets were listed, or were dated then. */
   private final Set<Flow> matches = new HashSet<>();
 
   private final Map<String, JsonNode> events = new LinkedHashMap<>();
@@ -177,6 +180,23 @@ class AlarmsTest {
     settle(90 * SECOND);
 
     assertThat(events.values()).noneMatch(event -> event.path("code").asText().equals("skipped"));
+  }
+
+  @Test
+  void anEntryThatHasLeftMatchesTheLateRecordsOfItsTimeAndNoLaterOnes() throws Exception {
+    startLocally();
+    feeds.put("one", target(1));
+    refresh("one");
+    passMinutes(5);
+    feeds.remove("one", target(1));
+    leftAt.put(target(1), now);
+    refresh("one");
+    passMinutes(30);
+    store("a", now - 31 * 60 * SECOND, target(1));
+    store("a", now - 60 * SECOND, target(1));
+    settle(90 * SECOND);
+
+    assertThat(events.values().toString()).doesNotContain(logs.flows.getLast().source());
   }
 
   /** This seed draws a local watch without a threshold. */
@@ -395,7 +415,7 @@ class AlarmsTest {
           refresh(gaining);
         }
       } else if (feeds.get(list).size() > 1) {
-        feeds.get(list).remove(random.nextInt(1, feeds.get(list).size()));
+        leftAt.put(feeds.get(list).remove(random.nextInt(1, feeds.get(list).size())), now);
         refresh(list);
       }
     }
@@ -415,6 +435,9 @@ class AlarmsTest {
             target,
             millis,
             isLocal ? clock() : now));
+    if ((!hasFaults || areFaultsBrief) && millis < leftAt.getOrDefault(target, Long.MIN_VALUE)) {
+      matches.add(logs.flows.getLast());
+    }
     noteMatches();
   }
 

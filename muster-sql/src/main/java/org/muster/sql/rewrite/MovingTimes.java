@@ -3,8 +3,11 @@ package org.muster.sql.rewrite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Apply;
@@ -25,6 +28,7 @@ final class MovingTimes {
   private static final Duration SHIFT = Duration.parse("P400DT1H1M1.001S");
 
   private static final long LONGEST_PERIOD_MILLIS = Duration.ofDays(32).toMillis();
+  private static final long SECOND_MILLIS = 1_000;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /**
@@ -56,14 +60,29 @@ final class MovingTimes {
   MovingTimes(Instant asOf, Function<Instant, QueryTree> binder) {
     this.asOf = asOf.toEpochMilli();
     this.binder = binder;
-    List<Use> own = usesOf(binder.apply(asOf));
+    QueryTree query = binder.apply(asOf);
+    List<Use> own = usesOf(query);
     List<Use> others = usesOf(binder.apply(otherThan(asOf)));
-    isObscure = own.size() != others.size();
+    isObscure = own.size() != others.size() || NewestRecord.boundsAWindow(query.root());
     for (int at = 0; at < own.size() && own.size() == others.size(); at++) {
       if (!own.get(at).equals(others.get(at))) {
         note(at, own.get(at), others.get(at));
       }
     }
+    // Where only some scans end, the others' later records may be all that counts, as in NOT IN.
+    long scans = logScansIn(query.root());
+    for (Window.Edge end : starts.isEmpty() ? Set.<Window.Edge>of() : new LinkedHashSet<>(ends)) {
+      if (Collections.frequency(ends, end) < scans
+          && end.movesAt() - end.value() >= SECOND_MILLIS) {
+        starts.add(shifted(end, 1));
+      }
+    }
+  }
+
+  private static long logScansIn(Node node) {
+    return node instanceof Node.Scan scan && scan.definition().isLog()
+        ? 1
+        : node.inputs().stream().mapToLong(MovingTimes::logScansIn).sum();
   }
 
   static boolean differ(QueryTree query, QueryTree other) {

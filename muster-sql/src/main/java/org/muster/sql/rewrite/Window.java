@@ -28,7 +28,10 @@ public record Window(List<Edge> starts, List<Edge> ends) {
   }
 
   public long last(long asOf) {
-    long first = first(asOf);
+    return endAfter(first(asOf), asOf);
+  }
+
+  private long endAfter(long first, long asOf) {
     return ends.stream()
         .map(edge -> edge.at(asOf))
         .filter(end -> end >= first)
@@ -60,7 +63,8 @@ public record Window(List<Edge> starts, List<Edge> ends) {
    */
   public long stride() {
     return starts.stream()
-        .mapToLong(edge -> Math.max(edge.period, last(edge.movesAt) + 1 - edge.value))
+        .mapToLong(
+            edge -> Math.max(edge.period, endAfter(edge.value, edge.movesAt) + 1 - edge.value))
         .min()
         .orElseThrow();
   }

@@ -171,6 +171,29 @@ class SweepTest {
     assertThat(shape.isPerRecord()).isEqualTo(isPerRecord);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ts > $3600s AND src_ip NOT IN (SELECT src_ip FROM flows WHERE ts < $5s) | 5
+          ts > $3600s EXCEPT SELECT src_ip FROM flows WHERE ts <= $5s | 5
+          ts BETWEEN $35s AND $30s UNION SELECT src_ip FROM firewall WHERE ts > $25s | 5
+          ts BETWEEN $60s AND $5s UNION SELECT src_ip FROM firewall WHERE ts BETWEEN $60s AND $5s | 55
+          ts BETWEEN $60s AND now() AND src_ip IN (SELECT src_ip FROM firewall) | 60
+          ts > $60s GROUP BY 1 HAVING max(ts) - min(ts) > INTERVAL '1 second' | 60
+          """)
+  void noRecordCanFallBetweenTwoTicks(String clauses, int seconds) {
+    WatchShape shape =
+        shape(
+            "SELECT src_ip FROM flows WHERE "
+                + clauses.replaceAll("\\$(\\d+s)", "now() - INTERVAL '$1'"));
+
+    assertThat(shape.isObscure()).isFalse();
+    assertThat(shape.window().orElseThrow().stride())
+        .isBetween(seconds * 1000L - 1, seconds * 1000L + 1);
+  }
+
   @Test
   void aWindowThatBeginsAtAWholeHourLastReachesItJustBeforeTheNext() {
     Window window =
@@ -185,7 +208,9 @@ class SweepTest {
   @ValueSource(
       strings = {
         "extract(epoch FROM ts) > extract(epoch FROM now()) - 300",
-        "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'"
+        "date_trunc('hour', ts) > now() - INTERVAL '5 minutes'",
+        "ts > (SELECT max(ts) FROM flows) - INTERVAL '5 minutes'",
+        "ts >= (SELECT date_trunc('hour', max(ts)) FROM firewall)"
       })
   void aWindowThatCannotBeFoundIsObscure(String window) {
     assertThat(shape("SELECT 1 FROM flows WHERE " + window).isObscure()).isTrue();
