@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.store.repeats.OpenFlowTable;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -75,6 +76,7 @@ public final class SiteStore implements Closeable {
 
   private final UnstoredGaps unstoredGaps;
   private final WaitingStarts waitingStarts = new WaitingStarts();
+  private final OpenFlowTable openFlows = new OpenFlowTable();
   private final Losses losses = new Losses();
   private final BackdatedBatches backdated = new BackdatedBatches();
 
@@ -183,6 +185,10 @@ public final class SiteStore implements Closeable {
 
   void addBars(List<Bar> bars, boolean areErased) throws StoreException {
     commit(null, false, transaction -> Bars.add(transaction.connection(), bars, areErased));
+  }
+
+  public OpenFlowTable openFlows() {
+    return openFlows;
   }
 
   public WaitingStarts waitingStarts() {

@@ -99,7 +99,15 @@ final class ParsedRecord {
     }
   }
 
-  /** Likewise for a mere start, which the first of the rows describes. */
+  /** Totals that span more time than a row can are left to the end, and only mark their own time. */
+  static List<Flow> totalsAt(List<Flow> rows, long reportedMillis) {
+    Flow first = rows.getFirst();
+    return first.durationMillis() == null
+        ? List.of(first.during(reportedMillis, 0).withCounts(0, 0))
+        : rows;
+  }
+
+  /** Passes on a mere start, which the first of the rows describes. */
   void started(Function<ParsedRecord, List<Flow>> reading) {
     open(
         report -> {

@@ -155,7 +155,7 @@ public final class ZeekParser extends LineParser {
   }
 
   private static List<Flow> openFlows(Fields fields) {
-    return fields.find("duration") == null ? List.of() : flows(fields);
+    return ParsedRecord.totalsAt(flows(fields), time(fields.text("ts")) + millis(fields.text("duration")));
   }
 
   /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */

@@ -1,5 +1,8 @@
 package org.muster.ingest.progress;
 
+import org.muster.store.repeats.OpenFlowTable;
+import org.muster.store.reading.Head;
+import org.muster.store.writing.Bars;
 import com.google.common.collect.Streams;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -69,7 +72,22 @@ public final class Admission {
         mayBeOfAnyAge
             ? ErasedRows.ofAnyAge(transaction, undated)
             : ErasedRows.atAnyTime(transaction, undated);
-    return new Admission(erased::includes, isLikeAnErasedOne.or(erased::mayInclude));
+    return new Admission(
+        erased::includes,
+        isLikeAnErasedOne.or(erased::mayInclude).or(endsOfErasedReports(records, transaction)));
+  }
+
+  /** A connection that was reported as open has had rows with other times than its end's. */
+  private static Predicate<Row> endsOfErasedReports(List<FileRecord> records, Transaction transaction)
+      throws SQLException {
+    long erasedUntil = Bars.lastMillis(transaction.connection(), true);
+    if (erasedUntil == Head.NEVER || !OpenFlowTable.TABLE.existsIn(transaction.connection())) {
+      return _ -> false;
+    }
+    return ErasedRows.atAnyTime(
+        transaction,
+        rowsOf(records.stream())
+            .filter(row -> row instanceof Flow end && OpenFlows.isLong(end) && OpenFlow.endOf(end) <= erasedUntil));
   }
 
   /** For reports of open connections, whose times differ from those of the erased rows. */

@@ -3,18 +3,27 @@ package org.muster.ingest.progress;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Range;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.schema.Flow;
-import org.muster.ingest.totals.Volume;
-import org.muster.store.repeats.TotalsTable;
+import org.muster.store.repeats.OpenFlowTable.Change;
+import org.muster.store.repeats.OpenFlowTable.Counts;
+import org.muster.store.repeats.OpenFlowTable.Entry;
+import org.muster.store.writing.Bars;
 
-/** One direction of a connection that has been reported as open, and how much of it is counted. */
+/**
+ * The account of one direction of a connection that has been reported as open. A report raises its
+ * balance to the report's totals, and stores the difference. An end leaves out as much of the
+ * balance as it can, and lowers it by that.
+ *
+ * <p>So once all ends have come, the rows add up to them, even if the account was that of two
+ * connections or two sensors. If a report's rows are withdrawn after the end, the balance is
+ * negative, and any report or end that comes again makes that good.
+ */
 final class OpenFlow {
   /** Two reports of one connection may disagree so much about a time. */
-  private static final long JITTER_MILLIS = 5_000;
+  static final long JITTER_MILLIS = 5_000;
 
   /** A start that is worked out from a duration is late by as long as the flow has been idle. */
   private static final long LATEST_START_MILLIS = Duration.ofMinutes(3).toMillis();
@@ -25,55 +34,41 @@ final class OpenFlow {
   /** After a longer time without a row, a report also gives an empty one at its own time. */
   private static final long LONGEST_PAUSE_MILLIS = Duration.ofMinutes(5).toMillis();
 
-  private static final Duration AWAITED_FOR = Duration.ofDays(7);
+  private static final Counts NONE = new Counts(0, 0);
 
-  private final long bucket;
-  private final long id;
-  private final long startMillis;
+  private final Entry stored;
   private long lastMillis;
-  private boolean hasRow;
-  private boolean hasEnded;
-  private Volume highest = Volume.NONE;
-
-  /** Less than the highest totals if an import has been undone. */
-  private Volume counted = Volume.NONE;
-
-  private Volume addedNow = Volume.NONE;
+  private long endedMillis;
+  private long endMark;
+  private long packets;
+  private long bytes;
+  private boolean hasRow = true;
+  private boolean endsNow;
 
   OpenFlow(long bucket, long startMillis) {
-    this.bucket = bucket;
-    this.startMillis = startMillis;
-    id = bucket + startMillis;
-    lastMillis = startMillis;
+    this(new Entry(bucket, startMillis, startMillis, 0, 0, NONE, false));
+    hasRow = false;
   }
 
-  OpenFlow(TotalsTable.Sum stored) throws InvalidProtocolBufferException {
-    OpenFlowState state = OpenFlowState.parseFrom(stored.state());
-    bucket = stored.bucket();
-    id = stored.flow();
-    startMillis = state.getStartMillis();
-    lastMillis = stored.lastMoment();
-    hasRow = true;
-    hasEnded = state.getHasEnded();
-    highest = Volume.of(state.getTotalsList());
-    counted = Volume.of(stored.added());
+  OpenFlow(Entry stored) {
+    this.stored = stored;
+    lastMillis = stored.lastMillis();
+    endedMillis = stored.endedMillis();
+    endMark = stored.endMark();
+    packets = stored.balance().packets();
+    bytes = stored.balance().bytes();
   }
 
-  long id() {
-    return id;
+  Entry stored() {
+    return stored;
   }
 
   /** Returns whether a row of the same addresses and ports goes on to a report's time. */
   static boolean reaches(Flow row, Flow report) {
-    return reaches(row, report.timeMillis(), endOf(report));
-  }
-
-  /** A row without a duration has the time of either its start or its end. */
-  private static boolean reaches(Flow row, long startMillis, long reportedMillis) {
     return row.durationMillis() == null
-        ? row.timeMillis() >= startMillis - JITTER_MILLIS
-        : row.timeMillis() <= latestStart(startMillis, reportedMillis)
-            && endOf(row) >= reportedMillis - JITTER_MILLIS;
+        ? row.timeMillis() >= report.timeMillis() - JITTER_MILLIS
+        : row.timeMillis() <= latestStart(report.timeMillis(), endOf(report))
+            && endOf(row) >= endOf(report) - JITTER_MILLIS;
   }
 
   private static long latestStart(long startMillis, long reportedMillis) {
@@ -84,76 +79,88 @@ final class OpenFlow {
     return flow.timeMillis() + requireNonNullElse(flow.durationMillis(), 0);
   }
 
-  /** One device cannot have two connections with the same addresses and ports at once. */
+  long distanceTo(Flow flow) {
+    return Math.abs(flow.timeMillis() - stored.startMillis());
+  }
+
   boolean isReportedBy(Flow report) {
-    return endOf(report) >= startMillis - JITTER_MILLIS
-        && (hasEnded
-            ? endOf(report) <= lastMillis + JITTER_MILLIS && !volumeOf(report).exceeds(highest)
-            : report.timeMillis() <= lastMillis + JITTER_MILLIS);
+    return endOf(report) >= stored.startMillis() - JITTER_MILLIS
+        && report.timeMillis() <= lastMillis + JITTER_MILLIS;
   }
 
-  /** Only one row ends it, so a second device's row of the same connection counts whole. */
+  /** A row without a duration has the time of either its start or its end. */
   boolean isEndedBy(Flow row) {
-    return !hasEnded && reaches(row, startMillis, lastMillis) && !counted.exceeds(volumeOf(row));
+    return endOf(row) >= stored.startMillis() - JITTER_MILLIS
+        && (row.durationMillis() == null
+            ? endedMillis == 0 || row.timeMillis() <= lastMillis + JITTER_MILLIS
+            : row.timeMillis() <= latestStart(stored.startMillis(), lastMillis));
   }
 
-  /** Returns the rows that a report adds, which go on from the report before. */
-  List<Flow> add(Flow report) {
-    Volume totals = volumeOf(report);
-    highest = highest.max(totals);
-    Volume growth = highest.beyond(counted).min(totals);
-    long reported = endOf(report);
-    if (hasRow && growth.isEmpty() && (hasEnded || reported <= lastMillis + JITTER_MILLIS)) {
+  /** Returns whether this very end has been counted, and gave another row than its own. */
+  boolean hasHad(Flow end) {
+    return endMark == markOf(end);
+  }
+
+  boolean hasEndedBy(Flow report) {
+    return endOf(report) - JITTER_MILLIS <= endedMillis;
+  }
+
+  /** Returns a report or an end without what the balance covers of it. */
+  Flow less(Flow flow) {
+    return flow.withCounts(
+        Math.max(0, flow.packets() - Math.max(0, packets)), Math.max(0, flow.bytes() - Math.max(0, bytes)));
+  }
+
+  /** Returns the rows for a report's growth, which go on from the report before. */
+  List<Flow> add(Flow growth) {
+    long reported = endOf(growth);
+    if (hasRow && isEmpty(growth) && reported <= lastMillis + JITTER_MILLIS) {
       return List.of();
     }
-    List<Flow> rows = new ArrayList<>(2);
-    Flow row = sinceLastReport(report, growth);
-    rows.add(row);
-    if (reported - row.timeMillis() > LONGEST_PAUSE_MILLIS) {
-      rows.add(report.during(reported, null).withCounts(0, 0));
+    List<Flow> rows = new ArrayList<>(List.of(sinceLastReport(growth)));
+    if (reported - rows.getFirst().timeMillis() > LONGEST_PAUSE_MILLIS) {
+      rows.add(growth.during(reported, null).withCounts(0, 0));
     }
-    count(growth, reported);
+    packets += growth.packets();
+    bytes += growth.bytes();
+    lastMillis = Math.max(lastMillis, reported);
+    hasRow = true;
     return rows;
   }
 
-  /** Returns what is left of the connection's last row, which may be no packet and no byte. */
-  Flow restOf(Flow end) {
-    return sinceLastReport(end, volumeOf(end).beyond(counted));
+  /** Returns a row for what has been withdrawn of a report or an end that comes again. */
+  List<Flow> makeGood(Flow again) {
+    Flow row =
+        again.withCounts(Math.clamp(-packets, 0, again.packets()), Math.clamp(-bytes, 0, again.bytes()));
+    packets += row.packets();
+    bytes += row.bytes();
+    return isEmpty(row) ? List.of() : List.of(row);
   }
 
-  void end(Flow end) {
-    highest = highest.max(volumeOf(end));
-    hasEnded = true;
-    count(volumeOf(end).beyond(counted), endOf(end));
+  /** Lowers the balance by what it covers of an end, and returns the rest of that. */
+  Flow settle(Flow end) {
+    Flow rest = less(end);
+    packets -= end.packets() - rest.packets();
+    bytes -= end.bytes() - rest.bytes();
+    return rest;
   }
 
-  /** Returns what has been counted since it was read from the store. */
-  TotalsTable.Entry entry(long kind) {
-    return new TotalsTable.Entry(
-        new TotalsTable.Key(kind, bucket, id, id),
-        new TotalsTable.Rank(
-            hasEnded ? Long.MAX_VALUE : Math.min(highest.size(), Long.MAX_VALUE - 1), lastMillis),
-        lastMillis,
-        hasEnded ? Duration.ZERO : AWAITED_FOR,
-        addedNow.toList(),
-        OpenFlowState.newBuilder()
-            .setStartMillis(startMillis)
-            .addAllTotals(highest.toList())
-            .setHasEnded(hasEnded)
-            .build()
-            .toByteString());
+  boolean hasEnded() {
+    return endedMillis != 0;
   }
 
-  private void count(Volume growth, long reportedMillis) {
-    counted = counted.plus(growth);
-    addedNow = addedNow.plus(growth);
-    lastMillis = Math.max(lastMillis, reportedMillis);
-    hasRow = true;
+  /**
+   * @param isAltered the end's row is not stored as it came
+   */
+  void noteEnd(Flow end, boolean isAltered) {
+    endedMillis = Math.max(endedMillis, end.durationMillis() == null ? Long.MAX_VALUE : endOf(end));
+    endMark = isAltered ? markOf(end) : endMark;
+    lastMillis = Math.max(lastMillis, endOf(end));
+    endsNow = true;
   }
 
-  private Flow sinceLastReport(Flow report, Volume growth) {
-    Flow row = report.withCounts(growth.packets(), growth.bytes());
-    if (lastMillis == startMillis || lastMillis < row.timeMillis()) {
+  Flow sinceLastReport(Flow row) {
+    if (lastMillis == stored.startMillis() || lastMillis < row.timeMillis()) {
       return row;
     }
     if (row.durationMillis() == null) {
@@ -165,7 +172,27 @@ final class OpenFlow {
         : row.during(lastMillis, Flow.duration(Math.max(0, duration)));
   }
 
-  private static Volume volumeOf(Flow flow) {
-    return new Volume(flow.packets(), flow.bytes(), 0, 0);
+  /** Returns what has happened to it since it was read from the store. */
+  Change change(boolean isOfAnImport) {
+    return new Change(
+        new Entry(
+            stored.bucket(),
+            stored.startMillis(),
+            lastMillis,
+            endedMillis,
+            endMark,
+            new Counts(packets, bytes),
+            isOfAnImport || stored.hasImports()),
+        new Counts(packets - stored.balance().packets(), bytes - stored.balance().bytes()),
+        endsNow);
+  }
+
+  static boolean isEmpty(Flow flow) {
+    return flow.packets() == 0 && flow.bytes() == 0;
+  }
+
+  /** Marks are stored, so this must not change. */
+  private static long markOf(Flow end) {
+    return Bars.hash(end.timeMillis(), endOf(end), end.packets(), end.bytes());
   }
 }

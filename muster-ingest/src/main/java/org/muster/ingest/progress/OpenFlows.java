@@ -1,5 +1,10 @@
 package org.muster.ingest.progress;
 
+import org.muster.store.repeats.StoredFlows.Ends;
+import com.google.common.collect.ImmutableList;
+import static java.util.stream.Collectors.toSet;
+import com.google.common.collect.Streams;
+import org.muster.store.repeats.OpenFlowTable;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
@@ -52,8 +57,6 @@ public final class OpenFlows {
   /** A start that is read late still waits for the batch that follows it. */
   private static final long SHORTEST_GRACE_MILLIS = 1_000;
 
-  private static final int MOST_IN_A_BUCKET = 64;
-
   /** Such a record may be a connection's end, and its times and counts are not in doubt. */
   private static final ImmutableSet<HoldCause> HELD_ENDS =
       ImmutableSet.of(HoldCause.POSSIBLY_CUT, HoldCause.TWO_HEADERS);
@@ -62,9 +65,7 @@ public final class OpenFlows {
   private final Transaction transaction;
   private final long kind;
   private final Origin origin;
-  private final ListMultimap<Long, OpenFlow> known = ArrayListMultimap.create();
-  private final Set<OpenFlow> changed = new LinkedHashSet<>();
-  private final Set<Long> reliedOn = new HashSet<>();
+  private final OpenFlowTable table;
 
   /**
    * @param kind only the rows of one kind of log end its connections
@@ -75,6 +76,7 @@ public final class OpenFlows {
 
   private OpenFlows(SiteStore store, Transaction transaction, long kind, Origin origin) {
     waiting = store.waitingStarts();
+    table = store.openFlows();
     this.transaction = transaction;
     this.kind = kind;
     this.origin = origin;
@@ -119,35 +121,52 @@ public final class OpenFlows {
    * @param isLast no later batch can have the ends, so no start waits
    */
   public LogBatch count(LogBatch batch, List<Flow> reports, boolean isLast) throws SQLException {
+    return count(batch, reports, List.of(), isLast);
+  }
+
+  /**
+   * @param again the ends that an import has left out, since the site has them
+   */
+  LogBatch count(LogBatch batch, List<Flow> reports, List<Flow> again, boolean isLast)
+      throws SQLException {
     List<Flow> all = new ArrayList<>(reports);
     String importId = origin.importId();
     if (isLast && importId != null) {
       all.addAll(startsOf(WaitingStarts.takeOfImport(transaction, importId)));
     }
     List<Flow> ends = endsIn(batch);
-    if (all.isEmpty() && (ends.isEmpty() || !waiting.mayHaveTotals(transaction, kind))) {
+    if (all.isEmpty() && ends.isEmpty() && again.isEmpty()) {
       return batch;
     }
     List<Flow> due = admitted(due(withoutEnded(all, ends), isLast));
-    load(Iterables.concat(due, ends));
-    List<Row> rows = new ArrayList<>(rowsOf(due));
-    batch.rows().forEach(row -> rows.addAll(restOf(row, true)));
-    List<Remark> remarks = batch.remarks().stream().map(this::restOfHeld).toList();
-    save();
+    boolean hasCounts = table.mayHaveCounts(transaction, kind);
+    // If only starts have given rows, just an end without bytes has anything to leave out.
+    List<Flow> sought =
+        hasCounts ? ends : ends.stream().filter(end -> OpenFlow.isEmpty(end) && isLong(end)).toList();
+    List<Flow> repeated = hasCounts ? admitted(again) : List.of();
+    if (due.isEmpty() && sought.isEmpty() && repeated.isEmpty()) {
+      return batch;
+    }
+    OpenAccounts accounts =
+        new OpenAccounts(transaction, kind, ImmutableList.copyOf(Iterables.concat(due, sought, repeated)));
+    Set<Flow> over = thoseWithRows(due.stream().filter(report -> !accounts.isKnown(report)).toList());
+    List<Row> rows = new ArrayList<>();
+    for (Flow report : due) {
+      rows.addAll(over.contains(report) ? accounts.again(report) : accounts.report(report));
+    }
+    for (Row row : batch.rows()) {
+      rows.addAll(row instanceof Flow end ? accounts.end(end) : List.of(row));
+    }
+    repeated.forEach(end -> rows.addAll(accounts.again(end)));
+    List<Remark> remarks = batch.remarks().stream().map(remark -> restOfHeld(remark, accounts)).toList();
+    accounts.save(table, origin);
     return new LogBatch(Table.FLOWS, rows, batch.key(), batch.bookmark(), remarks, batch.origin());
   }
 
-  /** For a line that may yet grow. It is then withdrawn, so it must leave its connection open. */
-  LogBatch countCut(LogBatch batch) throws SQLException {
-    List<Flow> ends = endsIn(batch);
-    if (ends.isEmpty() || !waiting.mayHaveTotals(transaction, kind)) {
-      return batch;
-    }
-    load(ends);
-    List<Row> rows = new ArrayList<>();
-    batch.rows().forEach(row -> rows.addAll(restOf(row, false)));
-    return new LogBatch(
-        Table.FLOWS, rows, batch.key(), batch.bookmark(), batch.remarks(), batch.origin());
+  /** Returns whether a connection may have lasted for long enough to be reported as open. */
+  static boolean isLong(Flow end) {
+    Integer duration = end.durationMillis();
+    return duration == null || duration >= GRACE_MILLIS - SHORTEST_GRACE_MILLIS;
   }
 
   private static List<Flow> startsOf(List<Group> groups) {
@@ -169,12 +188,12 @@ public final class OpenFlows {
     if (reports.isEmpty()) {
       return reports;
     }
-    ListMultimap<Long, Flow> ends =
-        Multimaps.index(Iterables.filter(rows, Flow.class), end -> bucketOf(0, end));
+    ListMultimap<Ends, Flow> ends =
+        Multimaps.index(Iterables.filter(rows, Flow.class), Ends::of);
     Predicate<Flow> hasEnded =
         start ->
             waysOf(start)
-                .flatMap(way -> ends.get(bucketOf(0, way)).stream())
+                .flatMap(way -> ends.get(Ends.of(way)).stream())
                 .anyMatch(end -> OpenFlow.reaches(end, start));
     return reports.stream()
         .filter(report -> report.durationMillis() != null || !hasEnded.test(report))
@@ -225,112 +244,24 @@ public final class OpenFlows {
         .toList();
   }
 
-  private void load(Iterable<Flow> flows) throws SQLException {
-    if (!waiting.mayHaveTotals(transaction, kind)) {
-      return;
-    }
-    Set<Long> buckets = ImmutableSet.copyOf(Iterables.transform(flows, this::bucketOf));
-    try {
-      for (TotalsTable.Sum stored : new TotalsTable(transaction).sums(buckets, MOST_IN_A_BUCKET)) {
-        known.put(stored.bucket(), new OpenFlow(stored));
-      }
-    } catch (InvalidProtocolBufferException e) {
-      throw new SQLException("a stored running total is damaged", e);
-    }
-  }
-
-  private List<Flow> rowsOf(List<Flow> reports) throws SQLException {
-    Set<Flow> over = thoseWithRows(reports.stream().filter(this::isFirst).toList());
-    List<Flow> rows = new ArrayList<>();
-    for (Flow report : reports) {
-      List<OpenFlow> flows = flowsOf(report, flow -> flow.isReportedBy(report));
-      if (flows.isEmpty() && over.contains(report)) {
-        continue;
-      }
-      long bucket = bucketOf(report);
-      OpenFlow flow = flows.isEmpty() ? new OpenFlow(bucket, report.timeMillis()) : flows.getLast();
-      if (flows.isEmpty()) {
-        known.put(bucket, flow);
-      }
-      reliedOn.add(flow.id());
-      if (rows.addAll(flow.add(report))) {
-        changed.add(flow);
-      }
-    }
-    return rows;
-  }
-
-  private boolean isFirst(Flow report) {
-    return flowsOf(report, flow -> flow.isReportedBy(report)).isEmpty();
-  }
-
   /** An end leaves no entry unless a report came before it, so only its row shows that it came. */
   private Set<Flow> thoseWithRows(List<Flow> reports) throws SQLException {
-    Set<Flow> found = new HashSet<>();
-    if (!reports.isEmpty()) {
-      List<Flow> ways = reports.stream().flatMap(OpenFlows::waysOf).toList();
-      StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS)
-          .forEach(
-              (index, row) -> {
-                if (OpenFlow.reaches(row.flow(), ways.get(index))) {
-                  waysOf(ways.get(index)).forEach(found::add);
-                }
-              });
+    if (reports.isEmpty()) {
+      return Set.of();
     }
-    return found;
+    List<Flow> ways = reports.stream().flatMap(OpenFlows::waysOf).toList();
+    StoredFlows stored = StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS);
+    return reports.stream()
+        .filter(report -> waysOf(report).flatMap(stored::near).anyMatch(row -> OpenFlow.reaches(row.flow(), report)))
+        .collect(toSet());
   }
 
-  /** Returns nothing if the connection's earlier rows say all that this one does. */
-  private List<Row> restOf(Row row, boolean isFinal) {
-    List<OpenFlow> flows =
-        row instanceof Flow end ? flowsOf(end, flow -> flow.isEndedBy(end)) : List.of();
-    if (flows.isEmpty()) {
-      return List.of(row);
-    }
-    OpenFlow flow = flows.getLast();
-    Flow rest = flow.restOf((Flow) row);
-    if (isFinal) {
-      flow.end((Flow) row);
-      changed.add(flow);
-      reliedOn.add(flow.id());
-    }
-    return isFinal && rest.packets() == 0 && rest.bytes() == 0 ? List.of() : List.of(rest);
-  }
-
-  private Remark restOfHeld(Remark remark) {
+  private static Remark restOfHeld(Remark remark, OpenAccounts accounts) {
     if (!(remark instanceof HeldRecord held) || !HELD_ENDS.contains(held.cause())) {
       return remark;
     }
-    List<Row> rows = held.rows().stream().flatMap(row -> restOf(row, false).stream()).toList();
+    List<Row> rows =
+        held.rows().stream().<Row>map(row -> row instanceof Flow end ? accounts.restOf(end) : row).toList();
     return new HeldRecord(held.cause(), held.subject(), held.raw(), rows, held.line());
-  }
-
-  private List<OpenFlow> flowsOf(Flow flow, Predicate<OpenFlow> test) {
-    List<OpenFlow> all = known.isEmpty() ? List.of() : known.get(bucketOf(flow));
-    return all.isEmpty() ? List.of() : all.stream().filter(test).toList();
-  }
-
-  private void save() throws SQLException {
-    TotalsTable table = new TotalsTable(transaction);
-    new SharedBatches(transaction).add(table.batchesWith(Set.of(), reliedOn), origin);
-    if (!changed.isEmpty()) {
-      waiting.noteTotals(kind);
-      table.add(changed.stream().map(flow -> flow.entry(kind)).toList(), origin.importId() == null);
-    }
-  }
-
-  private long bucketOf(Flow flow) {
-    return bucketOf(kind, flow);
-  }
-
-  /** Buckets are stored, so this must not change. */
-  private static long bucketOf(long kind, Flow flow) {
-    return Bars.hash(
-        kind,
-        flow.source().high(),
-        flow.source().low(),
-        flow.destination().high(),
-        flow.destination().low(),
-        StoredFlows.portsOf(flow));
   }
 }

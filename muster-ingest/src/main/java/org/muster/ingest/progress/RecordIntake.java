@@ -1,5 +1,6 @@
 package org.muster.ingest.progress;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
@@ -89,16 +90,16 @@ public final class RecordIntake {
   /** Stores a follower's reports of open connections, if no record came with them. */
   public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
     if (!openFlows.isEmpty()) {
-      store.transact(null, transaction -> appendAlone(openFlows, kind, origin, false, transaction));
+      store.transact(null, transaction -> appendAlone(openFlows, List.of(), kind, origin, false, transaction));
     }
   }
 
   private Receipt appendAlone(
-      List<Flow> openFlows, String kind, Origin origin, boolean isLast, Transaction transaction)
+      List<Flow> openFlows, List<Flow> again, String kind, Origin origin, boolean isLast, Transaction transaction)
       throws SQLException, StoreException {
     LogBatch batch =
         new OpenFlows(store, transaction, kind, origin)
-            .count(LogBatch.withoutRows().from(origin), openFlows, isLast);
+            .count(LogBatch.withoutRows().from(origin), openFlows, again, isLast);
     return Iterables.isEmpty(batch.rows())
         ? Receipt.unchanged(transaction.head())
         : transaction.append(batch);
@@ -135,7 +136,7 @@ public final class RecordIntake {
     } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
       Offer offer = request.offer();
       count(
-          appendAlone(offer.openFlows(), offer.kind(), offer.origin(), offer.ends(), transaction),
+          appendAlone(offer.openFlows(), List.of(), offer.kind(), offer.origin(), offer.ends(), transaction),
           outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
@@ -197,6 +198,7 @@ public final class RecordIntake {
     write(
         offer,
         open,
+        offer.reader().follows() || outcome.getChangedRecords() > changedBefore ? List.of() : copiedFlows(offer, judgement),
         sort(offer, dating, judgement, barred, leftOver, transaction, outcome),
         bookmarks,
         transaction,
@@ -215,6 +217,13 @@ public final class RecordIntake {
     if (!leftOver.isEmpty()) {
       transaction.appendNewGaps(leftOver, offer.origin());
     }
+  }
+
+  private static List<Flow> copiedFlows(Offer offer, Judgement judgement) {
+    return judgement.originals().values().stream()
+        .flatMap(index -> offer.records().get(index).rows().stream())
+        .flatMap(row -> row instanceof Flow flow && OpenFlows.isLong(flow) ? Stream.of(flow) : Stream.empty())
+        .toList();
   }
 
   private Duration formerError(ImportedRecords request, Transaction transaction)
@@ -387,6 +396,7 @@ public final class RecordIntake {
   private void write(
       Offer offer,
       List<Flow> open,
+      List<Flow> again,
       Map<Destination, BatchPart> parts,
       List<Bookmark> bookmarks,
       Transaction transaction,
@@ -397,7 +407,7 @@ public final class RecordIntake {
     boolean isLast = offer.ends() && !offer.reader().follows();
     BatchPart flows = parts.get(new Destination(Table.FLOWS, null));
     if (flows == null || flows.isEmpty()) {
-      count(appendAlone(open, offer.kind(), offer.origin(), isLast, transaction), outcome);
+      count(appendAlone(open, again, offer.kind(), offer.origin(), isLast, transaction), outcome);
     }
     for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
       BatchPart part = each.getValue();
@@ -409,10 +419,10 @@ public final class RecordIntake {
         new CiscoKinds(transaction, offer.kind(), offer.origin()).note(part.rows);
         OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
         if (line != null) {
-          batch = counter.countCut(batch);
+          batch = counter.count(batch, List.of(), false);
           new CutLines(transaction).keep(batch, line.text(), line.possibleRows());
         } else if (batch.table() == Table.FLOWS) {
-          batch = counter.count(batch, open, isLast);
+          batch = counter.count(batch, open, again, isLast);
         }
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

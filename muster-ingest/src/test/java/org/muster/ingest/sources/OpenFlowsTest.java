@@ -1,5 +1,11 @@
 package org.muster.ingest.sources;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.stream.LongStream;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -147,12 +153,94 @@ class OpenFlowsTest {
     assertThat(bytes()).isEqualTo(total);
   }
 
+  /**
+   * Connections overlap on two ports, as pings and two sensors' do. Their lines come in any batches
+   * and by any way, and batches are withdrawn and come again.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyHistoryAddsUpToItsEnds(int seed) throws Exception {
+    Random random = new Random(seed);
+    SortedMap<Integer, String> byTime = new TreeMap<>();
+    long total = 0;
+    for (int connection = 0, from = 0; connection < 10; connection++, from += 1 + random.nextInt(200)) {
+      int port = 1 + random.nextInt(2);
+      int seconds = 0;
+      long bytes = 0;
+      for (int left = random.nextInt(4); left >= 0; left--) {
+        seconds += left == 0 ? 2 + random.nextInt(100) : 120;
+        bytes += random.nextInt(1_000);
+        byTime.put(
+            100 * (from + seconds) + connection,
+            session(left == 0 ? "13" : "20", left == 0 ? "close" : "accept", port, from, seconds, bytes));
+      }
+      total += bytes;
+    }
+    List<List<String>> batches = new ArrayList<>(Lists.partition(List.copyOf(byTime.values()), 1 + seed % 7));
+    if (seed % 2 == 0) {
+      Collections.shuffle(batches, random);
+    }
+    List<List<Long>> numbers = new ArrayList<>();
+    for (List<String> lines : batches) {
+      long before = store.head().sequence();
+      send(Way.values()[random.nextInt(2)], LogFormat.FORTIGATE, lines.toArray(String[]::new));
+      numbers.add(LongStream.rangeClosed(before + 1, store.head().sequence()).boxed().toList());
+    }
+    assertThat(bytes()).isEqualTo(total);
+
+    for (int i = 0; i < batches.size(); i += 1 + random.nextInt(3)) {
+      store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.copyOf(numbers.get(i)), true));
+      send(Way.IMPORTED, LogFormat.FORTIGATE, batches.get(i).toArray(String[]::new));
+      assertThat(bytes()).as("after batch %d came again", i).isEqualTo(total);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FOLLOWED", mode = EnumSource.Mode.EXCLUDE)
+  void anErasedConnectionStaysOutThoughItsEndStatesAnotherStart(Way way) throws Exception {
+    String[] lines = {interim(9, 120, 3_000), session("13", "close", 9, 1, 199, 4_000)};
+    send(way, LogFormat.FORTIGATE, lines);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("192.0.2.1")));
+    if (way == Way.IMPORTED) {
+      store.withdraw(Withdrawal.ofImport(lastImport));
+    }
+    send(Way.IMPORTED, LogFormat.FORTIGATE, lines);
+    assertThat(rows()).isEmpty();
+  }
+
+  @Test
+  void anEndThatIsImportedAgainMakesAnUndoneReportGood() throws Exception {
+    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 3_000));
+    String first = lastImport;
+    send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 4_000));
+    store.withdraw(new Withdrawal.OfImport(first, true));
+    for (int again = 0; again < 2; again++) {
+      send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 4_000));
+      assertThat(bytes()).isEqualTo(4_000);
+    }
+  }
+
+  @Test
+  void theArchiveOfWhatCameBySyslogAddsNothing() throws Exception {
+    String[] lines = {interim(9, 120, 3_000), closed(9, 200, 4_000)};
+    send(Way.SYSLOG, LogFormat.FORTIGATE, lines);
+    send(Way.IMPORTED, LogFormat.FORTIGATE, lines);
+    assertThat(bytes()).isEqualTo(4_000);
+  }
+
+  @Test
+  void aConnectionOfAMonthIsFoundAtItsReport() throws Exception {
+    int month = 30 * 86_400;
+    send(Way.SHIPPED, LogFormat.FORTIGATE, session("20", "accept", 9, -month, month, 1_000));
+    assertThat(rows()).containsExactly("0+0 0");
+  }
+
   @Test
   void twoFirewallsThatSeeOneConnectionEachCountIt() throws Exception {
     String report = interim(9, 120, 1_000);
     send(Way.SYSLOG, LogFormat.FORTIGATE, report, report.replace("FG1", "FG2"));
     String end = closed(9, 200, 1_500);
-    send(Way.SYSLOG, LogFormat.FORTIGATE, end, end.replace("FG1", "FG2"));
+    send(Way.SYSLOG, LogFormat.FORTIGATE, end, closed(9, 201, 1_500).replace("FG1", "FG2"));
     assertThat(bytes()).isEqualTo(3_000);
   }
 
@@ -257,6 +345,10 @@ class OpenFlowsTest {
     send(Way.IMPORTED, LogFormat.ASA, event.formatted(1), tornDown(2, 60, 1_000));
     send(way, LogFormat.ASA, tornDown(1, 60, 1_000), event.formatted(2), event.formatted(3));
     assertThat(bytes()).isEqualTo(3_000);
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("histories", 8));
   }
 
   private static String tabbed(String line) {

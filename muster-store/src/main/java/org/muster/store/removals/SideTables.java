@@ -1,5 +1,6 @@
 package org.muster.store.removals;
 
+import org.muster.store.repeats.OpenFlowTable;
 import com.google.common.collect.ImmutableList;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,7 +42,7 @@ public final class SideTables {
           new FormerListDoubts());
 
   private static final ImmutableList<SideTable> ON_DEMAND =
-      ImmutableList.of(WaitingStarts.TABLE, CiscoBatches.TABLE);
+      ImmutableList.of(WaitingStarts.TABLE, OpenFlowTable.TABLE, CiscoBatches.TABLE);
 
   /**
    * Only these may have records' text or addresses. A {@code Purge} copies them while batches wait,

@@ -29,7 +29,6 @@ public final class WaitingStarts {
   /** Some starts of one kind of log. */
   public record Group(long kind, Origin origin, List<Flow> starts) {}
 
-  private final Map<Long, Boolean> kindsWithTotals = new ConcurrentHashMap<>();
 
   /** It is written in the store's turn. */
   private volatile long earliestDueMillis = Long.MIN_VALUE;
@@ -85,23 +84,6 @@ public final class WaitingStarts {
     return TABLE.existsIn(transaction.connection())
         ? take(transaction, "import_id = ?", importId)
         : List.of();
-  }
-
-  /** Returns false only if the {@link TotalsTable} has no entry that is filed under this kind. */
-  public boolean mayHaveTotals(Transaction transaction, long kind) throws SQLException {
-    Boolean known = kindsWithTotals.get(kind);
-    if (known == null) {
-      known = new TotalsTable(transaction).hasAnyOf(kind);
-      // A withdrawal may yet be rolled back.
-      if (transaction.head().withdrawalSequence() == transaction.before().withdrawalSequence()) {
-        kindsWithTotals.put(kind, known);
-      }
-    }
-    return known;
-  }
-
-  public void noteTotals(long kind) {
-    kindsWithTotals.put(kind, true);
   }
 
   private static List<Group> take(Transaction transaction, String condition, Object... values)
