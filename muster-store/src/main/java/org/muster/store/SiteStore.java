@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.store.repeats.OpenFlowTable;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -53,6 +52,7 @@ import org.muster.store.reading.Head;
 import org.muster.store.reading.Pins;
 import org.muster.store.reading.TableReader;
 import org.muster.store.removals.Removals;
+import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.writing.Bars;
 import org.muster.store.writing.Transaction;

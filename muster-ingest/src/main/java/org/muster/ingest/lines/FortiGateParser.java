@@ -92,7 +92,11 @@ public final class FortiGateParser extends LineParser {
       if (!fields.text("logid").endsWith(HTTP_LOG_ID)
           && !"deny".equals(fields.find("action"))
           && fields.find("duration") != null) {
-        parsed.open(report -> ParsedRecord.totalsAt(session(fields, timesOfOpenSessions, report), time(fields, timesOfOpenSessions, report)));
+        parsed.open(
+            report ->
+                ParsedRecord.totalsAt(
+                    session(fields, timesOfOpenSessions, report),
+                    time(fields, timesOfOpenSessions, report)));
       }
       parsed.skipped();
       return;

@@ -99,7 +99,9 @@ final class ParsedRecord {
     }
   }
 
-  /** Totals that span more time than a row can are left to the end, and only mark their own time. */
+  /**
+   * Totals that span more time than a row can are left to the end, and only mark their own time.
+   */
   static List<Flow> totalsAt(List<Flow> rows, long reportedMillis) {
     Flow first = rows.getFirst();
     return first.durationMillis() == null

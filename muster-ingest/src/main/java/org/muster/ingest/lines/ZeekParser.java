@@ -155,7 +155,8 @@ public final class ZeekParser extends LineParser {
   }
 
   private static List<Flow> openFlows(Fields fields) {
-    return ParsedRecord.totalsAt(flows(fields), time(fields.text("ts")) + millis(fields.text("duration")));
+    return ParsedRecord.totalsAt(
+        flows(fields), time(fields.text("ts")) + millis(fields.text("duration")));
   }
 
   /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */

@@ -1,8 +1,5 @@
 package org.muster.ingest.progress;
 
-import org.muster.store.repeats.OpenFlowTable;
-import org.muster.store.reading.Head;
-import org.muster.store.writing.Bars;
 import com.google.common.collect.Streams;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,6 +15,9 @@ import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Remark;
 import org.muster.store.erasures.ErasedRows;
 import org.muster.store.erasures.RecentErasures;
+import org.muster.store.reading.Head;
+import org.muster.store.repeats.OpenFlowTable;
+import org.muster.store.writing.Bars;
 import org.muster.store.writing.Transaction;
 
 /**
@@ -78,8 +78,8 @@ public final class Admission {
   }
 
   /** A connection that was reported as open has had rows with other times than its end's. */
-  private static Predicate<Row> endsOfErasedReports(List<FileRecord> records, Transaction transaction)
-      throws SQLException {
+  private static Predicate<Row> endsOfErasedReports(
+      List<FileRecord> records, Transaction transaction) throws SQLException {
     long erasedUntil = Bars.lastMillis(transaction.connection(), true);
     if (erasedUntil == Head.NEVER || !OpenFlowTable.TABLE.existsIn(transaction.connection())) {
       return _ -> false;
@@ -87,7 +87,11 @@ public final class Admission {
     return ErasedRows.atAnyTime(
         transaction,
         rowsOf(records.stream())
-            .filter(row -> row instanceof Flow end && OpenFlows.isLong(end) && OpenFlow.endOf(end) <= erasedUntil));
+            .filter(
+                row ->
+                    row instanceof Flow end
+                        && OpenFlows.isLong(end)
+                        && OpenFlow.endOf(end) <= erasedUntil));
   }
 
   /** For reports of open connections, whose times differ from those of the erased rows. */

@@ -93,7 +93,10 @@ public final class CiscoKinds {
     Set<Long> shared = new HashSet<>();
     StoredFlows stored =
         StoredFlows.like(
-            transaction, ways, Matches.startsOf(flows), Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART));
+            transaction,
+            ways,
+            Matches.startsOf(flows),
+            Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART));
     for (Flow flow : flows) {
       Stream.concat(stored.near(flow), stored.near(flow.reversed()))
           .filter(row -> isOfKind(row.flow(), !areEvents))

@@ -1,16 +1,13 @@
 package org.muster.ingest.progress;
 
-import java.util.Iterator;
 import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import java.sql.SQLException;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -32,7 +29,10 @@ final class EqualFlows {
   private record Values(StoredFlows.Ends ends, long second, long packets, long bytes) {
     static Values of(Flow flow) {
       return new Values(
-          StoredFlows.Ends.of(flow), Math.floorDiv(flow.timeMillis(), SECOND), flow.packets(), flow.bytes());
+          StoredFlows.Ends.of(flow),
+          Math.floorDiv(flow.timeMillis(), SECOND),
+          flow.packets(),
+          flow.bytes());
     }
   }
 
@@ -60,12 +60,17 @@ final class EqualFlows {
         indexes.stream().map(i -> (Flow) offer.records().get(i).rows().getFirst()).toList();
     ListMultimap<Values, Found> stored = LinkedListMultimap.create();
     StoredFlows.ofOtherFiles(
-            transaction, offer.origin(), flows, Matches.startsOf(flows), Range.closed(-SECOND, SECOND))
+            transaction,
+            offer.origin(),
+            flows,
+            Matches.startsOf(flows),
+            Range.closed(-SECOND, SECOND))
         .all()
         .forEach(row -> stored.put(Values.of(row.flow()), row));
     Set<Long> shared = new HashSet<>();
     for (int i = 0; i < flows.size() && !stored.isEmpty(); i++) {
-      for (Iterator<Found> rows = stored.get(Values.of(flows.get(i))).iterator(); rows.hasNext(); ) {
+      for (Iterator<Found> rows = stored.get(Values.of(flows.get(i))).iterator();
+          rows.hasNext(); ) {
         Found row = rows.next();
         if (areEqual(flows.get(i), row.flow(), offer)) {
           rows.remove();

@@ -42,9 +42,7 @@ final class OpenAccounts {
             .orElse(0);
     load(flows, lately);
     List<Flow> older =
-        flows.stream()
-            .filter(flow -> flow.timeMillis() < lately && !isKnown(flow))
-            .toList();
+        flows.stream().filter(flow -> flow.timeMillis() < lately && !isKnown(flow)).toList();
     load(older, older.stream().mapToLong(Flow::timeMillis).min().orElse(0));
   }
 
@@ -60,7 +58,8 @@ final class OpenAccounts {
 
   /** Returns whether an account began together with this flow. */
   boolean isKnown(Flow flow) {
-    return !of(flow, (account, _) -> account.distanceTo(flow) <= OpenFlow.JITTER_MILLIS / 2).isEmpty();
+    return !of(flow, (account, _) -> account.distanceTo(flow) <= OpenFlow.JITTER_MILLIS / 2)
+        .isEmpty();
   }
 
   /** Returns the rows that a report adds. */
@@ -106,9 +105,18 @@ final class OpenAccounts {
     OpenFlow own = accounts.getFirst();
     boolean isWhole = rest.equals(end) && (own.hasEnded() || !OpenFlow.isEmpty(end));
     List<Flow> rows =
-        isWhole ? List.of(end) : OpenFlow.isEmpty(rest) ? List.of() : List.of(own.sinceLastReport(rest));
+        isWhole
+            ? List.of(end)
+            : OpenFlow.isEmpty(rest) ? List.of() : List.of(own.sinceLastReport(rest));
     own.noteEnd(end, !isWhole);
     changed.addAll(accounts);
+    if (!isWhole && !isKnown(end)) {
+      // Its own reports may yet come, and its row no longer shows that it has.
+      OpenFlow late = new OpenFlow(bucketOf(end), end.timeMillis());
+      late.noteEnd(end, true);
+      known.put(bucketOf(end), late);
+      changed.add(late);
+    }
     return rows;
   }
 
@@ -123,7 +131,8 @@ final class OpenAccounts {
 
   /** Files the changes under the transaction's next batch. */
   void save(OpenFlowTable table, Origin origin) throws SQLException {
-    List<Entry> imported = reliedOn.stream().map(OpenFlow::stored).filter(Entry::hasImports).toList();
+    List<Entry> imported =
+        reliedOn.stream().map(OpenFlow::stored).filter(Entry::hasImports).toList();
     new SharedBatches(transaction).add(OpenFlowTable.batchesOf(transaction, imported), origin);
     boolean isImport = origin.importId() != null;
     table.add(transaction, kind, changed.stream().map(flow -> flow.change(isImport)).toList());

@@ -67,6 +67,7 @@ final class OpenFlow {
   static boolean reaches(Flow row, Flow report) {
     return row.durationMillis() == null
         ? row.timeMillis() >= report.timeMillis() - JITTER_MILLIS
+            && (report.durationMillis() == null || !isEmpty(row))
         : row.timeMillis() <= latestStart(report.timeMillis(), endOf(report))
             && endOf(row) >= endOf(report) - JITTER_MILLIS;
   }
@@ -108,7 +109,8 @@ final class OpenFlow {
   /** Returns a report or an end without what the balance covers of it. */
   Flow less(Flow flow) {
     return flow.withCounts(
-        Math.max(0, flow.packets() - Math.max(0, packets)), Math.max(0, flow.bytes() - Math.max(0, bytes)));
+        Math.max(0, flow.packets() - Math.max(0, packets)),
+        Math.max(0, flow.bytes() - Math.max(0, bytes)));
   }
 
   /** Returns the rows for a report's growth, which go on from the report before. */
@@ -131,7 +133,8 @@ final class OpenFlow {
   /** Returns a row for what has been withdrawn of a report or an end that comes again. */
   List<Flow> makeGood(Flow again) {
     Flow row =
-        again.withCounts(Math.clamp(-packets, 0, again.packets()), Math.clamp(-bytes, 0, again.bytes()));
+        again.withCounts(
+            Math.clamp(-packets, 0, again.packets()), Math.clamp(-bytes, 0, again.bytes()));
     packets += row.packets();
     bytes += row.bytes();
     return isEmpty(row) ? List.of() : List.of(row);

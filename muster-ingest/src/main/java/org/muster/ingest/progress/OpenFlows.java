@@ -1,26 +1,19 @@
 package org.muster.ingest.progress;
 
-import org.muster.store.repeats.StoredFlows.Ends;
-import com.google.common.collect.ImmutableList;
-import static java.util.stream.Collectors.toSet;
-import com.google.common.collect.Streams;
-import org.muster.store.repeats.OpenFlowTable;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,12 +29,11 @@ import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
 import org.muster.store.batches.Remark;
 import org.muster.store.errors.StoreException;
+import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.StoredFlows;
-import org.muster.store.repeats.TotalsTable;
+import org.muster.store.repeats.StoredFlows.Ends;
 import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.repeats.WaitingStarts.Group;
-import org.muster.store.writing.Bars;
-import org.muster.store.writing.SharedBatches;
 import org.muster.store.writing.Transaction;
 
 /**
@@ -142,14 +134,22 @@ public final class OpenFlows {
     boolean hasCounts = table.mayHaveCounts(transaction, kind);
     // If only starts have given rows, just an end without bytes has anything to leave out.
     List<Flow> sought =
-        hasCounts ? ends : ends.stream().filter(end -> OpenFlow.isEmpty(end) && isLong(end)).toList();
+        hasCounts
+            ? ends
+            : ends.stream().filter(end -> OpenFlow.isEmpty(end) && isLong(end)).toList();
     List<Flow> repeated = hasCounts ? admitted(again) : List.of();
     if (due.isEmpty() && sought.isEmpty() && repeated.isEmpty()) {
       return batch;
     }
     OpenAccounts accounts =
-        new OpenAccounts(transaction, kind, ImmutableList.copyOf(Iterables.concat(due, sought, repeated)));
-    Set<Flow> over = thoseWithRows(due.stream().filter(report -> !accounts.isKnown(report)).toList());
+        new OpenAccounts(
+            transaction, kind, ImmutableList.copyOf(Iterables.concat(due, sought, repeated)));
+    long lately = System.currentTimeMillis() - 2 * GRACE_MILLIS;
+    Set<Flow> over =
+        thoseWithRows(
+            due.stream()
+                .filter(report -> OpenFlow.endOf(report) < lately || !accounts.isKnown(report))
+                .toList());
     List<Row> rows = new ArrayList<>();
     for (Flow report : due) {
       rows.addAll(over.contains(report) ? accounts.again(report) : accounts.report(report));
@@ -158,7 +158,8 @@ public final class OpenFlows {
       rows.addAll(row instanceof Flow end ? accounts.end(end) : List.of(row));
     }
     repeated.forEach(end -> rows.addAll(accounts.again(end)));
-    List<Remark> remarks = batch.remarks().stream().map(remark -> restOfHeld(remark, accounts)).toList();
+    List<Remark> remarks =
+        batch.remarks().stream().map(remark -> restOfHeld(remark, accounts)).toList();
     accounts.save(table, origin);
     return new LogBatch(Table.FLOWS, rows, batch.key(), batch.bookmark(), remarks, batch.origin());
   }
@@ -188,8 +189,7 @@ public final class OpenFlows {
     if (reports.isEmpty()) {
       return reports;
     }
-    ListMultimap<Ends, Flow> ends =
-        Multimaps.index(Iterables.filter(rows, Flow.class), Ends::of);
+    ListMultimap<Ends, Flow> ends = Multimaps.index(Iterables.filter(rows, Flow.class), Ends::of);
     Predicate<Flow> hasEnded =
         start ->
             waysOf(start)
@@ -250,9 +250,14 @@ public final class OpenFlows {
       return Set.of();
     }
     List<Flow> ways = reports.stream().flatMap(OpenFlows::waysOf).toList();
-    StoredFlows stored = StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS);
+    StoredFlows stored =
+        StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS);
     return reports.stream()
-        .filter(report -> waysOf(report).flatMap(stored::near).anyMatch(row -> OpenFlow.reaches(row.flow(), report)))
+        .filter(
+            report ->
+                waysOf(report)
+                    .flatMap(stored::near)
+                    .anyMatch(row -> OpenFlow.reaches(row.flow(), report)))
         .collect(toSet());
   }
 
@@ -261,7 +266,9 @@ public final class OpenFlows {
       return remark;
     }
     List<Row> rows =
-        held.rows().stream().<Row>map(row -> row instanceof Flow end ? accounts.restOf(end) : row).toList();
+        held.rows().stream()
+            .<Row>map(row -> row instanceof Flow end ? accounts.restOf(end) : row)
+            .toList();
     return new HeldRecord(held.cause(), held.subject(), held.raw(), rows, held.line());
   }
 }

@@ -1,6 +1,5 @@
 package org.muster.ingest.progress;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
@@ -90,12 +90,18 @@ public final class RecordIntake {
   /** Stores a follower's reports of open connections, if no record came with them. */
   public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
     if (!openFlows.isEmpty()) {
-      store.transact(null, transaction -> appendAlone(openFlows, List.of(), kind, origin, false, transaction));
+      store.transact(
+          null, transaction -> appendAlone(openFlows, List.of(), kind, origin, false, transaction));
     }
   }
 
   private Receipt appendAlone(
-      List<Flow> openFlows, List<Flow> again, String kind, Origin origin, boolean isLast, Transaction transaction)
+      List<Flow> openFlows,
+      List<Flow> again,
+      String kind,
+      Origin origin,
+      boolean isLast,
+      Transaction transaction)
       throws SQLException, StoreException {
     LogBatch batch =
         new OpenFlows(store, transaction, kind, origin)
@@ -136,7 +142,13 @@ public final class RecordIntake {
     } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
       Offer offer = request.offer();
       count(
-          appendAlone(offer.openFlows(), List.of(), offer.kind(), offer.origin(), offer.ends(), transaction),
+          appendAlone(
+              offer.openFlows(),
+              List.of(),
+              offer.kind(),
+              offer.origin(),
+              offer.ends(),
+              transaction),
           outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
@@ -198,7 +210,9 @@ public final class RecordIntake {
     write(
         offer,
         open,
-        offer.reader().follows() || outcome.getChangedRecords() > changedBefore ? List.of() : copiedFlows(offer, judgement),
+        offer.reader().follows() || outcome.getChangedRecords() > changedBefore
+            ? List.of()
+            : copiedFlows(offer, judgement),
         sort(offer, dating, judgement, barred, leftOver, transaction, outcome),
         bookmarks,
         transaction,
@@ -222,7 +236,11 @@ public final class RecordIntake {
   private static List<Flow> copiedFlows(Offer offer, Judgement judgement) {
     return judgement.originals().values().stream()
         .flatMap(index -> offer.records().get(index).rows().stream())
-        .flatMap(row -> row instanceof Flow flow && OpenFlows.isLong(flow) ? Stream.of(flow) : Stream.empty())
+        .flatMap(
+            row ->
+                row instanceof Flow flow && OpenFlows.isLong(flow)
+                    ? Stream.of(flow)
+                    : Stream.empty())
         .toList();
   }
 

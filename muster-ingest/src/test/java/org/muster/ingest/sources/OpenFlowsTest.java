@@ -1,11 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import com.google.common.collect.ImmutableSortedSet;
-import java.util.stream.LongStream;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -14,6 +8,7 @@ import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,12 +23,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
@@ -163,7 +163,9 @@ class OpenFlowsTest {
     Random random = new Random(seed);
     SortedMap<Integer, String> byTime = new TreeMap<>();
     long total = 0;
-    for (int connection = 0, from = 0; connection < 10; connection++, from += 1 + random.nextInt(200)) {
+    for (int connection = 0, from = 0;
+        connection < 10;
+        connection++, from += 1 + random.nextInt(200)) {
       int port = 1 + random.nextInt(2);
       int seconds = 0;
       long bytes = 0;
@@ -172,11 +174,18 @@ class OpenFlowsTest {
         bytes += random.nextInt(1_000);
         byTime.put(
             100 * (from + seconds) + connection,
-            session(left == 0 ? "13" : "20", left == 0 ? "close" : "accept", port, from, seconds, bytes));
+            session(
+                left == 0 ? "13" : "20",
+                left == 0 ? "close" : "accept",
+                port,
+                from,
+                seconds,
+                bytes));
       }
       total += bytes;
     }
-    List<List<String>> batches = new ArrayList<>(Lists.partition(List.copyOf(byTime.values()), 1 + seed % 7));
+    List<List<String>> batches =
+        new ArrayList<>(Lists.partition(List.copyOf(byTime.values()), 1 + seed % 7));
     if (seed % 2 == 0) {
       Collections.shuffle(batches, random);
     }
@@ -348,7 +357,8 @@ class OpenFlowsTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("histories", 8));
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("histories", 6)), IntStream.of(28, 42));
   }
 
   private static String tabbed(String line) {

@@ -1,6 +1,5 @@
 package org.muster.store.removals;
 
-import org.muster.store.repeats.OpenFlowTable;
 import com.google.common.collect.ImmutableList;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import org.muster.store.quarantine.FormerListDoubts;
 import org.muster.store.quarantine.ReleasedRecords;
 import org.muster.store.repeats.CiscoBatches;
 import org.muster.store.repeats.ImportedReports;
+import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.ShippedHashes;
 import org.muster.store.repeats.TotalsTable;
 import org.muster.store.repeats.WaitingStarts;

@@ -68,9 +68,11 @@ public final class OpenFlowTable {
     return known;
   }
 
-  /** Returns the latest entry of each of the buckets' connections that was reported since a time. */
-  public static List<Entry> latest(Transaction transaction, Collection<Long> buckets, long sinceMillis)
-      throws SQLException {
+  /**
+   * Returns the latest entry of each of the buckets' connections that was reported since a time.
+   */
+  public static List<Entry> latest(
+      Transaction transaction, Collection<Long> buckets, long sinceMillis) throws SQLException {
     if (buckets.isEmpty() || !TABLE.existsIn(transaction.connection())) {
       return List.of();
     }
@@ -95,7 +97,8 @@ public final class OpenFlowTable {
   }
 
   /** Returns the batches in which these connections' reports have stored anything. */
-  public static List<Long> batchesOf(Transaction transaction, List<Entry> flows) throws SQLException {
+  public static List<Long> batchesOf(Transaction transaction, List<Entry> flows)
+      throws SQLException {
     if (flows.isEmpty()) {
       return List.of();
     }
@@ -103,7 +106,8 @@ public final class OpenFlowTable {
         "SELECT DISTINCT batch FROM open_flows WHERE reported >= %d AND more_bytes > 0 AND xor(bucket, started) IN %s"
             .formatted(
                 flows.stream().mapToLong(Entry::startMillis).min().orElseThrow(),
-                Sql.numbers(flows.stream().map(flow -> flow.bucket() ^ flow.startMillis()).toList()));
+                Sql.numbers(
+                    flows.stream().map(flow -> flow.bucket() ^ flow.startMillis()).toList()));
     return Sql.list(transaction.connection(), sql, row -> row.getLong(1));
   }
 

@@ -85,7 +85,11 @@ public final class StoredFlows {
     return rows == null
         ? Stream.empty()
         : rows
-            .subMap(start + shiftMillis.lowerEndpoint(), true, start + shiftMillis.upperEndpoint(), true)
+            .subMap(
+                start + shiftMillis.lowerEndpoint(),
+                true,
+                start + shiftMillis.upperEndpoint(),
+                true)
             .values()
             .stream()
             .flatMap(List::stream);

@@ -6,7 +6,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
@@ -28,7 +27,6 @@ public final class WaitingStarts {
 
   /** Some starts of one kind of log. */
   public record Group(long kind, Origin origin, List<Flow> starts) {}
-
 
   /** It is written in the store's turn. */
   private volatile long earliestDueMillis = Long.MIN_VALUE;
