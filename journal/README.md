@@ -66,6 +66,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
+- [repair-of-a-large-archive.md](repair-of-a-large-archive.md): whether repair or the link is the limit
 - [hunt-at-full-size.md](hunt-at-full-size.md): why 3,000 sites do not carry the hunt, and what was tried
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state

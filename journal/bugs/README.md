@@ -606,6 +606,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Questions kept erased rows on the disk](questions-kept-erased-rows-on-the-disk.md)
 - [A token could not be revoked on a full disk](token-outlived-a-full-disk.md)
 - [A mistyped SET left the next question wide](mistyped-verb-left-the-scope-wide.md)
 - [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)

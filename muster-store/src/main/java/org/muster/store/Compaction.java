@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -127,7 +126,7 @@ public final class Compaction {
               connection ->
                   moved.set(move(step.table(), firstRows(step, mostRows, connection), connection)));
     } catch (StoreException e) {
-      if (Throwables.getCausalChain(e).stream().anyMatch(DuckDbErrors::lacksMemory)) {
+      if (DuckDbErrors.isCausedByLackOfMemory(e)) {
         megabytes = Math.ceilDiv(megabytes, 2);
       }
       throw e;

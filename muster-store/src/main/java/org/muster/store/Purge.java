@@ -11,6 +11,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.store.ReopeningDatabase.Open;
 import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbErrors;
 import org.muster.store.database.FreeBlocks;
 import org.muster.store.database.SideTable;
 import org.muster.store.errors.StoreException;
@@ -68,9 +69,29 @@ final class Purge {
    * Returns false if questions or a backup were in the way of some of the work.
    *
    * @param mayPause whether new readings may be made to wait until the running ones have ended, for
-   *     the checkpoints that need a moment without any
+   *     the checkpoints that need a moment without any. They always are if they have left it too
+   *     little memory, since that may last for as long as analysts ask
    */
   boolean run(boolean mayPause) throws StoreException {
+    try {
+      return takeSteps(mayPause);
+    } catch (StoreException e) {
+      if (!DuckDbErrors.isCausedByLackOfMemory(e)) {
+        throw e;
+      }
+      Database database = storage.current().database();
+      if (!database.tryToPauseReadings(LONGEST_PAUSE)) {
+        throw e;
+      }
+      try {
+        return takeSteps(false);
+      } finally {
+        database.resumeReadings();
+      }
+    }
+  }
+
+  private boolean takeSteps(boolean mayPause) throws StoreException {
     deleteExpired();
     long honoured = pins.least(Head::withdrawalSequence);
     List<Tombstone> due = storage.current().tombstones().upTo(honoured);

@@ -1,5 +1,6 @@
 package org.muster.store.database;
 
+import com.google.common.base.Throwables;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -63,6 +64,10 @@ public final class DuckDbErrors {
 
   public static boolean wasCrowdedOut(Throwable failure) {
     return reason(failure).equals(CROWDED_OUT);
+  }
+
+  public static boolean isCausedByLackOfMemory(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream().anyMatch(DuckDbErrors::lacksMemory);
   }
 
   public static boolean lacksMemory(Throwable failure) {

@@ -1,0 +1,13 @@
+# Questions kept erased rows on the disk
+
+**Fixed.** A broken promise. A model tester found it, with no fault.
+
+**How it showed.** A peer of 1g held three million old flows, and two analysts repeated a local ranking. An erased row was still in its files after the promised five minutes at four of five such sites, with the problem `deletion_failing`. Idle sites took under two minutes.
+
+**Cause.** The purge shares the store's 64 MB with questions. They were made to wait only if they had kept a checkpoint from running. If they had left too little memory, the purge failed, and did the same a minute later. That failure also skipped the limit on size.
+
+**Fix.** After a lack of memory, `Purge` makes new readings wait, lets the running ones end, and goes on. It does not first wait three minutes, as it does for a checkpoint, since each failed try can cost the running questions their database.
+
+**Test.** `CrowdedPurgeTest`.
+
+**Cost.** At such a site, questions that read the store wait for the length of one purge.
