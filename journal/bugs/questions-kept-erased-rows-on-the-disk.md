@@ -8,6 +8,8 @@
 
 **Fix.** After a lack of memory, `Purge` makes new readings wait, lets the running ones end, and goes on. It does not first wait three minutes, as it does for a checkpoint, since each failed try can cost the running questions their database.
 
-**Test.** `CrowdedPurgeTest`.
+**Test.** `CrowdedPurgeTest`. With the tester's script the row had gone after 61 and 91 s at the two sites that were asked, and after 71 s at the idle one.
 
 **Cost.** At such a site, questions that read the store wait for the length of one purge.
+
+**Not explained.** In those runs the ranking itself now and then failed for lack of memory, though it was mostly answered. Once, before the fix, a peer gave no reply to `/v1/health`, and its log was not kept.
