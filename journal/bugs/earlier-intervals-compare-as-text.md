@@ -8,7 +8,7 @@
 
 **Fix.** `AnswerLists` gives the list its question's types, and the binder casts what is held as text.
 
-- The intervals' own texts tell how they divide into days and hours.
+- The intervals' own texts tell how they divide into days and hours, if their question knew that.
 - An array is held as a plan holds one.
 - Which times had a zone is found by binding the answer's SQL again, with its lists' columns unknown. A time that came from such a list gets the type of `now()`, for which `AT TIME ZONE` asks for a cast and does not guess.
 
@@ -18,6 +18,6 @@
 
 **Test.** `PartialAnswersIT.anEarlierAnswerKeepsItsTypes` holds 20 uses to what the same question gives as a subquery, and 18 of them failed before. Also `anEarlierAnswersIntervalsCompareByTheirLength`, `aTimeIsConvertedAsInItsQuestionOrNotAtAll` and `AnswerListsTest`.
 
-**Cost.** Reading an answer with times binds one more statement, which was not timed.
+**Cost.** Reading an answer with times or intervals binds one more statement, which was not timed.
 
-**Attempt to break it.** A model tester found that a question of 0.4.0 over an answer with arrays could no longer be replayed, since asking again brought the new bytes. A replay now makes an earlier answer's list itself, in whichever form the plan names. Test: `ListsIT.aReplayMakesTheListOfAnEarlierAnswerAgain`.
+**Attempt to break it.** A model tester found that a question of 0.4.0 over an answer with arrays could no longer be replayed, since asking again brought the new bytes. A replay now makes an earlier answer's list itself, in whichever form the plan names. Test: `ListsIT.aReplayMakesTheListOfAnEarlierAnswerAgain`. It also found that the days of `INTERVAL '1 day 30 hours' * n` were read from a text that only pretends to know them. Test: `PartialAnswersIT.anIntervalWhoseDaysWereNotKnownHasNoneInAnAnswerEither`.

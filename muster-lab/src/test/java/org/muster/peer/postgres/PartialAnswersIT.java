@@ -146,6 +146,17 @@ class PartialAnswersIT {
         .hasMessageContaining("say which way to convert");
   }
 
+  /** It is shown with a day for each 24 hours, which is not how PostgreSQL would divide it. */
+  @Test
+  void anIntervalWhoseDaysWereNotKnownHasNoneInAnAnswerEither() {
+    assertThatThrownBy(
+            () ->
+                lastColumn(
+                    "SELECT INTERVAL '1 day 30 hours' * proto AS span FROM flows",
+                    "SELECT extract(day FROM span) FROM muster_answer()"))
+        .hasMessageContaining("justify_hours");
+  }
+
   @Test
   void theLastAnswerCanBeBuiltOnThoughItsColumnsShareAName() throws SQLException {
     assertThat(

@@ -49,7 +49,7 @@ public final class AnswerLists {
   /** Its columns have the types that they had in the answer's question. */
   static AttachedList typed(Answer answer, Subject subject) {
     AttachedList list = listOf(answer, AnswerLists::arrayText);
-    List<SqlType> times = timeTypes(answer, subject);
+    List<SqlType> bound = boundTypes(answer, subject);
     List<SqlType> types = new ArrayList<>();
     for (Answer.Column column : answer.columns()) {
       int at = types.size();
@@ -57,9 +57,9 @@ public final class AnswerLists {
           answer.rows().stream().map(row -> row.get(at)).filter(value -> !value.isNull());
       types.add(
           switch (column.type()) {
-            case "timestamp" -> times.get(at);
-            case "timestamp[]" -> SqlType.arrayOf(times.get(at));
-            case "interval" -> intervalType(values.map(JsonNode::asText).toList());
+            case "timestamp" -> timeType(bound.get(at));
+            case "timestamp[]" -> SqlType.arrayOf(timeType(bound.get(at)));
+            case "interval" -> intervalType(bound.get(at), values.map(JsonNode::asText).toList());
             case "interval[]" -> SqlType.arrayOf(SqlType.INTERVAL);
             case "numeric[]" -> SqlType.arrayOf(SqlType.numeric(scaleOf(values)));
             case String name when name.endsWith("[]") ->
@@ -131,8 +131,11 @@ public final class AnswerLists {
   }
 
   /** The type that tells how all of these divide into days and hours, if one does. */
-  private static SqlType intervalType(List<String> texts) {
-    if (texts.stream().allMatch(text -> IntervalText.days(text) == 0)) {
+  private static SqlType intervalType(SqlType bound, List<String> texts) {
+    if (!bound.equals(SqlType.INTERVAL_TEXT)) {
+      // The texts have a day for each 24 hours, whatever the days were.
+      return bound.isInterval() ? bound : SqlType.INTERVAL;
+    } else if (texts.stream().allMatch(text -> IntervalText.days(text) == 0)) {
       return SqlType.DAYLESS;
     }
     return texts.stream()
@@ -142,19 +145,23 @@ public final class AnswerLists {
         : SqlType.INTERVAL;
   }
 
+  /** One that rests on a list gets the type for which AT TIME ZONE demands a cast. */
+  private static SqlType timeType(SqlType bound) {
+    return bound.isTimestamp() ? bound : SqlType.FROM_NOW;
+  }
+
   /**
-   * An answer calls every time a timestamp, so only its SQL tells which had a zone. One that rests
-   * on a list, which is gone, gets the type for which AT TIME ZONE demands a cast.
+   * Only an answer's SQL tells which times had a zone, and which intervals' days were known. For an
+   * array this is its elements' type, and for what rests on a list, which is gone, another type.
    */
-  private static List<SqlType> timeTypes(Answer answer, Subject subject) {
+  private static List<SqlType> boundTypes(Answer answer, Subject subject) {
     List<SqlType> bound =
-        answer.columns().stream().anyMatch(column -> column.type().startsWith("timestamp"))
+        answer.columns().stream().anyMatch(column -> column.type().matches("timestamp.*|interval"))
             ? typesOf(subject)
             : List.of();
     return IntStream.range(0, answer.columns().size())
         .mapToObj(at -> bound.size() == answer.columns().size() ? bound.get(at) : SqlType.UNKNOWN)
         .map(type -> Objects.requireNonNullElse(type.element(), type))
-        .map(type -> type.isTimestamp() ? type : SqlType.FROM_NOW)
         .toList();
   }
 
