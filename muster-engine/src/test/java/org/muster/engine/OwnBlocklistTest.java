@@ -166,9 +166,10 @@ class OwnBlocklistTest {
   void aNetworkThatTheAskerMixesInWithTheEntriesHoldsNoPseudonym(String network) {
     list(BLOCKLISTS.getLast());
     String sql =
-        "SELECT count(*) FROM recent r JOIN (SELECT site, network, reason FROM blocklist UNION ALL SELECT site, '%s', 'z' FROM sites) b ON %s WHERE reason || src_port > 'z' AND src_ip <<= 'e000::/4'";
+        "SELECT count(*) FROM recent r JOIN (SELECT site, network, reason FROM blocklist UNION ALL SELECT site, '%s', 'z' FROM sites) b ON %s WHERE reason || src_port > 'z' AND src_ip <<= 'e000::/4'"
+            .formatted(network, HOLDS);
 
-    assertThat(fromMemory.run(plan(sql.formatted(network, HOLDS)), 1)).isEqualTo("[[0]]");
+    assertThat(fromMemory.run(plan(sql), 1)).isEqualTo("[[0]]");
   }
 
   private static String shown(String value) {

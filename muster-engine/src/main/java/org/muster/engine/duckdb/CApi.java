@@ -54,7 +54,7 @@ final class CApi {
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable impossible) {
-      throw new AssertionError(impossible);
+      throw new LinkageError(impossible.getMessage(), impossible);
     }
   }
 

@@ -72,7 +72,7 @@ final class Spending {
 
   private void giveBack() {
     long latestDue = minute() - MINUTES_KEPT;
-    byTokenAndMinute.cellSet().removeIf(cell -> cell.getColumnKey() <= latestDue);
+    byTokenAndMinute.columnKeySet().removeIf(minute -> minute <= latestDue);
   }
 
   private long minute() {
@@ -86,12 +86,14 @@ final class Spending {
     isSaving = true;
     isStale = false;
     SavedSpending.Builder saved = SavedSpending.newBuilder().setWrittenAtMillis(loop.wallClock());
-    for (Table.Cell<String, Long, Double> cell : byTokenAndMinute.cellSet()) {
-      saved
-          .addMinutesBuilder()
-          .setToken(cell.getRowKey())
-          .setAgeMillis(loop.now() - cell.getColumnKey() * MINUTE_MILLIS)
-          .setShare(cell.getValue());
+    for (String token : byTokenAndMinute.rowKeySet()) {
+      for (Map.Entry<Long, Double> minute : byTokenAndMinute.row(token).entrySet()) {
+        saved
+            .addMinutesBuilder()
+            .setToken(token)
+            .setAgeMillis(loop.now() - minute.getKey() * MINUTE_MILLIS)
+            .setShare(minute.getValue());
+      }
     }
     disk.save(loop, FILE, saved.build().toByteString(), this::saved);
   }
