@@ -14,5 +14,5 @@
 
 **Test.** `OtherFormatTest`. Its first case was expected to fail, and three more failed before.
 
-**Cost.** COSTS
+**Cost.** An import reads the stored flows of its own time, if there are any. Its first form joined each record with every row of the same ends, and an older test of a flood then never ended.
 Two devices that count whole seconds and see one flow have it held, unless they are named with `--device`. A running source does not seek its records in this way, and nor is a firewall's row sought, since retried packets are equal.
