@@ -92,7 +92,8 @@ final class EqualFlows {
 
   /**
    * One time may be the other without its fraction. Otherwise times that differ are of two devices.
-   * A named device's flow may well be another's to the millisecond, and so may two sampled packets.
+   * A named device's flow may well be another's to the millisecond, and so may two sampled packets,
+   * or a scan and the row of its start.
    */
   private static boolean areEqual(Flow ours, Flow stored, Offer offer) {
     boolean isRounded = ours.timeMillis() % SECOND == 0 || stored.timeMillis() % SECOND == 0;
@@ -100,7 +101,7 @@ final class EqualFlows {
     Integer storedDuration = stored.durationMillis();
     return (ours.timeMillis() == stored.timeMillis() ? offer.device().isEmpty() : isRounded)
         && (duration == null || storedDuration == null
-            ? ours.packets() != 1
+            ? ours.packets() != 1 && ours.bytes() > 0
             : Math.abs(duration - storedDuration) <= SECOND);
   }
 }
