@@ -216,6 +216,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A stray record or another log silenced `partial_window`](partial-window-was-silenced.md)
 - [Parquet's unmarked text was stored with escapes](parquet-text-had-escapes.md)
 - [A connection that was reported as open was in no answer](open-connection-is-in-no-answer.md)
+- [An open connection's bytes are in no sum until it ends](open-connections-bytes-come-late.md)
 - [One lying member changed a large answer 15 times in 16](one-liar-changed-large-answers.md)
 - [One old gap began and ended at every tick](old-gap-began-and-ended-at-every-tick.md)
 - [In a scope of two, the other site could change the asker's rows](nobody-checked-a-scope-of-two.md)

@@ -6,44 +6,22 @@
 
 **Cause.** Starts and interim reports were skipped, since the last report repeats their bytes.
 
-**Fix.** Parsers pass such reports on, and `OpenFlows` counts them in the transaction of their batch, for syslog, NetFlow, shippers, followers and imports alike.
-A report gives a row of what it adds, and the connection's end gives the rest. Each connection has a balance in the table `open_flows`, which reports raise and ends lower, and whose entries are withdrawn with their rows.
-A start waits ten seconds for its end, in the table `waiting_starts`, and then gives a row of no bytes.
+**Fix.** Parsers pass such reports on, and `OpenFlows` gives each a row of no bytes at its own time, for syslog, NetFlow, shippers, followers and imports alike. The end keeps its whole row, so no sum can change.
+A start first waits ten seconds for its end, in the table `waiting_starts`. [An open connection's bytes are in no sum yet](open-connections-bytes-come-late.md), which that entry weighs against two designs that count them.
 
 | question | option | outcome |
 | --- | --- | --- |
-| Where are the totals kept? | In the sender's record | Not built. That is a file beside the store, so a crash between the two would lose or double bytes. Imports have none |
-| | **In the store, with the rows** | |
 | Is a report a record? | Yes, with a number and a hash | Not built. Every later line of a file that 0.4.0 had stored would change its number, and be held as a repeat |
-| | **No. One that comes again adds nothing** | |
-| What joins a report to its end? | The device's ID of the session | Not built. Ends would have to carry it through four paths, and not every format has one |
-| | **The addresses, ports and protocol, and times that overlap** | Whichever end lowers the balance, the sum is right |
-| What if the end comes first, as when files are imported newest first? | Keep an entry for every end | Not built. It doubles what a busy firewall writes, and 0.4.0 kept none |
-| | **Seek its row among the flows, at a connection's first report** | |
+| | **No. It is known by its row** | Its addresses, ports and time are sought among the stored flows |
 | When does a start give a row? | At once | Not built. Nearly every connection of an ASA would be two rows |
 | | After a minute | Not built. A question would miss it for that long, with no gap |
-| | **After ten seconds** | In the run below, 50,000 connections gave 57,094 rows, since a seventh lasted 14 s. An end with no bytes, as a scan's, gives no second row |
-| How is a row dated? | By the connection's start, as running totals of IPFIX are | Not built. A question about the last 15 minutes would still miss a connection that is an hour old |
-| | **From the report before** | After five minutes without one, an empty row also marks the report's own time |
-
-**Wrong guess.** That a report may begin three minutes after another of its connection, as an ASA's teardown of idle UDP may. With ports that were used again a minute after each end, shuffled reports gave 35,651 bytes for 30,209. Only a bare start now has that margin.
-
-**Attempt to break it.** The first design, 750a7e07d, kept its entries among a collector's running totals, and let just one end close each. A model tester got wrong bytes from it in six ways within 15 minutes:
-
-| what happened | result | cause |
-| --- | --- | --- |
-| Reports came again after 11 minutes | They counted again | A collector's entries are forgotten |
-| A shipped batch was withdrawn, and sent again | 7,000 or 1,000 bytes for 4,000 | A collector's entries outlast a withdrawal |
-| An address was erased, and its archive imported | The end came back | No erased row had the end's own time |
-| Two pings overlapped | 34,500 for 22,500 | Neither end fitted the joined entry |
-| One of two sensors ended a connection early | 15,100 for 7,100 | The other's reports were read back as ended |
-| The import of an interim report was undone | 1,000 for 4,000 | The end was known by its hash |
-
-Also, a connection of over 24.8 days was not found, since no duration is that long. The balance of b2f5f4795 passes the tester's scripts, and 120 seeded histories with overlaps, shuffles and withdrawals. Two of the first 60 had found a further fault in it.
+| | **After ten seconds** | 50,000 connections gave 57,094 rows, since a seventh lasted 14 s |
+| How is a report's row dated? | By the connection's start | Not built. A question about the last 15 minutes would still miss a connection that is an hour old |
+| | **By the report** | |
 
 **Test.** `OpenFlowsTest`, on each path, and `LineParsersTest.aConnectionThatIsReportedAsOpenIsPassedOn`, which was expected to fail. The tester's script found 0 of 2 connections before, and finds both.
 
-**Cost.** A connection that lasts over ten seconds, and whose start is logged, is two rows, and each interim report is one more for each direction. The bytes of a connection with interim reports are no longer all dated by its start.
-With an ASA that sent 2,000 connections a second by syslog, a new peer used 0.43, 0.36 and 0.36 cores, against 0.22, 0.16 and 0.15 before, in turns on a busy machine. A source that reports no open connection pays one look-up after each start of the peer.
+**Cost.** A connection that lasts over ten seconds, and whose start is logged, is two rows. So is a scan that an ASA lets in and times out. Each interim report is one more.
+With an ASA that sent 2,000 connections a second by syslog, a new peer of 750a7e07d used 0.43, 0.36 and 0.36 cores, against 0.22, 0.16 and 0.15 before, in turns on a busy machine. That one also looked up each end.
 
 **What stays.** A report whose time would be held is left out, and its connection's end is held. A report in a file that has no end of any connection keeps its time when that file is imported with `--replace`.

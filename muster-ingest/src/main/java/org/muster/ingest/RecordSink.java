@@ -73,8 +73,8 @@ public interface RecordSink {
   }
 
   /**
-   * Takes one direction of a connection that goes on, with its totals and its duration so far. A
-   * mere start has no duration. The connection's end will be an ordinary row.
+   * Takes a row without counts for a connection that is open at the row's time. It has no duration
+   * if that is its start, and otherwise 0. The connection's end will be an ordinary row.
    */
   default void openFlow(Flow report) {}
 

@@ -52,7 +52,6 @@ import org.muster.store.reading.Head;
 import org.muster.store.reading.Pins;
 import org.muster.store.reading.TableReader;
 import org.muster.store.removals.Removals;
-import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.writing.Bars;
 import org.muster.store.writing.Transaction;
@@ -76,7 +75,6 @@ public final class SiteStore implements Closeable {
 
   private final UnstoredGaps unstoredGaps;
   private final WaitingStarts waitingStarts = new WaitingStarts();
-  private final OpenFlowTable openFlows = new OpenFlowTable();
   private final Losses losses = new Losses();
   private final BackdatedBatches backdated = new BackdatedBatches();
 
@@ -185,10 +183,6 @@ public final class SiteStore implements Closeable {
 
   void addBars(List<Bar> bars, boolean areErased) throws StoreException {
     commit(null, false, transaction -> Bars.add(transaction.connection(), bars, areErased));
-  }
-
-  public OpenFlowTable openFlows() {
-    return openFlows;
   }
 
   public WaitingStarts waitingStarts() {

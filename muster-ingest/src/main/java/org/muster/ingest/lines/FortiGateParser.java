@@ -35,9 +35,6 @@ public final class FortiGateParser extends LineParser {
    */
   private static final Pattern INTERIM_LOG_ID = Pattern.compile("\\d*0002[016]");
 
-  /** Its counts are of one transaction, and are no totals. */
-  private static final String HTTP_LOG_ID = "00026";
-
   /** Every field that is read comes before the counters. */
   private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
 
@@ -89,14 +86,10 @@ public final class FortiGateParser extends LineParser {
       return;
     }
     if (INTERIM_LOG_ID.matcher(fields.text("logid")).matches()) {
-      if (!fields.text("logid").endsWith(HTTP_LOG_ID)
-          && !"deny".equals(fields.find("action"))
-          && fields.find("duration") != null) {
-        parsed.open(
-            report ->
-                ParsedRecord.totalsAt(
-                    session(fields, timesOfOpenSessions, report),
-                    time(fields, timesOfOpenSessions, report)));
+      if (!"deny".equals(fields.find("action"))) {
+        parsed.goesOn(
+            report -> session(fields, timesOfOpenSessions, report),
+            report -> time(fields, timesOfOpenSessions, report));
       }
       parsed.skipped();
       return;

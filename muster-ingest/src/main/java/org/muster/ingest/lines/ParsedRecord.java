@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
@@ -82,40 +83,32 @@ final class ParsedRecord {
     rows.add(row);
   }
 
-  /**
-   * Passes on a report of an open connection. One that is malformed or in doubt is left out, since
-   * the connection's end repeats it.
-   */
-  void open(Function<ParsedRecord, List<Flow>> reading) {
-    ParsedRecord report = unused();
-    List<Flow> flows;
-    try {
-      flows = reading.apply(report);
-    } catch (MalformedException | IllegalArgumentException | ArithmeticException _) {
-      return;
-    }
-    if (doubt == null && report.doubt == null) {
-      flows.forEach(sink::openFlow);
-    }
-  }
-
-  /**
-   * Totals that span more time than a row can are left to the end, and only mark their own time.
-   */
-  static List<Flow> totalsAt(List<Flow> rows, long reportedMillis) {
-    Flow first = rows.getFirst();
-    return first.durationMillis() == null
-        ? List.of(first.during(reportedMillis, 0).withCounts(0, 0))
-        : rows;
-  }
-
-  /** Passes on a mere start, which the first of the rows describes. */
+  /** Passes on the start of a connection, which the first of the rows describes. */
   void started(Function<ParsedRecord, List<Flow>> reading) {
     open(
         report -> {
           Flow flow = reading.apply(report).getFirst();
-          return List.of(flow.during(flow.timeMillis(), null).withCounts(0, 0));
+          return flow.during(flow.timeMillis(), null);
         });
+  }
+
+  /** Likewise for a connection that goes on at some time. */
+  void goesOn(Function<ParsedRecord, List<Flow>> reading, ToLongFunction<ParsedRecord> millis) {
+    open(report -> reading.apply(report).getFirst().during(millis.applyAsLong(report), 0));
+  }
+
+  /** A report that is malformed or in doubt is left out, since the connection's end repeats it. */
+  private void open(Function<ParsedRecord, Flow> reading) {
+    ParsedRecord report = unused();
+    Flow flow;
+    try {
+      flow = reading.apply(report);
+    } catch (MalformedException | IllegalArgumentException | ArithmeticException _) {
+      return;
+    }
+    if (doubt == null && report.doubt == null) {
+      sink.openFlow(flow.withCounts(0, 0));
+    }
   }
 
   /** See {@link RecordSink#supplement}. */

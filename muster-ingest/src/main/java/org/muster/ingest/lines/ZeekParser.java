@@ -1,11 +1,13 @@
 package org.muster.ingest.lines;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Direction;
@@ -17,8 +19,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 
 /**
- * Zeek's conn.log, as TSV or as JSON, and {@code conn_long}, which has the running totals of open
- * connections. Records that name another log as their path are skipped.
+ * Zeek's conn.log, as TSV or as JSON, and {@code conn_long}, which reports open connections.
+ * Records that name another log as their path are skipped.
  */
 public final class ZeekParser extends LineParser {
   private static final Splitter TABS = Splitter.on('\t');
@@ -97,7 +99,7 @@ public final class ZeekParser extends LineParser {
       boolean json = line.indexOf('\t') < 0 && line.indexOf('{') >= 0;
       if (json ? namedAsAnotherLog : inAnotherLog && !isOfConn(line)) {
         if (json || inLongLog) {
-          parsed.open(_ -> openFlows(fields(line, json, longColumns)));
+          goesOn(() -> fields(line, json, longColumns), parsed);
         }
         parsed.skipped();
       } else {
@@ -149,14 +151,16 @@ public final class ZeekParser extends LineParser {
       return;
     }
     if (path.equals(CONN_LONG)) {
-      parsed.open(_ -> openFlows(fields));
+      goesOn(() -> fields, parsed);
     }
     parsed.skipped();
   }
 
-  private static List<Flow> openFlows(Fields fields) {
-    return ParsedRecord.totalsAt(
-        flows(fields), time(fields.text("ts")) + millis(fields.text("duration")));
+  private static void goesOn(Supplier<Fields> reading, ParsedRecord parsed) {
+    Supplier<Fields> fields = Suppliers.memoize(reading::get);
+    parsed.goesOn(
+        _ -> flows(fields.get()),
+        _ -> time(fields.get().text("ts")) + millis(fields.get().text("duration")));
   }
 
   /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */

@@ -90,20 +90,11 @@ final class FlowRecords {
       return List.of();
     }
     try {
-      Meaning meaning = read(header, record, options, false);
-      long start = meaning.flow().timeMillis();
-      // Without its start, nothing would show that the connection's end has come first.
-      return event == FLOW_UPDATED && FlowTimes.startAsSent(record) != 0
-          ? meaning
-              .counters()
-              .deltas()
-              .rowsOf(
-                  meaning
-                      .flow()
-                      .during(
-                          start, Math.clamp(header.exportMillis() - start, 0, Integer.MAX_VALUE)),
-                  null)
-          : List.of(meaning.flow().during(start, null));
+      Flow flow = read(header, record, options, false).flow();
+      return List.of(
+          event == FLOW_UPDATED
+              ? flow.during(header.exportMillis(), 0)
+              : flow.during(flow.timeMillis(), null));
     } catch (MalformedException | IllegalArgumentException _) {
       return List.of();
     }

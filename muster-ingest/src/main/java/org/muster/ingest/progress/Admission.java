@@ -15,9 +15,6 @@ import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Remark;
 import org.muster.store.erasures.ErasedRows;
 import org.muster.store.erasures.RecentErasures;
-import org.muster.store.reading.Head;
-import org.muster.store.repeats.OpenFlowTable;
-import org.muster.store.writing.Bars;
 import org.muster.store.writing.Transaction;
 
 /**
@@ -72,26 +69,7 @@ public final class Admission {
         mayBeOfAnyAge
             ? ErasedRows.ofAnyAge(transaction, undated)
             : ErasedRows.atAnyTime(transaction, undated);
-    return new Admission(
-        erased::includes,
-        isLikeAnErasedOne.or(erased::mayInclude).or(endsOfErasedReports(records, transaction)));
-  }
-
-  /** A connection that was reported as open has had rows with other times than its end's. */
-  private static Predicate<Row> endsOfErasedReports(
-      List<FileRecord> records, Transaction transaction) throws SQLException {
-    long erasedUntil = Bars.lastMillis(transaction.connection(), true);
-    if (erasedUntil == Head.NEVER || !OpenFlowTable.TABLE.existsIn(transaction.connection())) {
-      return _ -> false;
-    }
-    return ErasedRows.atAnyTime(
-        transaction,
-        rowsOf(records.stream())
-            .filter(
-                row ->
-                    row instanceof Flow end
-                        && OpenFlows.isLong(end)
-                        && OpenFlow.endOf(end) <= erasedUntil));
+    return new Admission(erased::includes, isLikeAnErasedOne.or(erased::mayInclude));
   }
 
   /** For reports of open connections, whose times differ from those of the erased rows. */

@@ -3,10 +3,7 @@ package org.muster.ingest.progress;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -14,22 +11,18 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.store.SiteStore;
-import org.muster.store.batches.HeldRecord;
-import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
-import org.muster.store.batches.Remark;
 import org.muster.store.errors.StoreException;
-import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.StoredFlows;
 import org.muster.store.repeats.StoredFlows.Ends;
 import org.muster.store.repeats.WaitingStarts;
@@ -37,10 +30,10 @@ import org.muster.store.repeats.WaitingStarts.Group;
 import org.muster.store.writing.Transaction;
 
 /**
- * Counts the connections that devices report as open, for one batch from any source. A report gives
- * a row of what it adds, and the connection's last row gives the rest. A report is no record: it
- * has no number and no hash, since one that comes again adds nothing. See
- * journal/bugs/open-connection-is-in-no-answer.md.
+ * Gives a row of no packets and no bytes to each report of an open connection, for one batch from
+ * any source. The connection's end is stored whole, so no order, repeat or withdrawal of reports
+ * can change a sum. A report is no record: it has no number and no hash, and is known by its row.
+ * See journal/bugs/open-connection-is-in-no-answer.md.
  */
 public final class OpenFlows {
   /** A start waits so long for its end, so that a short connection stays one row. */
@@ -49,28 +42,19 @@ public final class OpenFlows {
   /** A start that is read late still waits for the batch that follows it. */
   private static final long SHORTEST_GRACE_MILLIS = 1_000;
 
-  /** Such a record may be a connection's end, and its times and counts are not in doubt. */
-  private static final ImmutableSet<HoldCause> HELD_ENDS =
-      ImmutableSet.of(HoldCause.POSSIBLY_CUT, HoldCause.TWO_HEADERS);
+  /** Two reports of one connection may disagree so much about a time. */
+  private static final long JITTER_MILLIS = 5_000;
+
+  /** A start that is worked out from a duration is late by as long as the flow has been idle. */
+  private static final long LATEST_START_MILLIS = 180_000;
 
   private final WaitingStarts waiting;
   private final Transaction transaction;
-  private final long kind;
   private final Origin origin;
-  private final OpenFlowTable table;
 
-  /**
-   * @param kind only the rows of one kind of log end its connections
-   */
-  public OpenFlows(SiteStore store, Transaction transaction, String kind, Origin origin) {
-    this(store, transaction, FileRecord.hash("open flows of " + kind), origin);
-  }
-
-  private OpenFlows(SiteStore store, Transaction transaction, long kind, Origin origin) {
+  public OpenFlows(SiteStore store, Transaction transaction, Origin origin) {
     waiting = store.waitingStarts();
-    table = store.openFlows();
     this.transaction = transaction;
-    this.kind = kind;
     this.origin = origin;
   }
 
@@ -94,94 +78,62 @@ public final class OpenFlows {
 
   private static void storeStarts(SiteStore store, List<Group> due, Transaction transaction)
       throws SQLException, StoreException {
-    record Source(long kind, Origin origin) {}
-    var bySource = Multimaps.index(due, group -> new Source(group.kind(), group.origin()));
-    for (Source source : bySource.keySet()) {
+    var bySource = Multimaps.index(due, Group::origin);
+    for (Origin source : bySource.keySet()) {
       LogBatch batch =
-          new OpenFlows(store, transaction, source.kind(), source.origin())
-              .count(LogBatch.withoutRows(), startsOf(bySource.get(source)), true);
+          new OpenFlows(store, transaction, source)
+              .addTo(LogBatch.withoutRows(), startsOf(bySource.get(source)), true);
       if (!Iterables.isEmpty(batch.rows())) {
-        transaction.append(batch.from(source.origin()));
+        transaction.append(batch.from(source));
       }
     }
   }
 
   /**
-   * Returns the batch with the rows that the reports add, and without what they have counted of its
-   * own. It must be the transaction's next, unless it is empty.
+   * Returns a batch of flows with the rows that some reports add.
    *
    * @param isLast no later batch can have the ends, so no start waits
    */
-  public LogBatch count(LogBatch batch, List<Flow> reports, boolean isLast) throws SQLException {
-    return count(batch, reports, List.of(), isLast);
-  }
-
-  /**
-   * @param again the ends that an import has left out, since the site has them
-   */
-  LogBatch count(LogBatch batch, List<Flow> reports, List<Flow> again, boolean isLast)
-      throws SQLException {
+  public LogBatch addTo(LogBatch batch, List<Flow> reports, boolean isLast) throws SQLException {
     List<Flow> all = new ArrayList<>(reports);
     String importId = origin.importId();
     if (isLast && importId != null) {
       all.addAll(startsOf(WaitingStarts.takeOfImport(transaction, importId)));
     }
-    List<Flow> ends = endsIn(batch);
-    if (all.isEmpty() && ends.isEmpty() && again.isEmpty()) {
+    List<Flow> due = admitted(due(withoutEnded(all, batch.rows()), isLast));
+    if (due.isEmpty()) {
       return batch;
     }
-    List<Flow> due = admitted(due(withoutEnded(all, ends), isLast));
-    boolean hasCounts = table.mayHaveCounts(transaction, kind);
-    // If only starts have given rows, just an end without bytes has anything to leave out.
-    List<Flow> sought =
-        hasCounts
-            ? ends
-            : ends.stream().filter(end -> OpenFlow.isEmpty(end) && isLong(end)).toList();
-    List<Flow> repeated = hasCounts ? admitted(again) : List.of();
-    if (due.isEmpty() && sought.isEmpty() && repeated.isEmpty()) {
-      return batch;
-    }
-    OpenAccounts accounts =
-        new OpenAccounts(
-            transaction, kind, ImmutableList.copyOf(Iterables.concat(due, sought, repeated)));
-    long lately = System.currentTimeMillis() - 2 * GRACE_MILLIS;
-    Set<Flow> over =
-        thoseWithRows(
-            due.stream()
-                .filter(report -> OpenFlow.endOf(report) < lately || !accounts.isKnown(report))
-                .toList());
-    List<Row> rows = new ArrayList<>();
+    List<Flow> ways = due.stream().flatMap(OpenFlows::waysOf).toList();
+    StoredFlows stored =
+        StoredFlows.like(
+            transaction,
+            ways,
+            Matches.startsOf(due),
+            Range.closed(-JITTER_MILLIS, LATEST_START_MILLIS));
+    Map<Ends, Long> latest = new HashMap<>();
+    List<Row> rows = Lists.newArrayList(batch.rows());
     for (Flow report : due) {
-      rows.addAll(over.contains(report) ? accounts.again(report) : accounts.report(report));
+      long time = report.timeMillis();
+      if (time - JITTER_MILLIS > latest.getOrDefault(Ends.of(report), Long.MIN_VALUE)
+          && waysOf(report).flatMap(stored::near).noneMatch(row -> shows(row.flow(), report))) {
+        latest.put(Ends.of(report), time);
+        rows.add(report.during(time, null));
+      }
     }
-    for (Row row : batch.rows()) {
-      rows.addAll(row instanceof Flow end ? accounts.end(end) : List.of(row));
-    }
-    repeated.forEach(end -> rows.addAll(accounts.again(end)));
-    List<Remark> remarks =
-        batch.remarks().stream().map(remark -> restOfHeld(remark, accounts)).toList();
-    accounts.save(table, origin);
-    return new LogBatch(Table.FLOWS, rows, batch.key(), batch.bookmark(), remarks, batch.origin());
+    return new LogBatch(
+        Table.FLOWS, rows, batch.key(), batch.bookmark(), batch.remarks(), batch.origin());
   }
 
-  /** Returns whether a connection may have lasted for long enough to be reported as open. */
-  static boolean isLong(Flow end) {
-    Integer duration = end.durationMillis();
-    return duration == null || duration >= GRACE_MILLIS - SHORTEST_GRACE_MILLIS;
+  /** Returns whether a row of the same ends shows the connection at about the time of a report. */
+  private static boolean shows(Flow row, Flow report) {
+    long later = row.timeMillis() - report.timeMillis();
+    boolean isStart = report.durationMillis() == null;
+    return -JITTER_MILLIS <= later && later <= (isStart ? LATEST_START_MILLIS : JITTER_MILLIS);
   }
 
   private static List<Flow> startsOf(List<Group> groups) {
     return groups.stream().flatMap(group -> group.starts().stream()).toList();
-  }
-
-  private static List<Flow> endsIn(LogBatch batch) {
-    List<Flow> ends = Lists.newArrayList(Iterables.filter(batch.rows(), Flow.class));
-    for (Remark remark : batch.remarks()) {
-      if (remark instanceof HeldRecord held && HELD_ENDS.contains(held.cause())) {
-        Iterables.addAll(ends, Iterables.filter(held.rows(), Flow.class));
-      }
-    }
-    return ends;
   }
 
   /** Drops the starts whose ends have come with them. */
@@ -194,7 +146,7 @@ public final class OpenFlows {
         start ->
             waysOf(start)
                 .flatMap(way -> ends.get(Ends.of(way)).stream())
-                .anyMatch(end -> OpenFlow.reaches(end, start));
+                .anyMatch(end -> shows(end, start));
     return reports.stream()
         .filter(report -> report.durationMillis() != null || !hasEnded.test(report))
         .toList();
@@ -215,7 +167,7 @@ public final class OpenFlows {
         starts.stream().collect(groupingBy(start -> graceOf(start, now))).entrySet()) {
       waiting.add(
           transaction,
-          new Group(kind, origin, group.getValue()),
+          new Group(origin, group.getValue()),
           origin.importId() == null ? now + group.getKey() : null);
     }
     return due;
@@ -240,35 +192,7 @@ public final class OpenFlows {
     Admission admission = Admission.ofOpenFlows(reports, transaction);
     return reports.stream()
         .filter(report -> !admission.keepsOut(report))
-        .sorted(comparingLong(OpenFlow::endOf))
+        .sorted(comparingLong(Flow::timeMillis))
         .toList();
-  }
-
-  /** An end leaves no entry unless a report came before it, so only its row shows that it came. */
-  private Set<Flow> thoseWithRows(List<Flow> reports) throws SQLException {
-    if (reports.isEmpty()) {
-      return Set.of();
-    }
-    List<Flow> ways = reports.stream().flatMap(OpenFlows::waysOf).toList();
-    StoredFlows stored =
-        StoredFlows.like(transaction, ways, Matches.startsOf(reports), OpenFlow.SHIFT_MILLIS);
-    return reports.stream()
-        .filter(
-            report ->
-                waysOf(report)
-                    .flatMap(stored::near)
-                    .anyMatch(row -> OpenFlow.reaches(row.flow(), report)))
-        .collect(toSet());
-  }
-
-  private static Remark restOfHeld(Remark remark, OpenAccounts accounts) {
-    if (!(remark instanceof HeldRecord held) || !HELD_ENDS.contains(held.cause())) {
-      return remark;
-    }
-    List<Row> rows =
-        held.rows().stream()
-            .<Row>map(row -> row instanceof Flow end ? accounts.restOf(end) : row)
-            .toList();
-    return new HeldRecord(held.cause(), held.subject(), held.raw(), rows, held.line());
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
@@ -88,24 +87,18 @@ public final class RecordIntake {
   }
 
   /** Stores a follower's reports of open connections, if no record came with them. */
-  public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
+  public void take(List<Flow> openFlows, Origin origin) throws StoreException {
     if (!openFlows.isEmpty()) {
-      store.transact(
-          null, transaction -> appendAlone(openFlows, List.of(), kind, origin, false, transaction));
+      store.transact(null, transaction -> appendAlone(openFlows, origin, false, transaction));
     }
   }
 
   private Receipt appendAlone(
-      List<Flow> openFlows,
-      List<Flow> again,
-      String kind,
-      Origin origin,
-      boolean isLast,
-      Transaction transaction)
+      List<Flow> openFlows, Origin origin, boolean isLast, Transaction transaction)
       throws SQLException, StoreException {
     LogBatch batch =
-        new OpenFlows(store, transaction, kind, origin)
-            .count(LogBatch.withoutRows().from(origin), openFlows, again, isLast);
+        new OpenFlows(store, transaction, origin)
+            .addTo(LogBatch.withoutRows().from(origin), openFlows, isLast);
     return Iterables.isEmpty(batch.rows())
         ? Receipt.unchanged(transaction.head())
         : transaction.append(batch);
@@ -141,15 +134,7 @@ public final class RecordIntake {
               .from(request.offer().origin()));
     } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
       Offer offer = request.offer();
-      count(
-          appendAlone(
-              offer.openFlows(),
-              List.of(),
-              offer.kind(),
-              offer.origin(),
-              offer.ends(),
-              transaction),
-          outcome);
+      count(appendAlone(offer.openFlows(), offer.origin(), offer.ends(), transaction), outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(
@@ -210,9 +195,6 @@ public final class RecordIntake {
     write(
         offer,
         open,
-        offer.reader().follows() || outcome.getChangedRecords() > changedBefore
-            ? List.of()
-            : copiedFlows(offer, judgement),
         sort(offer, dating, judgement, barred, leftOver, transaction, outcome),
         bookmarks,
         transaction,
@@ -231,17 +213,6 @@ public final class RecordIntake {
     if (!leftOver.isEmpty()) {
       transaction.appendNewGaps(leftOver, offer.origin());
     }
-  }
-
-  private static List<Flow> copiedFlows(Offer offer, Judgement judgement) {
-    return judgement.originals().values().stream()
-        .flatMap(index -> offer.records().get(index).rows().stream())
-        .flatMap(
-            row ->
-                row instanceof Flow flow && OpenFlows.isLong(flow)
-                    ? Stream.of(flow)
-                    : Stream.empty())
-        .toList();
   }
 
   private Duration formerError(ImportedRecords request, Transaction transaction)
@@ -414,7 +385,6 @@ public final class RecordIntake {
   private void write(
       Offer offer,
       List<Flow> open,
-      List<Flow> again,
       Map<Destination, BatchPart> parts,
       List<Bookmark> bookmarks,
       Transaction transaction,
@@ -425,7 +395,7 @@ public final class RecordIntake {
     boolean isLast = offer.ends() && !offer.reader().follows();
     BatchPart flows = parts.get(new Destination(Table.FLOWS, null));
     if (flows == null || flows.isEmpty()) {
-      count(appendAlone(open, again, offer.kind(), offer.origin(), isLast, transaction), outcome);
+      count(appendAlone(open, offer.origin(), isLast, transaction), outcome);
     }
     for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
       BatchPart part = each.getValue();
@@ -435,12 +405,10 @@ public final class RecordIntake {
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         FileRecord line = each.getKey().cutLine();
         new CiscoKinds(transaction, offer.kind(), offer.origin()).note(part.rows);
-        OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
         if (line != null) {
-          batch = counter.count(batch, List.of(), false);
           new CutLines(transaction).keep(batch, line.text(), line.possibleRows());
         } else if (batch.table() == Table.FLOWS) {
-          batch = counter.count(batch, open, again, isLast);
+          batch = new OpenFlows(store, transaction, offer.origin()).addTo(batch, open, isLast);
         }
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

@@ -210,11 +210,11 @@ public final class ShippedRecords {
   public void admit(
       SiteStore store, Transaction transaction, String kind, Origin origin, List<Flow> open)
       throws SQLException, StoreException {
-    OpenFlows counter = new OpenFlows(store, transaction, kind, origin);
+    OpenFlows reports = new OpenFlows(store, transaction, origin);
     CiscoKinds cisco = new CiscoKinds(transaction, kind, origin);
     if (!open.isEmpty()
         && records.stream().noneMatch(each -> each.record().table() == Table.FLOWS)) {
-      transaction.append(counter.count(LogBatch.withoutRows().from(origin), open, false));
+      transaction.append(reports.addTo(LogBatch.withoutRows().from(origin), open, false));
     }
     if (records.isEmpty()) {
       return;
@@ -237,7 +237,7 @@ public final class ShippedRecords {
     for (Shipped each : preceding) {
       each.marks().forEach(mark -> earlier.computeIfPresent(mark.hash(), (_, count) -> count - 2));
     }
-    write(earlier, transaction, origin, batch -> counter.count(cisco.admit(batch), open, false));
+    write(earlier, transaction, origin, batch -> reports.addTo(cisco.admit(batch), open, false));
   }
 
   /** Holds all the records. */

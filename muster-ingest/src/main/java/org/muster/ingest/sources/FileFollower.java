@@ -774,7 +774,7 @@ final class FileFollower implements Closeable {
   private void store(FollowedFile file, List<FileRecord> records, List<Flow> open, boolean finished)
       throws IOException {
     if (records.isEmpty()) {
-      intake.take(open, opener.format().kindOfLog(), Origin.source(status.name()));
+      intake.take(open, Origin.source(status.name()));
       return;
     }
     memory.flush();

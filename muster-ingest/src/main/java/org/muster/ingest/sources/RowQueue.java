@@ -258,8 +258,8 @@ final class RowQueue implements RecordSink, Closeable {
   private LogBatch admitted(LogBatch batch, List<Flow> open, Transaction transaction, Origin origin)
       throws SQLException {
     Admission admission = Admission.ofCollector(store);
-    return new OpenFlows(store, transaction, kind, origin)
-        .count(
+    return new OpenFlows(store, transaction, origin)
+        .addTo(
             new CiscoKinds(transaction, kind, origin).admit(admission.applyTo(batch)),
             open.stream().filter(report -> !admission.keepsOut(report)).toList(),
             false);

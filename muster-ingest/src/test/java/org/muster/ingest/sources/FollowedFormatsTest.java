@@ -39,8 +39,8 @@ class FollowedFormatsTest {
     Findings found = Findings.of(format, sample(format));
     List<Row> wanted = new ArrayList<>(found.rows);
     assertThat(wanted).isNotEmpty();
-    // An interim report gives a row too, and the connection's end then lacks its bytes.
-    found.open.stream().filter(report -> report.bytes() > 0).forEach(wanted::add);
+    // An interim report gives an empty row too.
+    found.open.stream().filter(report -> report.durationMillis() != null).forEach(wanted::add);
 
     try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
       follow(live, format, store);

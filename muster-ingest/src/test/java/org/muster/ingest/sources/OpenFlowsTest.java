@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
@@ -37,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -81,15 +81,15 @@ class OpenFlowsTest {
 
   @ParameterizedTest
   @EnumSource
-  void eachReportAddsItsGrowthAtItsOwnTimeThroughRestarts(Way way) throws Exception {
+  void eachReportIsFoundAtItsOwnTimeThroughRestarts(Way way) throws Exception {
     send(way, LogFormat.FORTIGATE, interim(9, 120, 1_000));
     restart();
     send(way, LogFormat.FORTIGATE, interim(9, 240, 5_000));
-    assertThat(rows()).containsExactly("0+120 1000", "120+120 4000");
+    assertThat(rows()).containsExactly("120+null 0", "240+null 0");
 
     restart();
     send(way, LogFormat.FORTIGATE, closed(9, 300, 5_500));
-    assertThat(rows()).containsExactly("0+120 1000", "120+120 4000", "240+60 500");
+    assertThat(rows()).containsExactly("0+300 5500", "120+null 0", "240+null 0");
   }
 
   @ParameterizedTest
@@ -101,7 +101,7 @@ class OpenFlowsTest {
     assertThat(rows()).containsExactly("0+2 70", "0+null 0", "0+null 0");
 
     send(way, LogFormat.ASA, tornDown(2, 30, 0), tornDown(3, 600, 900));
-    assertThat(rows()).containsExactly("0+2 70", "0+600 900", "0+null 0", "0+null 0");
+    assertThat(rows()).containsExactly("0+2 70", "0+30 0", "0+600 900", "0+null 0", "0+null 0");
   }
 
   @ParameterizedTest
@@ -120,10 +120,13 @@ class OpenFlowsTest {
     assertThat(rows()).containsExactly("0+2 70");
   }
 
-  @Test
-  void aConnectionThatIsFirstHeardOfLateIsFoundAtBothTimes() throws Exception {
-    send(Way.SHIPPED, LogFormat.FORTIGATE, interim(9, 7_200, 1_000));
-    assertThat(rows()).containsExactly("0+7200 1000", "7200+null 0");
+  @ParameterizedTest
+  @EnumSource
+  void aReportThatComesAgainAddsNoRow(Way way) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      send(way, LogFormat.FORTIGATE, interim(9, 7_200, 1_000), interim(9, 7_200, 1_000));
+      assertThat(rows()).containsExactly("7200+null 0");
+    }
   }
 
   @ParameterizedTest
@@ -218,7 +221,7 @@ class OpenFlowsTest {
   }
 
   @Test
-  void anEndThatIsImportedAgainMakesAnUndoneReportGood() throws Exception {
+  void anUndoneReportTakesNoByte() throws Exception {
     send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 3_000));
     String first = lastImport;
     send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 4_000));
@@ -241,7 +244,14 @@ class OpenFlowsTest {
   void aConnectionOfAMonthIsFoundAtItsReport() throws Exception {
     int month = 30 * 86_400;
     send(Way.SHIPPED, LogFormat.FORTIGATE, session("20", "accept", 9, -month, month, 1_000));
-    assertThat(rows()).containsExactly("0+0 0");
+    assertThat(rows()).containsExactly("0+null 0");
+  }
+
+  @Test
+  @ExpectedFailure(value = "open-connections-bytes-come-late", showing = "the bytes so far")
+  void anOpenConnectionsBytesAreCounted() throws Exception {
+    send(Way.SHIPPED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
+    assertThat(bytes()).as("the bytes so far").isEqualTo(1_000);
   }
 
   @Test
@@ -254,26 +264,12 @@ class OpenFlowsTest {
   }
 
   @Test
-  void reportsAddNothingToAnEndThatWasStoredWithoutThem() throws Exception {
+  void reportsAddNoByteToAnEndThatWasStoredWithoutThem() throws Exception {
     String end = closed(9, 300, 5_500);
     send(Way.IMPORTED, LogFormat.FORTIGATE, end);
     send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000), end);
-    assertThat(rows()).containsExactly("0+300 5500");
+    assertThat(rows()).containsExactly("0+300 5500", "120+null 0");
     assertThat(store.head().heldRecords()).isZero();
-  }
-
-  @Test
-  void anUndoneImportsBytesCountWhenItComesAgain() throws Exception {
-    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
-    String first = lastImport;
-    send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 5_500));
-    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(first)))
-        .hasMessageContaining("the only copy");
-
-    store.withdraw(new Withdrawal.OfImport(first, true));
-    assertThat(bytes()).isEqualTo(4_500);
-    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
-    assertThat(bytes()).isEqualTo(5_500);
   }
 
   @Test
@@ -306,7 +302,7 @@ class OpenFlowsTest {
         LogFormat.ZEEK,
         json.formatted("conn_long", START.getEpochSecond(), 200, 1_200));
     send(Way.SHIPPED, LogFormat.ZEEK, json.formatted("conn", START.getEpochSecond(), 250, 1_230));
-    assertThat(rows()).containsExactly("0+100 1000", "100+100 200", "200+50 30");
+    assertThat(rows()).containsExactly("0+250 1230", "100+null 0", "200+null 0");
   }
 
   @Test

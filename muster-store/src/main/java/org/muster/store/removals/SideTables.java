@@ -12,7 +12,6 @@ import org.muster.store.quarantine.FormerListDoubts;
 import org.muster.store.quarantine.ReleasedRecords;
 import org.muster.store.repeats.CiscoBatches;
 import org.muster.store.repeats.ImportedReports;
-import org.muster.store.repeats.OpenFlowTable;
 import org.muster.store.repeats.ShippedHashes;
 import org.muster.store.repeats.TotalsTable;
 import org.muster.store.repeats.WaitingStarts;
@@ -42,7 +41,7 @@ public final class SideTables {
           new FormerListDoubts());
 
   private static final ImmutableList<SideTable> ON_DEMAND =
-      ImmutableList.of(WaitingStarts.TABLE, OpenFlowTable.TABLE, CiscoBatches.TABLE);
+      ImmutableList.of(WaitingStarts.TABLE, CiscoBatches.TABLE);
 
   /**
    * Only these may have records' text or addresses. A {@code Purge} copies them while batches wait,

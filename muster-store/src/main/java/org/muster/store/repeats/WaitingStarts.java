@@ -25,8 +25,8 @@ public final class WaitingStarts {
   public static final String NAME = "waiting_starts";
   public static final SideTable TABLE = new Definition();
 
-  /** Some starts of one kind of log. */
-  public record Group(long kind, Origin origin, List<Flow> starts) {}
+  /** Some starts from one source. */
+  public record Group(Origin origin, List<Flow> starts) {}
 
   /** It is written in the store's turn. */
   private volatile long earliestDueMillis = Long.MIN_VALUE;
@@ -42,9 +42,8 @@ public final class WaitingStarts {
     TABLE.makeIfAbsent(transaction.connection());
     Sql.update(
         transaction.connection(),
-        "INSERT INTO waiting_starts VALUES (?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO waiting_starts (batch, source, import_id, due, dated, starts) VALUES (?, ?, ?, ?, ?, ?)",
         transaction.nextSequence(),
-        group.kind(),
         group.origin().source(),
         group.origin().importId(),
         dueMillis,
@@ -89,12 +88,9 @@ public final class WaitingStarts {
     List<Group> groups =
         Sql.list(
             transaction.connection(),
-            "SELECT kind, source, import_id, starts FROM waiting_starts WHERE " + condition,
+            "SELECT source, import_id, starts FROM waiting_starts WHERE " + condition,
             row ->
-                new Group(
-                    row.getLong(1),
-                    new Origin(row.getString(2), row.getString(3)),
-                    decode(row.getBytes(4))),
+                new Group(new Origin(row.getString(1), row.getString(2)), decode(row.getBytes(3))),
             values);
     if (!groups.isEmpty()) {
       Sql.update(transaction.connection(), "DELETE FROM waiting_starts WHERE " + condition, values);
@@ -120,7 +116,7 @@ public final class WaitingStarts {
 
     @Override
     public String columns() {
-      return "batch BIGINT, kind BIGINT, source TEXT, import_id TEXT, due BIGINT, dated BIGINT, starts BLOB";
+      return "batch BIGINT, source TEXT, import_id TEXT, due BIGINT, dated BIGINT, starts BLOB";
     }
 
     @Override
