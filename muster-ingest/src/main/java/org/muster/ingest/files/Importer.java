@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.LogRow;
 import org.muster.core.schema.Row;
@@ -399,6 +400,12 @@ public final class Importer implements RecordSink {
       rowsOfDatagram++;
     }
     present().row(row);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    rowsRead++;
+    log.openFlow(report);
   }
 
   private void noteTime(Row row) {

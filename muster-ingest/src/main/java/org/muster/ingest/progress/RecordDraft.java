@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -23,6 +24,7 @@ import org.muster.store.batches.Remark;
 public class RecordDraft implements RecordSink {
   private final List<Row> rows = new ArrayList<>();
   private final List<Remark> remarks = new ArrayList<>();
+  private final List<Flow> openFlows = new ArrayList<>();
   private @Nullable String text;
   private boolean keepsItsNumber;
   private long number;
@@ -57,6 +59,18 @@ public class RecordDraft implements RecordSink {
   @Override
   public void remark(Remark remark) {
     remarks.add(remark);
+  }
+
+  @Override
+  public void openFlow(Flow report) {
+    openFlows.add(report);
+  }
+
+  /** Removes the reports of open connections, which belong to no record. */
+  public final List<Flow> takeOpenFlows() {
+    List<Flow> taken = List.copyOf(openFlows);
+    openFlows.clear();
+    return taken;
   }
 
   @Override

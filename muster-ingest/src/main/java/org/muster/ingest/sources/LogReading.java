@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.Setting;
@@ -127,6 +128,13 @@ final class LogReading implements Closeable {
     }
 
     @Override
+    public void openFlow(Flow report) {
+      if (status != null) {
+        super.openFlow(report);
+      }
+    }
+
+    @Override
     public void skipped() {
       if (status != null) {
         status.tally().addSkipped();
@@ -223,6 +231,11 @@ final class LogReading implements Closeable {
 
   boolean lastLineWasHalf() {
     return lacksNewline && draft.lostInLine == 1;
+  }
+
+  /** See {@link RecordDraft#takeOpenFlows}. */
+  List<Flow> takeOpenFlows() {
+    return draft.takeOpenFlows();
   }
 
   /** See {@link RecordDraft#takeGaps}. */

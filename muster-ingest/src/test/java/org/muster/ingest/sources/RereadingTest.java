@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.ingest.files.LogFormat;
 import org.muster.store.SiteStore;
 import org.muster.store.batches.HeldRecord;
 import org.muster.store.batches.HoldCause;
@@ -35,7 +36,7 @@ class RereadingTest {
                 into.row(new Flow(1, 5, host, host, null, null, 1, 1, 1, null));
               });
 
-      try (RowQueue queue = new RowQueue(store, new SourceStatus("syslog"))) {
+      try (RowQueue queue = new RowQueue(store, new SourceStatus("syslog"), LogFormat.NETFILTER)) {
         queue.followUpWith(rereading::due);
         rereading.settled("fw");
       }

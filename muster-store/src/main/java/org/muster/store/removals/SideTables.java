@@ -9,6 +9,7 @@ import org.muster.store.quarantine.ReleasedRecords;
 import org.muster.store.repeats.ImportedReports;
 import org.muster.store.repeats.ShippedHashes;
 import org.muster.store.repeats.TotalsTable;
+import org.muster.store.repeats.WaitingStarts;
 import org.muster.store.writing.Bars;
 import org.muster.store.writing.RecordHashes;
 import org.muster.store.writing.SharedBatches;
@@ -25,6 +26,7 @@ public final class SideTables {
           new ReleasedRecords(),
           new ErasedFormerFlows(),
           new TotalsTable.Upkeep(),
+          WaitingStarts.TABLE,
           RecordHashes.TABLE,
           ShippedHashes.TABLE,
           new TimeSettingsTable(),
@@ -38,7 +40,7 @@ public final class SideTables {
    * so they must be small.
    */
   public static final ImmutableList<String> WITH_RECORDS =
-      ImmutableList.of("cut_lines", "former_list_doubts");
+      ImmutableList.of("cut_lines", "former_list_doubts", WaitingStarts.NAME);
 
   private SideTables() {}
 }
