@@ -1,5 +1,6 @@
 package org.muster.ingest.lines;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +26,11 @@ public abstract class LineParser {
       Pattern.compile(
           "<\\d{1,3}>1 (?:\\S++ ){5}((?:\\[[^\\s=\\]]++(?: [^\\s=]++=\"(?:[^\"\\\\]++|\\\\.)*+\")++])++)");
 
-  /** How rsyslog writes further copies of a message, and how other daemons do. */
+  /** How rsyslog writes further copies of a message. */
   private static final Pattern REPEATS =
       Pattern.compile("message repeated (\\d{1,9}) times: \\[ ?");
 
-  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated (\\d{1,9})");
+  private static final CharMatcher CONTROL = CharMatcher.inRange('\1', '\b').or(CharMatcher.inRange('\16', '\37'));
 
   private SenderMemory memory = new SenderMemory();
 
@@ -127,7 +128,8 @@ public abstract class LineParser {
       return;
     }
     Matcher mark = pattern.matcher(line);
-    boolean isMessage = findMark(mark, line, 0);
+    // The notice has the firewall's tag, and quotes the start of its message.
+    boolean isMessage = findMark(mark, line, 0) && !LossNotices.isOfSyslogNgsRepeats(line);
     int second = SyslogHeaders.next(line, 1, isMessage ? mark.end() : line.length());
     boolean mayBeJoined = second > 0 && !memory.relays.isRelayed(line, second, hashCode(), parsed);
     if (isMessage) {
@@ -147,18 +149,33 @@ public abstract class LineParser {
 
   /** Parses a line that lacks the mark of a firewall's message. */
   private void readOther(String line, SenderMemory.Writer writer, ParsedRecord parsed) {
-    Matcher repeats = BARE_REPEATS.matcher(line);
-    if (repeats.find() && memory.mayRepeatAMessage(writer)) {
+    long repeats = LossNotices.repeatsIn(line);
+    if (repeats > 0 && memory.mayRepeatAMessage(writer)) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
           "repeats without their text; have the daemon write each message",
-          Long.parseLong(repeats.group(1)));
+          repeats);
+    }
+    if (isBinary(line)) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, "this is not text; have the sender not compress its messages");
     }
     memory.noteLine(writer, false);
     if (LossNotices.isOne(line)) {
       parsed.notCaptured();
     }
-    parse(line, parsed);
+    if (repeats > 0) {
+      parsed.skipped();
+    } else {
+      parse(line, parsed);
+    }
+  }
+
+  /** Only a line that can be read is known to be no firewall's. A header says whose it is. */
+  private static boolean isBinary(String line) {
+    return line.indexOf('\uFFFD') >= 0
+        && CONTROL.matchesAnyOf(line)
+        && !SYSLOG_TIME.matcher(line).find();
   }
 
   /** Parses a line without what a syslog daemon has put round the firewall's message. */

@@ -373,7 +373,8 @@ final class SyslogServer implements Closeable {
       throw new MalformedException(
           DropReason.TLS, "the sender speaks TLS; give this source tls_certificate and tls_key");
     }
-    return start.matches("(?s)[1-9][0-9]* <.*");
+    // rsyslog begins a compressed message with a z.
+    return start.matches("(?s)[1-9][0-9]* [<z].*");
   }
 
   private static @Nullable String countedFrame(InputStream in) throws IOException {

@@ -160,6 +160,31 @@ class LineParsersTest {
 
   @ParameterizedTest
   @CsvSource({
+    "PF, <4>Jan  4 11:00:00 fw filterlog[9]:",
+    "PF, <4>1 2027-01-04T11:00:00Z fw filterlog 9 - -",
+    "ASA, <4>Jan  4 11:00:00 fw %ASA-4-106023[9]:",
+    "NETFILTER, '<4>1 2027-01-04T11:00:00Z fw kernel 9 - [meta sequenceId=\"3\"]'",
+    "MIKROTIK, 'Jan  4 11:00:00 fw firewall,info[9]:'",
+    "FORTIGATE, Jan  4 11:00:00 fw date=2027-01-04[9]:"
+  })
+  void syslogNgsRepeatsAreCountedUnderAnyTag(LogFormat format, String start) {
+    Findings found = new Findings();
+    String notice = " Last message 'in:ether1 out:(none)' repeated 9 times, suppressed by syslog-ng on r";
+    format.newParser("", Findings.OPTIONS).accept(start + notice, () -> "here", found);
+    assertThat(found.problems).singleElement().asString().contains("repeats without their text");
+  }
+
+  @Test
+  void anotherProgramsLineNeedNotBeText() {
+    Findings found = new Findings();
+    LogFormat.NETFILTER
+        .newParser("", Findings.OPTIONS)
+        .accept("Jan  4 11:00:00 fw sshd[9]: Bad version '\uFFFD\1'", () -> "here", found);
+    assertThat(found.problems).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "<4>Jan  4 11:00:00 fw-1.example kernel: x, fw-1.example",
     "<4>1 2027-01-04T11:00:00Z FW filterlog 9 - - x, FW",
     "Jan 04 2027 11:00:00 UTC asa : %ASA-4-1, asa",

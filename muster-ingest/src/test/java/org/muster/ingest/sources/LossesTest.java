@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
@@ -113,6 +114,17 @@ class LossesTest {
   @CsvSource({
     "'rsyslogd: imudp: 800 messages lost due to rate-limiting (200 allowed within 5 seconds)', true",
     "'rsyslogd[7]: imjournal: begin to drop messages due to rate-limiting', true",
+    "'rsyslogd: action ''fwd'' (module ''builtin:omfwd'') message lost, could not be processed.', true",
+    "'rsyslogd: fwd queue[DA]: lost 12 messages from diskqueue (invalid .qi file)', true",
+    "'rsyslogd: Could not open dynamic file ''/x'' [state -3000] - discarding message', true",
+    "'rsyslogd: action ''fwd'' resumed (module ''builtin:omfwd'')', false",
+    "'syslog-ng[7]: Destination queue full, dropping message; filename=''/q''', true",
+    "'syslog-ng[7]: Multiple failures while sending message(s) to destination, message(s) dropped;', true",
+    "'syslog-ng[7]: Error reading from disk-queue file, dropping disk queue;', true",
+    "'syslog-ng[7]: Log statistics; dropped=''dst.tcp(d#0)=0''', false",
+    "'syslogd[7]: dropped 12 messages to remote loghost', true",
+    "'ulogd[7]: We are losing events, increasing buffer size to 425984', true",
+    "'systemd-journald[7]: Forwarding to syslog missed 12 messages.', true",
     "'systemd-journald[7]: Missed 12 kernel messages', true",
     "'systemd-journald[7]: Suppressed 90 messages from ulogd2.service', true",
     "'systemd-journald[7]: Suppressed 90 messages from nginx.service', false",
@@ -207,6 +219,24 @@ class LossesTest {
     follow();
     assertThat(FirewallLog.stored(store)).hasSize(5_000);
     assertThat(missingRecords()).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kernel[9]: Last message '[UFW BLOCK] IN=eth0 ' repeated 40 times, suppressed by syslog-ng on fw",
+        "kernel[9]: Last message 'DROP IN= OUT= SRC=::' repeated 40 times, suppressed by syslog-ng on fw",
+        "--- last message repeated 40 times ---",
+        "Last message repeated 40 times"
+      })
+  void eachDaemonsRepeatsWithoutTheirTextAreCounted(String notice) throws Exception {
+    String line = FirewallLog.line("fw", 0, 1);
+    String repeats = line.replaceFirst("kernel: .*", notice);
+    Files.writeString(
+        log, line + repeats + repeats + line.replaceFirst("kernel: .*", "dhcpd[7]: ACK") + repeats);
+    follow();
+    assertThat(FirewallLog.stored(store)).hasSize(1);
+    assertThat(missingRecords()).isEqualTo(80);
   }
 
   @Test

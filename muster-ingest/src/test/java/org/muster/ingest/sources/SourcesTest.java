@@ -10,7 +10,10 @@ import static org.muster.store.SampleRows.count;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.DeflaterOutputStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -234,6 +237,36 @@ class SourcesTest {
     stream((PACKET + "\0").repeat(3));
     await(() -> tally().stored() == 3);
     assertThat(tally().malformed()).isEmpty();
+  }
+
+  /** These are the ways in which rsyslog compresses. */
+  @ParameterizedTest
+  @ValueSource(strings = {"datagram", "frame", "stream"})
+  void aCompressedMessageIsAGap(String way) throws Exception {
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.NETFILTER, OPTIONS);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    packed.writeBytes(way.equals("stream") ? new byte[0] : new byte[] {'z'});
+    OutputStream deflating = new DeflaterOutputStream(packed, true);
+    deflating.write(("<4>Jan  4 12:00:00 fw " + PACKET + "\n").getBytes(UTF_8));
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      if (way.equals("stream")) {
+        deflating.flush();
+      } else {
+        deflating.close();
+      }
+      if (way.equals("datagram")) {
+        send(packed.toByteArray());
+      } else {
+        socket.getOutputStream().write((way.equals("frame") ? packed.size() + " " : "").getBytes(UTF_8));
+        packed.writeTo(socket.getOutputStream());
+      }
+      await(() -> tally().malformedInAll() + tally().skipped() > 0);
+      sources.close();
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList())
+          .anyMatch(gap -> gap.getCause().equals("malformed"));
+    }
   }
 
   @Test
