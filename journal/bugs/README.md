@@ -12,6 +12,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 ## Lost data
 
 - [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
+- [syslog-ng's repeats, and compressed messages, were skipped with no gap](syslog-ngs-repeats-were-skipped.md)
+- [Files that passed while a log had no follower left no gap](files-passed-a-resting-log.md)
+- [A folder's link that moved twice in a pause lost a day with no gap](folders-link-moved-twice.md)
 - [A pattern's new name lost its first file with no gap](new-names-files-left-no-gap.md)
 - [A preallocated log that was filled out of order lost lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)

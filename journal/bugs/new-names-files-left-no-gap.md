@@ -9,7 +9,7 @@
 **Fix.** The listing opens a new log's file at once, so it is read even if it goes. `NewNames` counts the files that each new name gets. Those beyond the open one and its rotations are sought in the folders nearby, and are otherwise the gap `unwatched`.
 It counts once more after the files are open, so that a later file cannot pass for the first.
 
-**Not chosen.** Giving the count to the follower, as the tester proposed. The files that came before its first look would be counted by both or by neither.
+**Not chosen.** Giving the count to the follower, as the tester proposed. The files that came before its first look would be counted by both or by neither. [One count that both share](files-passed-a-resting-log.md) has since replaced `NewNames`.
 
 **Test.** `UnusualLogsTest.aNewNamesFirstFileGoesBeforeAListing` and `aNewFileThatGoesBetweenItsListingAndItsTurnIsRead`. All seven cases failed before. `aNewNamesFirstFileThatStaysInReachLeavesNoGap` guards against a needless gap.
 

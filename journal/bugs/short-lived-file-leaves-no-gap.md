@@ -12,7 +12,7 @@
 
 **Attempt to break it.** A model tester moved a pattern's new file away, where the first version knew only deletions. `aNewNameIsMovedOutOfThePatternBetweenTwoListings` shows that.
 
-**What stays.** Nothing tells of such a file during a stop, over NFS, beyond the system's limits for inotify, or under a pattern's name whose follower rests. Nor does it of files that are moved in from another folder over one another.
+**What stays.** Nothing tells of such a file during a stop, over NFS, or beyond the system's limits for inotify. Nor does it of files that are moved in from another folder over one another.
 
 **Test.** `UnusualLogsTest.aFileIsMadeAndRemovedBetweenTwoLooks`, `aLinksTargetIsMadeAndMovedFarAwayBetweenTwoLooks`, `aNewNameComesAndGoesBetweenTwoListings` and `filesThatPassUnseenAndAreKeptLeaveNoGap`. A real peer that was paused stated the gap, and six rotations by the real logrotate left none.
 

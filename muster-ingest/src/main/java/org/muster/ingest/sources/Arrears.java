@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.muster.store.batches.Gap;
 import org.muster.store.batches.GapCause;
@@ -14,9 +15,14 @@ import org.muster.store.batches.GapCause;
  * moment ago is known to be stored. Thread-safe, and never waits for the store.
  */
 final class Arrears {
+  private final LongSupplier nanos;
   private boolean hasCaughtUp;
   private long caughtUpNanos;
   private long newestMillis;
+
+  Arrears(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
 
   /** All that had been written by this time is stored. */
   synchronized void caughtUp(long asOfNanos) {
@@ -35,7 +41,7 @@ final class Arrears {
 
   /** What a manifest must list now, given the source's other gaps. */
   synchronized List<Gap> with(List<Gap> others) {
-    if (hasCaughtUp && System.nanoTime() - caughtUpNanos <= Unstored.USUAL_WAIT.toNanos()) {
+    if (hasCaughtUp && nanos.getAsLong() - caughtUpNanos <= Unstored.USUAL_WAIT.toNanos()) {
       return others;
     }
     Gap waiting = linesAfter(newestMillis, System.currentTimeMillis(), GapCause.NOT_STORED);

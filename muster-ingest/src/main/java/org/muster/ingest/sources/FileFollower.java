@@ -33,6 +33,7 @@ import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Offer;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
+import org.muster.ingest.sources.Arrivals.Unseen;
 import org.muster.ingest.sources.FileChooser.Loss;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.SiteStore;
@@ -114,12 +115,9 @@ final class FileFollower implements Closeable {
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
-  private long lookedAtMillis;
 
-  /** So many files have had the log's name between two looks, and are yet to be sought. */
-  private long unseenFiles;
-
-  private long unseenSinceMillis;
+  /** The files that have had the log's name between two looks, and are yet to be sought. */
+  private Unseen unseen = Unseen.NONE;
 
   /**
    * @param followed the files of all the site's sources
@@ -136,7 +134,7 @@ final class FileFollower implements Closeable {
       Duration quietTime) {
     nanos = followed.nanos;
     left = new LeftFiles(nanos, followed.leftFiles, followed.writersOf);
-    writable = new WritableFiles(live, left, followed.writersOf);
+    writable = new WritableFiles(live, left, followed);
     senders = status.exporters();
     this.live = live;
     writer = Rotations.undatedNameOf(live);
@@ -175,8 +173,9 @@ final class FileFollower implements Closeable {
   }
 
   /** Makes this one of the logs of a pattern, which has been followed since that time. */
-  synchronized void joinPattern(Predicate<Path> fits, long sinceMillis) {
+  synchronized void joinPattern(Predicate<Path> fits, long sinceMillis, Arrivals arrivals) {
     isOfPattern = true;
+    writable.joinPattern(arrivals);
     sources = new OtherSources(live, opener.format(), sources.followed(), fits, store::positions);
     positions.awaitedByPatternSince(sinceMillis);
     rotations.leaveToPattern(fits);
@@ -216,7 +215,7 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the files that it has left are yet to be looked at, or to be found. */
   synchronized boolean mayHaveLateLines() {
-    return rotationsAreDue || !gapOutOfReach.isEmpty();
+    return rotationsAreDue || !gapOutOfReach.isEmpty() || unseen.files() > 0;
   }
 
   synchronized boolean hasOpenFile() {
@@ -442,19 +441,13 @@ final class FileFollower implements Closeable {
     } else if (current == null && Files.exists(live) && !hasLiveLines()) {
       left.keep(OpenLog.inodeOf(live), live, false);
     }
-    long lookMillis = System.currentTimeMillis();
-    long unseen = writable.openLive(current == null ? 0 : current.log().inode());
-    if (unseen > 0) {
-      unseenSinceMillis = unseenFiles == 0 ? lookedAtMillis : unseenSinceMillis;
-      unseenFiles += unseen;
-    }
-    lookedAtMillis = lookMillis;
-    rotationsAreDue |= left.haveChanged();
-    left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     long now = nanos.getAsLong();
     boolean hasMissedLooks =
         watchedAtNanos == null
             || now - watchedAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_MOMENT;
+    unseen = unseen.and(writable.openLive(current == null ? 0 : current.log().inode(), hasMissedLooks));
+    rotationsAreDue |= left.haveChanged();
+    left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     wasAway |= hasMissedLooks;
     emptyWentUnwatched =
         (emptyWentUnwatched || hasMissedLooks) && empty != 0 && !(isInPlace && !hasLiveLines());
@@ -493,14 +486,15 @@ final class FileFollower implements Closeable {
 
   private void seekUnseenFiles() throws IOException {
     FollowedFile file = current;
-    if (unseenFiles > 0
+    if (unseen.files() > 0
         && !(file != null && goesOnInLive(file))
-        && unseenFiles
+        && unseen.files()
             > chooser(_ -> {})
-                .countMadeSince(unseenSinceMillis, file == null ? null : file.log())) {
-      commitWith(List.of(unwatchedUntilNow()));
+                .countMadeSince(unseen.sinceMillis(), file == null ? null : file.log())) {
+      long newest = chooser(_ -> {}).latest().getNewestMillis();
+      commitWith(List.of(newest == 0 ? unseen.lines(store) : unwatchedUntilNow()));
     }
-    unseenFiles = 0;
+    unseen = Unseen.NONE;
   }
 
   /** A file was deleted while it was not open, and nothing shows whether it had a writer. */

@@ -32,6 +32,7 @@ final class FolderEvents implements Closeable {
   private static final int IN_MOVED_TO = 0x80;
   private static final int IN_CREATE = 0x100;
   private static final int IN_DELETE = 0x200;
+  private static final int IN_ISDIR = 0x4000_0000;
   private static final int ARRIVALS = IN_MOVED_TO | IN_CREATE;
 
   /** Linux merges equal events, so a name's arrivals can be counted only beside its departures. */
@@ -53,25 +54,26 @@ final class FolderEvents implements Closeable {
   }
 
   /**
-   * Watches the folder that a path leads to now. Returns whether that was being watched already. A
+   * Watches the folder that a path leads to now. Returns whether another was being watched. A
    * folder that is missing, or is beyond the system's limits, has no events.
    */
-  boolean watch(Path folder) {
+  boolean watchAnother(Path folder) {
     synchronized (BY_WATCH) {
       if (queue == NONE) {
         queue = LinuxFiles.newEventQueue();
       }
       int now = LinuxFiles.addWatch(queue, folder, KINDS);
       if (now == watch) {
-        return now != NONE;
+        return false;
       }
+      boolean hadAnother = watch != NONE;
       readQueue();
       close();
       watch = now;
       if (now != NONE) {
         BY_WATCH.put(now, this);
       }
-      return false;
+      return hadAnother;
     }
   }
 
@@ -107,7 +109,7 @@ final class FolderEvents implements Closeable {
         events.get(padded);
         String name = CharMatcher.is('\0').trimTrailingFrom(new String(padded, UTF_8));
         for (FolderEvents each : BY_WATCH.get(folder)) {
-          if ((kind & KINDS) != 0 && each.names.test(name) && each.waiting.size() < MOST_WAITING) {
+          if ((kind & KINDS) != 0 && (kind & IN_ISDIR) == 0 && each.names.test(name) && each.waiting.size() < MOST_WAITING) {
             each.waiting.add(new Event(name, (kind & ARRIVALS) != 0, move));
           }
         }

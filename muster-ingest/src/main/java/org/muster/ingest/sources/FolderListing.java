@@ -89,6 +89,10 @@ final class FolderListing {
         || files.keySet().stream().anyMatch(file -> Rotations.isSameFile(file, name));
   }
 
+  boolean has(Path file) {
+    return files.containsKey(file);
+  }
+
   /** Those that have a live file or a rotation. */
   Set<Path> logs() {
     return filesByLog.keySet();

@@ -13,7 +13,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,8 @@ final class PatternFollower implements Closeable {
   /** Those that have yet to take their step in this round, with the latest first. */
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
-  private final NewNames newNames;
+  private final Arrivals arrivals;
+  private final FolderTrail trail;
 
   /** Each new name, once for each file that has left it unseen and is yet to be sought. */
   private final Multiset<Path> lost = HashMultiset.create();
@@ -62,13 +64,14 @@ final class PatternFollower implements Closeable {
   /** Every file that was in the folder at this time belongs to one of the logs. */
   private long completeAtMillis;
 
-  private final Arrears arrears = new Arrears();
+  private final Arrears arrears;
   private long roundBeganNanos;
   private volatile List<Gap> unstoredGaps = List.of();
   private @Nullable FollowedMapping mapping;
   private @Nullable Exporters senders;
   private @Nullable FolderListing listing;
   private long listedAtMillis;
+  private long listedAtNanos;
   private long sinceMillis;
   private boolean isLoaded;
   private boolean isCommitted;
@@ -85,7 +88,10 @@ final class PatternFollower implements Closeable {
     this.site = site;
     list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
-    newNames = new NewNames(pattern.folder(), fits);
+    arrears = new Arrears(site.index().nanos);
+    Path folder = pattern.folder();
+    arrivals = new Arrivals(folder, name -> fits.test(folder.resolve(name)));
+    trail = new FolderTrail(site.index().folders);
     sinceMillis = Math.min(System.currentTimeMillis(), site.patternsSinceMillis());
   }
 
@@ -107,45 +113,43 @@ final class PatternFollower implements Closeable {
     // A log that has ended may yet have to tell a new one how far their file was read.
     boolean mayDrop = listing != null && round.isEmpty();
     long now = System.currentTimeMillis();
-    boolean sawAll = now - listedAtMillis < A_MOMENT.toMillis();
+    long nowNanos = site.index().nanos.getAsLong();
+    boolean sawAll = now - listedAtMillis < A_MOMENT.toMillis() && (listing == null || nowNanos - listedAtNanos < A_MOMENT.toNanos());
     OptionalLong nanos =
         listing != null && sawAll
-            ? OptionalLong.of(site.index().nanos.getAsLong())
+            ? OptionalLong.of(nowNanos)
             : OptionalLong.empty();
     FolderListing found;
     Path real;
-    Set<Path> due = newNames.before(logs::containsKey);
+    arrivals.watch();
+    arrivals.count();
+    Set<Path> due = arrivals.names();
     try {
       real = pattern.folder().toRealPath();
       found = new FolderListing(pattern.folder(), fits, site.index().all(), sinceMillis);
     } catch (IOException e) {
       if (Arrears.isAbsence(e, pattern.folder())) {
-        arrears.caughtUp(System.nanoTime());
+        arrears.caughtUp(site.index().nanos.getAsLong());
       }
       throw e;
     }
     listing = found;
-    Set<Path> added = new HashSet<>();
-    for (Path log : found.logs()) {
-      if (add(log, 0)) {
-        added.add(log);
-        requireNonNull(logs.get(log)).holdItsFile();
+    mayDrop &= !addListed(found);
+    for (Path name : due) {
+      if (logs.containsKey(name)) {
+        continue;
+      }
+      if (found.accountsFor(name)) {
+        arrivals.forget(name);
+      } else {
+        lost.add(name, (int) arrivals.take(name).files());
       }
     }
-    mayDrop &= added.isEmpty();
-    if (realFolder != null && !real.equals(realFolder)) {
-      // The files of the former folder are sought there.
-      newNames.forgetThoseIn(realFolder);
-    }
-    lost.addAll(newNames.takeLost(due, found, added, logs::containsKey, this::inReach));
     if (nanos.isEmpty() || !real.equals(realFolder) || !lost.isEmpty()) {
       mayDrop &= !addRotatedAway();
     }
-    if (!lost.isEmpty()) {
-      // A writer's clock may be behind.
-      long newest = site.store().head().times().newestMillis();
-      long from = newest > 0 ? Math.min(newest, completeAtMillis) : completeAtMillis;
-      missed.add(Arrears.linesAfter(from, now, GapCause.UNWATCHED));
+    if (trail.look(pattern.folder(), fits, !sawAll).files() > 0 || !lost.isEmpty()) {
+      missed.add(Arrivals.Unseen.anySince(completeAtMillis).lines(site.store()));
       lost.clear();
     }
     isCommitted &= missed.isEmpty() && real.equals(realFolder);
@@ -158,24 +162,24 @@ final class PatternFollower implements Closeable {
       }
     }
     listedAtMillis = now;
+    listedAtNanos = nowNanos;
     commit();
   }
 
-  /** Counts the files of a new log that its follower will read, up to so many. */
-  private int inReach(Path file, int most) throws IOException {
-    int live = requireNonNull(logs.get(file)).holdsAFile() || Files.exists(file) ? 1 : 0;
-    if (most <= live) {
-      return most;
+  /** Adds the logs that a listing has found, and opens their files. Returns whether there are any. */
+  private boolean addListed(FolderListing found) {
+    arrivals.count();
+    boolean hasAdded = false;
+    for (Path file : found.logs()) {
+      if (add(file, 0)) {
+        hasAdded = true;
+        if (found.has(file)) {
+          arrivals.expect(file, completeAtMillis);
+        }
+        requireNonNull(logs.get(file)).holdItsFile();
+      }
     }
-    // An archive and the file that it is being made of begin alike.
-    long rotated =
-        new Rotations(file, site.index())
-            .list().stream()
-                .filter(each -> each.modifiedMillis() > sinceMillis)
-                .map(each -> each.start().bytes().isEmpty() ? each.path() : each.start())
-                .distinct()
-                .count();
-    return (int) Math.min(most, live + rotated);
+    return hasAdded;
   }
 
   /** Returns whether there are logs whose only files have left the folder unseen. */
@@ -206,14 +210,14 @@ final class PatternFollower implements Closeable {
   /** Gives the next log its turn. Returns false after a round in which all reached their ends. */
   boolean step() throws IOException {
     if (logs.isEmpty() && requireNonNull(listing).logs().stream().noneMatch(fits)) {
-      arrears.caughtUp(System.nanoTime());
+      arrears.caughtUp(site.index().nanos.getAsLong());
       throw new IOException("no file fits the pattern");
     }
     if (round.isEmpty()) {
       logs.values().stream()
           .sorted(comparingLong(PatternLog::writtenMillis).reversed())
           .forEach(round::add);
-      roundBeganNanos = System.nanoTime();
+      roundBeganNanos = site.index().nanos.getAsLong();
       stepsInRound = 0;
       hasMore = false;
     }
@@ -269,6 +273,13 @@ final class PatternFollower implements Closeable {
     for (int i = 0; i < files.getNamesCount(); i++) {
       add(pattern.folder().resolve(files.getNames(i)), files.getStamps(i));
     }
+    if (realFolder != null) {
+      trail.resume(realFolder, completeAtMillis);
+    }
+    // The last run may have ended between a log's listing and its first step.
+    Map<String, Path> unopened = new HashMap<>(Maps.uniqueIndex(logs.keySet(), log -> Positions.sourceName(pattern.format(), log)));
+    unopened.keySet().removeAll(site.store().positions(unopened.keySet()).keySet());
+    unopened.values().forEach(log -> arrivals.expect(log, sinceMillis));
     // Bookmarks outlive their files, so those that have none at first tell of no loss.
     listedAtMillis = committed.isPresent() ? 0 : Long.MAX_VALUE;
     isCommitted = committed.isPresent();
@@ -294,9 +305,10 @@ final class PatternFollower implements Closeable {
             readStamp,
             site.shown(),
             new RestingFiles(site.index().restingFiles),
+            arrivals,
             status -> {
               FileFollower follower = site.newFollower(pattern, source.path(), status);
-              follower.joinPattern(fits, sinceMillis);
+              follower.joinPattern(fits, sinceMillis, arrivals);
               if (senders != null) {
                 follower.reportTo(senders);
               }
@@ -333,7 +345,7 @@ final class PatternFollower implements Closeable {
 
   @Override
   public void close() throws IOException {
-    newNames.close();
+    arrivals.close();
     for (PatternLog log : logs.values()) {
       drop(log);
     }

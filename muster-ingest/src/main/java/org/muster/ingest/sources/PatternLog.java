@@ -20,6 +20,7 @@ final class PatternLog implements Closeable {
   private final List<SourceStatus> shown;
   private final Function<SourceStatus, FileFollower> followers;
   private final RestingFiles resting;
+  private final Arrivals arrivals;
   private @Nullable SourceStatus status;
   private @Nullable FileFollower follower;
   private volatile List<Gap> unstoredGaps = List.of();
@@ -44,11 +45,13 @@ final class PatternLog implements Closeable {
       long readStamp,
       List<SourceStatus> shown,
       RestingFiles resting,
+      Arrivals arrivals,
       Function<SourceStatus, FileFollower> followers) {
     this.source = source;
     this.readStamp = readStamp;
     this.shown = shown;
     this.resting = resting;
+    this.arrivals = arrivals;
     this.followers = followers;
     file = source.path().toAbsolutePath().normalize();
   }
@@ -66,6 +69,9 @@ final class PatternLog implements Closeable {
     if (isRead()) {
       watchedAtNanos = nanos;
     }
+    if (arrivals.hasUnseen(file)) {
+      readStamp = 0;
+    }
     stamp = listing.stampOf(file);
     long ofRotations = listing.stampOfRotations(file);
     if (follower != null) {
@@ -75,13 +81,12 @@ final class PatternLog implements Closeable {
     writtenMillis = listing.writtenMillis(file).orElse(writtenMillis);
   }
 
-  /** Keeps a new log's file open until its first step, so that it is read even if it goes. */
+  /** Keeps the file open until the log's next step, so that it is read even if it goes. */
   void holdItsFile() {
     resting.keep(List.of(source.path()));
-  }
-
-  boolean holdsAFile() {
-    return !resting.isEmpty();
+    if (!resting.isEmpty()) {
+      arrivals.opened(file);
+    }
   }
 
   Path file() {
@@ -137,7 +142,7 @@ final class PatternLog implements Closeable {
             ? !staysOpen
             : staysOpen && !isOpen() && !follower.mayHaveLateLines())) {
       if (follower == null && resting.isEmpty() && !isGone) {
-        resting.keep(List.of(source.path()));
+        holdItsFile();
       }
       return false;
     }

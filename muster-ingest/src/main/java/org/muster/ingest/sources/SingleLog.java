@@ -9,7 +9,7 @@ import org.muster.store.batches.Gap;
 final class SingleLog {
   private final Path file;
   private final FileFollower follower;
-  private final Arrears arrears = new Arrears();
+  private final Arrears arrears = new Arrears(System::nanoTime);
 
   SingleLog(Path file, FileFollower follower) {
     this.file = file;

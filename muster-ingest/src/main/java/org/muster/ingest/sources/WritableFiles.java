@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.BiConsumer;
+import org.muster.ingest.sources.Arrivals.Unseen;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.sources.LinuxFiles.Writers;
@@ -20,15 +22,30 @@ final class WritableFiles implements Closeable {
   private final Path live;
   private final LeftFiles left;
   private final Function<Path, Writers> writersOf;
-  private final Arrivals atName = new Arrivals();
-  private final Arrivals atTarget = new Arrivals();
+  private final FolderTrail trail;
+  private Arrivals atName;
+  private boolean isOfPattern;
+
+  /** The name that the log's link leads to, or else its own. */
+  private Path target;
+
+  private @Nullable Arrivals atTarget;
   private @Nullable FileHandle liveFile;
   private List<Path> earlier = List.of();
 
-  WritableFiles(Path live, LeftFiles left, Function<Path, Writers> writersOf) {
+  WritableFiles(Path live, LeftFiles left, SourceIndex site) {
     this.live = live;
     this.left = left;
-    this.writersOf = writersOf;
+    writersOf = site.writersOf;
+    trail = new FolderTrail(site.folders);
+    atName = Arrivals.at(live);
+    target = live;
+  }
+
+  /** Has the folder watched by a pattern. Call it before the first look. */
+  void joinPattern(Arrivals ofPattern) {
+    atName = ofPattern;
+    isOfPattern = true;
   }
 
   /** Takes files that were kept open for the log while it had no follower. */
@@ -36,7 +53,7 @@ final class WritableFiles implements Closeable {
     for (FileHandle file : files) {
       if (liveFile == null && OpenLog.hasInode(live, file.inode())) {
         liveFile = file;
-        var _ = takeUnseen(false);
+        watch();
       } else {
         left.keep(file);
       }
@@ -55,17 +72,17 @@ final class WritableFiles implements Closeable {
    * Opens the file that has the log's name, and keeps the one that had it.
    *
    * @param beingRead the inode of the file that the follower has open itself, or 0
-   * @return how many further files are known to have had the name since the last call
+   * @param wasAway the last call was more than a moment ago
+   * @return the further files that have had the name since then
    */
-  long openLive(long beingRead) throws IOException {
+  Unseen openLive(long beingRead, boolean wasAway) throws IOException {
     atName.count();
-    atTarget.count();
+    if (atTarget != null) {
+      atTarget.count();
+    }
     FileHandle last = liveFile;
     if (last != null && OpenLog.hasInode(live, last.inode())) {
-      // The same file may have been moved back, or have got a new link.
-      atName.forget();
-      atTarget.forget();
-      return 0;
+      return takeUnseen(Arrivals::stayed, wasAway);
     }
     liveFile = null;
     if (last != null && last.inode() == beingRead) {
@@ -74,12 +91,33 @@ final class WritableFiles implements Closeable {
       left.keep(last);
     }
     liveFile = FileHandle.ifThere(live).orElse(null);
-    return takeUnseen(liveFile != null);
+    watch();
+    return takeUnseen(liveFile == null ? (_, _) -> {} : Arrivals::opened, wasAway);
   }
 
-  private long takeUnseen(boolean isNew) {
-    return Math.max(
-        atName.takeUnseen(live, isNew), atTarget.takeUnseen(Rotations.targetOf(live), isNew));
+  private void watch() {
+    atName.watch();
+    Path now = Rotations.targetOf(live);
+    if (!now.equals(target)) {
+      closeTarget();
+      target = now;
+      atTarget = now.equals(live) ? null : Arrivals.at(now);
+    }
+    if (atTarget != null) {
+      atTarget.watch();
+    }
+  }
+
+  private Unseen takeUnseen(BiConsumer<Arrivals, Path> look, boolean wasAway) throws IOException {
+    Path file = target.toAbsolutePath().normalize();
+    Unseen elsewhere = isOfPattern ? Unseen.NONE : trail.look(file.resolveSibling(".").normalize(), file::equals, wasAway);
+    look.accept(atName, live);
+    Unseen unseen = atName.take(live);
+    if (atTarget != null) {
+      look.accept(atTarget, target);
+      unseen = unseen.or(atTarget.take(target));
+    }
+    return unseen.and(elsewhere);
   }
 
   /** Opens a file that an earlier run had open. Returns false if it is deleted or out of reach. */
@@ -140,10 +178,18 @@ final class WritableFiles implements Closeable {
     return liveFile == null ? 0 : liveFile.inode();
   }
 
+  private void closeTarget() {
+    if (atTarget != null) {
+      atTarget.close();
+    }
+  }
+
   @Override
   public void close() {
-    atName.close();
-    atTarget.close();
+    if (!isOfPattern) {
+      atName.close();
+    }
+    closeTarget();
     if (liveFile != null) {
       liveFile.close();
       liveFile = null;

@@ -1710,7 +1710,7 @@ class ChangedFilesTest {
 
   @Test
   void aWriterComesBackToAPatternsDeletedFileThatHasNoSuccessor() throws Exception {
-    follower.joinPattern(live::equals, Long.MAX_VALUE);
+    follower.joinPattern(live::equals, Long.MAX_VALUE, Arrivals.at(live));
     write(5);
     assertLinesAreStoredAfterCompressionAndALongRest(false);
   }

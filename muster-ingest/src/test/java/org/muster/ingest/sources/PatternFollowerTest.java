@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ class PatternFollowerTest {
   private String pattern = "*.log";
   private LogFormat format = LogFormat.NETFILTER;
   private Duration quietTime = Duration.ZERO;
+
+  /** It stands still unless a test needs it, so that a slow machine does not put a source behind. */
+  private LongSupplier nanos = () -> 0;
+
   private int written;
   private boolean compressedUnseen;
   private long fileClock;
@@ -650,6 +655,7 @@ class PatternFollowerTest {
 
   private void endALineAfterARotation(boolean nextFileHasLines) throws Exception {
     quietTime = Duration.ofMillis(100);
+    nanos = System::nanoTime;
     write("fw.log");
     String line = FirewallLog.line("fw", written, written++);
     append("fw.log", line.substring(0, line.indexOf("PT=")));
@@ -675,12 +681,9 @@ class PatternFollowerTest {
     assertComplete();
     write("fw.log");
     run();
-    await()
-        .until(
-            () -> {
-              run();
-              return gaps().equals(List.of("not_stored"));
-            });
+    nanos = () -> Unstored.USUAL_WAIT.toNanos() + 1;
+    run();
+    assertThat(gaps()).containsExactly("not_stored");
     reopenStore(StoreLimits.DEFAULT);
     assertComplete();
   }
@@ -760,7 +763,7 @@ class PatternFollowerTest {
       follower =
           new PatternFollower(
               new FollowedPath(folder.resolve(pattern), format, options, ""),
-              new FollowedLogs(store, shown, memories, quietTime, System::nanoTime));
+              new FollowedLogs(store, shown, memories, quietTime, () -> nanos.getAsLong()));
     }
     for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
       if (!follower.isAmidRound()) {

@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -41,6 +44,8 @@ class UnusualLogsTest {
   private SiteStore store;
   private Path live;
   private int written;
+  private int mostOpen = 256;
+  private long pausedNanos;
   private long fileMillis = System.currentTimeMillis();
 
   @BeforeEach
@@ -373,8 +378,129 @@ class UnusualLogsTest {
     assertEachIsStoredOnce();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListedNameLosesAFileThatWasNeverOpened(boolean isStopped) throws Exception {
+    write(live);
+    Path pattern = live.resolveSibling("*.log");
+    Path job = live.resolveSibling("job.log");
+    try (SenderMemories memories = new SenderMemories(new FileDisk(top.resolve("memories")));
+        PatternFollower follower = newFollower(pattern, memories)) {
+      drain(follower);
+      write(job);
+      follower.listFolder();
+      Files.delete(job);
+      if (!isStopped) {
+        Files.delete(write(job));
+        drain(follower);
+      }
+    }
+    write(live);
+    assertNothingIsLost(followPattern(pattern));
+  }
+
   private Path farFolder() throws IOException {
     return Files.createDirectories(top.resolve("far/a/b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fw.log, 2027/01/10 2027/01/11 2027/01/12",
+    "fw.log, 2026/12/31 2027/01/01 2027/01/02",
+    "fw.log, 2026/12/30 2026/12/31 2027/01/01",
+    "*.log, 2027/01/10 2027/01/11 2027/01/12",
+    "*.log, 2026/12/31 2027/01/01 2027/01/02",
+    "*.log, 20270110 20270111 20270112"
+  })
+  void aFoldersLinkIsMovedTwiceInAPause(String name, String days) throws Exception {
+    assertNothingIsLost(followThroughALink(name, days));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fw.log, 2027/01/10 2027/01/11",
+    "*.log, 2027/01/10 2027/01/11",
+    "fw.log, 2027-01-10 2027-01-11 2027-01-12",
+    "*.log, 2027-01-10 2027-01-11 2027-01-12"
+  })
+  void oneThatLeadsToNoUnreadFolderLeavesNoGap(String name, String days) throws Exception {
+    assertThat(followThroughALink(name, days)).isEmpty();
+    assertEachIsStoredOnce();
+    assertThat(FirewallLog.gapsAt(store, written - 1)).isEmpty();
+  }
+
+  /** A pattern's file has another name in each folder. */
+  private List<Gap> followThroughALink(String name, String days) throws Exception {
+    Deque<String> folders = new ArrayDeque<>(Splitter.on(' ').splitToList(days));
+    Path current = top.resolve("current");
+    Callable<Path> nextDay =
+        () -> {
+          Files.deleteIfExists(current);
+          Path day = Files.createDirectories(top.resolve(folders.remove()));
+          Files.createSymbolicLink(current, day);
+          Path file = write(current.resolve(name.replace("*", "fw" + folders.size())));
+          Files.setLastModifiedTime(day, Files.getLastModifiedTime(file));
+          return file;
+        };
+    Callable<?> pause =
+        () -> {
+          pausedNanos += Duration.ofDays(2).toNanos();
+          while (!folders.isEmpty()) {
+            nextDay.call();
+          }
+          return current;
+        };
+    Path first = nextDay.call();
+    if (name.contains("*")) {
+      return followPattern(current.resolve(name), pause);
+    }
+    try (FileFollower follower = follow(first)) {
+      pause.call();
+      ChangedFilesTest.drain(follower);
+      return follower.unstoredGaps();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fw.log", "*.log"})
+  void aFolderIsMovedFarAwayTwiceInAPause(String name) throws Exception {
+    Callable<?> pause =
+        () -> {
+          pausedNanos += Duration.ofDays(2).toNanos();
+          for (String day : List.of("monday", "tuesday")) {
+            Files.move(live.getParent(), farFolder().resolve(day));
+            write(Files.createDirectory(live.getParent()).resolve("fw.log"));
+          }
+          return live;
+        };
+    write(live);
+    if (name.contains("*")) {
+      assertNothingIsLost(followPattern(live.resolveSibling(name), pause));
+    } else {
+      try (FileFollower follower = follow(live)) {
+        pause.call();
+        assertNothingIsLost(follower);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilePassesUnderTheNameOfALogThatRests(boolean isRemade) throws Exception {
+    Path quiet = write(live.resolveSibling("quiet.log"));
+    write(live);
+    mostOpen = 1;
+    assertNothingIsLost(
+        followPattern(
+            live.resolveSibling("*.log"),
+            () -> {
+              Files.move(quiet, quiet.resolveSibling("quiet.log.1"));
+              Files.delete(write(quiet));
+              if (isRemade) {
+                write(quiet);
+              }
+              return write(live);
+            }));
   }
 
   @Test
@@ -485,7 +611,7 @@ class UnusualLogsTest {
   private PatternFollower newFollower(Path pattern, SenderMemories memories) {
     return new PatternFollower(
         new FollowedPath(pattern, LogFormat.NETFILTER, Findings.OPTIONS, ""),
-        new FollowedLogs(store, new ArrayList<>(), memories, Duration.ZERO, System::nanoTime));
+        new FollowedLogs(store, new ArrayList<>(), memories, Duration.ZERO, () -> pausedNanos), mostOpen);
   }
 
   private static void drain(PatternFollower follower) throws IOException {
