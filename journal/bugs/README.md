@@ -181,7 +181,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 - [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
-- [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's connection counted twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's refusal counts twice in two imports](ftds-refusals-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
@@ -240,7 +241,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
 - [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
 - [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
-- [Under churn, a standing question reports no fall](changes-under-churn-are-hidden.md)
+- [A watch owed less than it had missed](watch-owed-too-little.md)
+- [Under churn, a standing question reported no fall](changes-under-churn-are-hidden.md)
 - [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
 - [An address that two feeds list was never swept](address-in-two-feeds-was-never-swept.md)
 - [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
@@ -498,7 +500,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
 - [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
-- [Flows that come again in another format count twice](another-format-counts-twice.md)
+- [Flows that came again in another format counted twice](another-format-counts-twice.md)
 - [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
@@ -514,8 +516,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
 - [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
 - [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
@@ -523,6 +525,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [Refused batches gave the store's reserve away](refused-batches-gave-the-reserve-away.md)
 - [One upload to a frozen disk stopped the HTTP port](upload-stopped-the-http-port.md)
 - [A log that could not be written stopped the peer](stalled-log-stopped-the-peer.md)
 - [Each reopened database leaked heap](reopened-databases-leaked-heap.md)
@@ -689,6 +692,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [An admission undid a move that was made after its request](admission-undid-a-move.md)
 - [A test of the console typed before its form had come](test-typed-before-the-form-came.md)
 - [Long scans kept a short question waiting](long-scans-filled-the-window.md)
 - [A few slow sites held every answer until its ceiling](slow-sites-held-every-answer.md)
@@ -701,9 +705,11 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [A question that only the asker and one other site can answer is refused](two-sites-of-a-version-get-no-answer.md)
+- [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
+- [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
 - [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)
@@ -859,6 +865,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
 - [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
-- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
+- [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)
+- [A JSON array with one object to a line lost all but its last record](json-array-was-malformed.md)
+- [A Cisco sender's memory was rewritten with each batch](cisco-memory-was-rewritten.md)
+- [A table that few sites need cost every store a block](waiting-starts-cost-every-store-a-block.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)
