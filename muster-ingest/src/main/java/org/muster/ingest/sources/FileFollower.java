@@ -445,7 +445,8 @@ final class FileFollower implements Closeable {
     boolean hasMissedLooks =
         watchedAtNanos == null
             || now - watchedAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_MOMENT;
-    unseen = unseen.and(writable.openLive(current == null ? 0 : current.log().inode(), hasMissedLooks));
+    unseen =
+        unseen.and(writable.openLive(current == null ? 0 : current.log().inode(), hasMissedLooks));
     rotationsAreDue |= left.haveChanged();
     left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     wasAway |= hasMissedLooks;

@@ -109,7 +109,10 @@ final class FolderEvents implements Closeable {
         events.get(padded);
         String name = CharMatcher.is('\0').trimTrailingFrom(new String(padded, UTF_8));
         for (FolderEvents each : BY_WATCH.get(folder)) {
-          if ((kind & KINDS) != 0 && (kind & IN_ISDIR) == 0 && each.names.test(name) && each.waiting.size() < MOST_WAITING) {
+          if ((kind & KINDS) != 0
+              && (kind & IN_ISDIR) == 0
+              && each.names.test(name)
+              && each.waiting.size() < MOST_WAITING) {
             each.waiting.add(new Event(name, (kind & ARRIVALS) != 0, move));
           }
         }

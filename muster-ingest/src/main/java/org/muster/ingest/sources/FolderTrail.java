@@ -44,8 +44,12 @@ final class FolderTrail {
     }
     Object former = last;
     Unseen passed =
-        wasAway && former != null && !former.equals(present) && !followsOn(folder, fits, former, present)
-        ? Unseen.anySince(lookedAtMillis) : Unseen.NONE;
+        wasAway
+                && former != null
+                && !former.equals(present)
+                && !followsOn(folder, fits, former, present)
+            ? Unseen.anySince(lookedAtMillis)
+            : Unseen.NONE;
     last = present;
     lookedAtMillis = now;
     return passed;
@@ -59,7 +63,8 @@ final class FolderTrail {
         file ->
             file.toFile().lastModified() >= lookedAtMillis - FolderCache.TICK.toMillis()
                 && !(datedOnesAreRead && Rotations.isInDatedFolder(file))
-                && FolderListing.logFitting(folder.resolve(Rotations.nameOf(file)), fits).isPresent();
+                && FolderListing.logFitting(folder.resolve(Rotations.nameOf(file)), fits)
+                    .isPresent();
     boolean isBeside = false;
     for (Path other : entries(parent).stream().filter(Files::isDirectory).toList()) {
       Object key = keyOf(other);

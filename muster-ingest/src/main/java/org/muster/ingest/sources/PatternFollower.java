@@ -4,17 +4,16 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +25,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.sources.FormerFolders.Unseen;
 import org.muster.store.batches.Gap;
-import org.muster.store.batches.GapCause;
 
 /**
  * Follows all the logs whose names fit a pattern. Each is in the pattern's committed list before it
@@ -114,11 +112,11 @@ final class PatternFollower implements Closeable {
     boolean mayDrop = listing != null && round.isEmpty();
     long now = System.currentTimeMillis();
     long nowNanos = site.index().nanos.getAsLong();
-    boolean sawAll = now - listedAtMillis < A_MOMENT.toMillis() && (listing == null || nowNanos - listedAtNanos < A_MOMENT.toNanos());
+    boolean sawAll =
+        now - listedAtMillis < A_MOMENT.toMillis()
+            && (listing == null || nowNanos - listedAtNanos < A_MOMENT.toNanos());
     OptionalLong nanos =
-        listing != null && sawAll
-            ? OptionalLong.of(nowNanos)
-            : OptionalLong.empty();
+        listing != null && sawAll ? OptionalLong.of(nowNanos) : OptionalLong.empty();
     FolderListing found;
     Path real;
     arrivals.watch();
@@ -166,7 +164,9 @@ final class PatternFollower implements Closeable {
     commit();
   }
 
-  /** Adds the logs that a listing has found, and opens their files. Returns whether there are any. */
+  /**
+   * Adds the logs that a listing has found, and opens their files. Returns whether there are any.
+   */
   private boolean addListed(FolderListing found) {
     arrivals.count();
     boolean hasAdded = false;
@@ -277,7 +277,9 @@ final class PatternFollower implements Closeable {
       trail.resume(realFolder, completeAtMillis);
     }
     // The last run may have ended between a log's listing and its first step.
-    Map<String, Path> unopened = new HashMap<>(Maps.uniqueIndex(logs.keySet(), log -> Positions.sourceName(pattern.format(), log)));
+    Map<String, Path> unopened =
+        new HashMap<>(
+            Maps.uniqueIndex(logs.keySet(), log -> Positions.sourceName(pattern.format(), log)));
     unopened.keySet().removeAll(site.store().positions(unopened.keySet()).keySet());
     unopened.values().forEach(log -> arrivals.expect(log, sinceMillis));
     // Bookmarks outlive their files, so those that have none at first tell of no loss.

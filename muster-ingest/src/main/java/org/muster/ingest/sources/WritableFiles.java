@@ -6,11 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.BiConsumer;
-import org.muster.ingest.sources.Arrivals.Unseen;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.ingest.sources.Arrivals.Unseen;
 import org.muster.ingest.sources.LinuxFiles.Writers;
 
 /**
@@ -110,7 +110,10 @@ final class WritableFiles implements Closeable {
 
   private Unseen takeUnseen(BiConsumer<Arrivals, Path> look, boolean wasAway) throws IOException {
     Path file = target.toAbsolutePath().normalize();
-    Unseen elsewhere = isOfPattern ? Unseen.NONE : trail.look(file.resolveSibling(".").normalize(), file::equals, wasAway);
+    Unseen elsewhere =
+        isOfPattern
+            ? Unseen.NONE
+            : trail.look(file.resolveSibling(".").normalize(), file::equals, wasAway);
     look.accept(atName, live);
     Unseen unseen = atName.take(live);
     if (atTarget != null) {

@@ -61,7 +61,9 @@ class PatternFollowerTest {
   private LogFormat format = LogFormat.NETFILTER;
   private Duration quietTime = Duration.ZERO;
 
-  /** It stands still unless a test needs it, so that a slow machine does not put a source behind. */
+  /**
+   * It stands still unless a test needs it, so that a slow machine does not put a source behind.
+   */
   private LongSupplier nanos = () -> 0;
 
   private int written;

@@ -14,10 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
@@ -611,7 +611,8 @@ class UnusualLogsTest {
   private PatternFollower newFollower(Path pattern, SenderMemories memories) {
     return new PatternFollower(
         new FollowedPath(pattern, LogFormat.NETFILTER, Findings.OPTIONS, ""),
-        new FollowedLogs(store, new ArrayList<>(), memories, Duration.ZERO, () -> pausedNanos), mostOpen);
+        new FollowedLogs(store, new ArrayList<>(), memories, Duration.ZERO, () -> pausedNanos),
+        mostOpen);
   }
 
   private static void drain(PatternFollower follower) throws IOException {
