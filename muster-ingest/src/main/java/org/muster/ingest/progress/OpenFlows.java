@@ -1,6 +1,7 @@
 package org.muster.ingest.progress;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -128,8 +129,10 @@ public final class OpenFlows {
   /** Returns whether a row of the same ends shows the connection at about the time of a report. */
   private static boolean shows(Flow row, Flow report) {
     long later = row.timeMillis() - report.timeMillis();
-    boolean isStart = report.durationMillis() == null;
-    return -JITTER_MILLIS <= later && later <= (isStart ? LATEST_START_MILLIS : JITTER_MILLIS);
+    return report.durationMillis() == null
+        ? later <= LATEST_START_MILLIS
+            && later + requireNonNullElse(row.durationMillis(), 0) >= -JITTER_MILLIS
+        : Math.abs(later) <= JITTER_MILLIS;
   }
 
   private static List<Flow> startsOf(List<Group> groups) {
