@@ -14,5 +14,5 @@
 
 **Test.** `OtherFormatTest`. Its first case was expected to fail, and three more failed before.
 
-**Cost.** An import reads the stored flows of its own time, if there are any. Its first form joined each record with every row of the same ends, and an older test of a flood then never ended.
+**Cost.** An import reads the stored flows of its own time, if there are any. Its first form joined each record with every row of the same ends, and an older test of a flood then took over 100 GB outside the heap, until the kernel ended it. Each row is now found once, and at most 200,000 for a batch.
 Two devices that count whole seconds and see one flow have it held, unless they are named with `--device`. A running source does not seek its records in this way, and nor is a firewall's row sought, since retried packets are equal.

@@ -100,8 +100,8 @@ final class EqualFlows {
     Integer duration = ours.durationMillis();
     Integer storedDuration = stored.durationMillis();
     return (ours.timeMillis() == stored.timeMillis() ? offer.device().isEmpty() : isRounded)
-        && (duration == null || storedDuration == null
-            ? ours.packets() != 1 && ours.bytes() > 0
+        && ((duration == null || storedDuration == null)
+            ? (ours.packets() != 1 && ours.bytes() > 0)
             : Math.abs(duration - storedDuration) <= SECOND);
   }
 }

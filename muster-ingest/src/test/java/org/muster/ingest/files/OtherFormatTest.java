@@ -151,8 +151,10 @@ class OtherFormatTest {
   void anotherSensorsFlowIsNoEventOfAnFtd() throws Exception {
     load(
         LogFormat.CSV,
-        "ts,src_ip,src_port,dst_ip,dst_port,proto,packets,bytes\n"
-            + "2027-01-03T11:00:00Z,10.0.0.5,40000,192.0.2.1,443,6,3,700\n");
+        """
+        ts,src_ip,src_port,dst_ip,dst_port,proto,packets,bytes
+        2027-01-03T11:00:00Z,10.0.0.5,40000,192.0.2.1,443,6,3,700
+        """);
     load(LogFormat.ASA, TEARDOWN);
     assertThat(bytes()).isEqualTo(1_700);
   }

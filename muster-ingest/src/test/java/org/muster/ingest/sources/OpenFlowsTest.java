@@ -60,7 +60,10 @@ class OpenFlowsTest {
   }
 
   private static final LineOptions OPTIONS = new LineOptions(Clock.systemUTC(), null);
+
+  @SuppressWarnings("TimeInStaticInitializer") // Any recent time will do.
   private static final Instant START = Instant.now().minus(1, DAYS).truncatedTo(SECONDS);
+
   private static final String ENDS =
       " TCP connection 7 for outside:192.0.2.1/%d to inside:10.0.0.5/443";
 
@@ -132,7 +135,7 @@ class OpenFlowsTest {
   @ParameterizedTest
   @EnumSource(names = {"SHIPPED", "IMPORTED"})
   void neitherOrderNorRepeatsChangeTheBytes(Way way) throws Exception {
-    Random random = new Random(way.ordinal());
+    Random random = new Random(way == Way.SHIPPED ? 1 : 3);
     List<String> lines = new ArrayList<>();
     long total = 0;
     // The ports are used again, a minute after each end.
@@ -144,7 +147,7 @@ class OpenFlowsTest {
           String report = session("20", "accept", port, from, seconds, bytes);
           lines.addAll(Collections.nCopies(1 + random.nextInt(2), report));
         }
-        bytes += random.nextInt(2) * 100;
+        bytes += random.nextInt(2) * 100L;
         lines.add(session("13", "close", port, from, 440, bytes));
         total += bytes;
       }

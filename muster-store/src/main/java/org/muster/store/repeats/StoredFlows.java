@@ -42,6 +42,9 @@ public final class StoredFlows {
     }
   }
 
+  /** A result is outside the store's limit on memory. The rest of a flood is not found. */
+  private static final int MOST_ROWS = 200_000;
+
   private final Range<Long> shiftMillis;
   private final Map<Ends, NavigableMap<Long, List<Found>>> byStart = new HashMap<>();
 
@@ -50,6 +53,8 @@ public final class StoredFlows {
   }
 
   /**
+   * Reads them.
+   *
    * @param starts cover the flows' starts. Only the rows near these are read
    * @param shiftMillis how much later than a flow a row may begin
    */
@@ -128,8 +133,9 @@ public final class StoredFlows {
             unnest($3::UBIGINT[]) AS c, unnest($4::UBIGINT[]) AS d, unnest($5::BIGINT[]) AS ports,
             unnest(range(%d)) AS place) AS sought
           ON src_ip_low = b AND dst_ip_low = d AND src_ip_high = a AND dst_ip_high = c
-            AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports"""
-            .formatted(stored, sought.size());
+            AND (coalesce(src_port, 0)::BIGINT * 65536 + coalesce(dst_port, 0)) * 65536 + proto = ports
+        LIMIT %d"""
+            .formatted(stored, sought.size(), MOST_ROWS);
     Sql.list(
             transaction.connection(),
             sql,

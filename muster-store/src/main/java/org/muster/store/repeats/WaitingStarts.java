@@ -32,6 +32,8 @@ public final class WaitingStarts {
   private volatile long earliestDueMillis = Long.MIN_VALUE;
 
   /**
+   * Has some starts wait.
+   *
    * @param dueMillis null for an import's, which wait for the end of their file
    */
   public void add(Transaction transaction, Group group, @Nullable Long dueMillis)
