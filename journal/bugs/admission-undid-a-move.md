@@ -11,3 +11,5 @@
 **Test.** `SiteFolderTest.aMoveOutlastsAnAdmissionThatWasAskedForBeforeIt`, and the tester's script.
 
 **Cost.** None.
+
+**Attempt to break it.** A model tester saw `join` keep the latest move, also when it was repeated.

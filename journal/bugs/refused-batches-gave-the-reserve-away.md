@@ -13,3 +13,5 @@
 **What stays.** DuckDB makes its own files, so the room must be free for the length of a removal, and nothing tells the file system whose it is. The tester's faster logger, of 40 MB a second, lets the first removal through and takes the reserve during it. Stop such a writer first, or give the state folder a volume of its own.
 
 **Cost.** If another writer has taken half of the reserve, batches are refused though the database has room inside it.
+
+**Attempt to break it.** For another model tester the reserve stayed whole under a slow logger, and both removals worked after a kill.

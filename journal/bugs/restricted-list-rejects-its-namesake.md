@@ -12,3 +12,5 @@ To bind the SQL once more before attaching lost on paper, since that would parse
 **Test.** `NamedListsTest.aRestrictedListLetsAQuestionBeThatOnlySharesItsName`, which had been expected to fail. It and the tests of the labels now plan the question.
 
 **Cost.** A question that does read such a list is rejected only once it is planned, and so appears in the log of questions.
+
+**Attempt to break it.** A model tester had a red list rejected in every form that reads it.

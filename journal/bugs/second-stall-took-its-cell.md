@@ -22,3 +22,5 @@ Giving no role to a site that has lately been late was not built. Two such sites
 **Cost.** For those seconds, the other questions of the same two peers suspect a busy site sooner too. They still wait for it, by their own rules.
 
 **Wrong guess.** I took the timeout for the whole cause. A trace showed the probe itself leaving 1.4 s late.
+
+**Attempt to break it.** A model tester stalled a site eight times under questions of 4 s, and no healthy site was lost.

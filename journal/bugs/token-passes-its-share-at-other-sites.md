@@ -11,3 +11,5 @@
 **Test.** `OthersBudgetsIT.aTokenIsHeldToItsShareThoughItsOwnSiteIsNotAsked`, which had been expected to fail.
 
 **Cost.** See that entry.
+
+**Attempt to break it.** For a model tester a share of 10% stopped a burst at 10% and abandoned questions at 14%, and outlasted a kill.

@@ -17,3 +17,5 @@ The refusal needs a second root's agreement like any other, or a liar could shri
 **Test.** `MixedVersionsTest` at 15 sites, whose expected failure is gone, and `OnlyOtherSiteTest`. `UpgradeIT`, `ChaosIT` and the judge of the promises demand this answer again, as they did of 0.4.0.
 
 **Cost.** Such a question runs twice, and the other site charges for both runs. The second costs all of its rows as disclosed, so a large one is `declined` without a grant. A third site that returns between the two runs is missing as `recovering`.
+
+**Attempt to break it.** A model tester got exact, checked answers from two sites, with the others paused, killed or on 0.4.0.
