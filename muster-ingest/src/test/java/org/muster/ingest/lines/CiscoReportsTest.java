@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Timestamps;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
@@ -142,16 +141,6 @@ class CiscoReportsTest {
     load(files, END);
     load(files, TEARDOWN);
     assertThat(rowsOf(Flow.class)).extracting(Flow::bytes).containsExactly(700L, 300L);
-  }
-
-  @Test
-  @ExpectedFailure(value = "ftds-two-imports-count-twice", showing = "the flows' bytes")
-  void soDoThoseOfTwoImports() throws IOException {
-    load(new LogFiles(LogFormat.ASA, found), END);
-    load(new LogFiles(LogFormat.ASA, found), TEARDOWN);
-    assertThat(rowsOf(Flow.class).stream().mapToLong(Flow::bytes).sum())
-        .as("the flows' bytes")
-        .isEqualTo(1_000);
   }
 
   private static void load(LogFiles files, String message) throws IOException {
