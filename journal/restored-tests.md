@@ -127,4 +127,19 @@ A model tester ran seed 7193 at b0d2811d2, on 14 cores of a crowded machine. **I
 | A named list had 49 rows for 50, four times | Not traced |
 | Six replies came 1.0 to 1.45 s after their deadlines, four of them from starting peers | Not traced |
 
-Those held rows had expired already, so holding them is needless. Either they should count as expired, or the judge must learn the rule.
+Those held rows had expired already, so [they are no longer held](bugs/expired-rows-were-held.md).
+
+## Two more runs
+
+A model tester ran seed 7342 at e8344253d, on eight cores. It failed in the same way: 68 of 1,538 answers differed. With a judge that knew of held posts, none of the same record did, and all 150 forgeries were still caught. So that cause is proved for this seed, and still inferred for the first, whose record is gone.
+
+| the rest | what is known |
+| --- | --- |
+| A named list was one version behind, four times | On full cores a fetched version took over the judge's 3 s to be in force. Each read had the last good version. The tester's patch excused that, and another reader showed that it would also excuse a peer that is always behind. It is not applied |
+| Nine alarms had not come | Their ticks had been refused, and were still owed when the run ended. In a run of the tester's own, 227 of 227 such alarms came. The judge cannot see what is owed |
+| `not_noted` for fresh records, once | After a start, every earlier batch counts as old until it is noted. The shipper sends it again, and nothing is lost |
+| Three newcomers were not ready within 45 s, and six replies were late | The cores were full. During the late replies the tester ran twelve more peers on them by mistake |
+
+The judge now also knows that retention drops held records.
+
+Seed 7451 ran at fb0c3165d, on eight cores and a wide-area network, with that excuse for lists. **All 147 promises that it reaches held,** and 1,896 answers were exact. The cores were busy: 330 owed questions and 140 healthy sites were excused as slow, and 204 late beacons were still waiting at the end.

@@ -98,6 +98,8 @@ final class Reorganiser {
           storage.checkRoom(open, rows * ROOM_TO_MOVE_A_ROW);
           return true;
         });
+    // Its statements must see the batches of the batch log.
+    storage.exclusively(_ -> true);
     reorganise(reorganisation);
   }
 

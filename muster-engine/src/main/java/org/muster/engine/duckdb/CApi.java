@@ -90,7 +90,7 @@ final class CApi {
           .upcallStub(target.bindTo(callback), signature, Arena.global())
           .address();
     } catch (ReflectiveOperationException impossible) {
-      throw new AssertionError(impossible);
+      throw new LinkageError(impossible.getMessage(), impossible);
     }
   }
 
