@@ -36,5 +36,7 @@ It also kept an empty machine with an admission of 31 days out of the true pact,
 
 **What stewards can do** is to publish each admission at a member too, with `muster pact publish`. The true members then dial the newcomer, and it learns of the expulsions (`BootstrapTest.aCapturedNewcomerIsFreedOnceItsAdmissionIsPublishedAtAMember`).
 
+To have signing publish by default was considered, and not built. A steward's machine is no member and knows no member's address or token, so there is nothing to default to.
+
 **Verdict of an independent model reader.** The proof holds against expelled sites that hide their expulsion. Members could keep dialling the expelled to tell them, which might pass the open test, whose founders have only forgotten. It would stop no attacker, so it was not built.
 The only fresh evidence is a steward's or a true member's, and publishing the admission already brings that.
