@@ -58,6 +58,11 @@ public record AskerTimetable(long startedAt, long rootsReplyBy, long giveUpAt) {
     return appointedAt + Math.max(LEAST_ROOT_PATIENCE_MILLIS, (rootsReplyBy - startedAt) / 6);
   }
 
+  /** How long a root may be quiet without a backup. An honest one has news within a fifth. */
+  public long quietRootMillis() {
+    return Math.max(2 * LEAST_ROOT_PATIENCE_MILLIS, (rootsReplyBy - startedAt) / 3);
+  }
+
   /** After this a second root would have less time than the first has had, so none is asked. */
   public long secondOpinionUntil() {
     return startedAt + Math.max(0, rootsReplyBy - startedAt) / 2;

@@ -111,6 +111,11 @@ public final class Patience {
     return query.getTerms().getDeadlineMillis() / 5;
   }
 
+  /** A pass that has run for so long in a long queue is slow for the pact's load. */
+  public static long ofASlowPassMillis(Query query) {
+    return Math.max(2 * LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 5);
+  }
+
   /** A role may always be behind for this long. */
   public static long leastLagMillis(Query query) {
     return Math.max(LEAST_LAG_MILLIS, query.getTerms().getDeadlineMillis() / 10);

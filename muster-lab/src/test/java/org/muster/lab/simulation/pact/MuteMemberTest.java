@@ -1,5 +1,14 @@
 package org.muster.lab.simulation.pact;
 
+import org.muster.protocol.query.wire.RunRequest;
+import org.muster.protocol.query.wire.RootReport;
+import org.muster.protocol.query.wire.Procedures;
+import org.muster.protocol.overlay.SessionResponder;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.core.query.Standing.Awaited;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Outcome;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -168,6 +177,56 @@ class MuteMemberTest {
     assertThat(askAround(pact, culprit, TERMS, 1)).allMatch(wait -> wait.covered() == 20);
   }
 
+  @Test
+  void aRootThatTakesTheQueryOnAndSaysNoMoreCostsNoAnswer() {
+    assertAnswersBesideARootThatSays(Standing.getDefaultInstance());
+  }
+
+  @Test
+  void norDoesOneThatNeverFinishesReducing() {
+    assertAnswersBesideARootThatSays(Standing.newBuilder().setAwaited(Awaited.NO_SITES).build());
+  }
+
+  @Test
+  @ExpectedFailure(value = "stalling-root-cost-the-answer", showing = "covered sites")
+  void norDoesOneThatPretendsToAwaitSites() {
+    assertAnswersBesideARootThatSays(Standing.newBuilder().setAwaited(Awaited.FEW_SITES).build());
+  }
+
+  private static void assertAnswersBesideARootThatSays(Standing standing) {
+    Pact pact = readyPact(12);
+    Site culprit = ownerOfASlot(pact);
+    List<String> askers = new ArrayList<>();
+    makeMute(pact, culprit)
+        .calls()
+        .serve(
+            Procedures.RUN,
+            (RunRequest _, SessionResponder<RunRequest, Outcome> asker) -> {
+              askers.add(asker.caller());
+              asker.report(new RootReport.Running(Optional.empty(), false, standing).encode());
+            });
+
+    // A member that has just started gets no role, and nor does one that is known to be mute.
+    pact.world().runFor(20_000);
+    SimulatedClients clients = new SimulatedClients(pact.world());
+    List<Reply> replies = new ArrayList<>();
+
+    for (Site asker : pact.sites()) {
+      if (!asker.equals(culprit) && pact.areCellMates(asker.name(), culprit.name())) {
+        for (int question = 0; question < 4; question++) {
+          clients.ask(asker, Shape.HISTOGRAM, TERMS, replies::add);
+        }
+      }
+    }
+    pact.world().runUntil(30_000, () -> clients.waiting() == 0);
+
+    assertThat(askers).isNotEmpty();
+    assertThat(replies)
+        .map(reply -> reply instanceof Reply.Answered it ? it.answer().covered().size() : 0)
+        .as("covered sites")
+        .containsOnly(11);
+  }
+
   private record Wait(long millis, int covered) {}
 
   /** Each of the others asks in turn, so many times over. */
@@ -203,18 +262,20 @@ class MuteMemberTest {
     return pact;
   }
 
-  private static void makeMute(Pact pact, Site site) {
+  private static Overlay makeMute(Pact pact, Site site) {
     site.stop(false);
     Host host = site.host();
     host.restart();
     Directory directory = new Directory(site.name(), pact.firstRoster());
-    new Overlay(
+    Overlay overlay = new Overlay(
             site.name(),
             host.loop(),
             host.transport(),
             directory,
             ModelNotary.of(directory.get(), site.name()))
-        .start();
+;
+    overlay.start();
     pact.world().runFor(10_000);
+    return overlay;
   }
 }

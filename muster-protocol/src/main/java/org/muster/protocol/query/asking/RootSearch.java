@@ -1,5 +1,7 @@
 package org.muster.protocol.query.asking;
 
+import org.muster.core.query.Standing.Awaited;
+import org.muster.core.query.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,6 +35,8 @@ import org.muster.protocol.scheduling.Patience;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {
+  private record Quiet(Awaited awaited, long since) {}
+
   private final Job job;
   private final Context context;
   private final Query query;
@@ -42,6 +46,7 @@ final class RootSearch {
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
+  private final Map<Holder, Quiet> quiet = new HashMap<>();
   private final Map<Holder, String> firstCheckers = new HashMap<>();
 
   /**
@@ -109,6 +114,36 @@ final class RootSearch {
 
   void review() {
     put.review();
+    others().filter(Holder::isLive).filter(this::hasStalled).toList().forEach(this::backUp);
+  }
+
+  /**
+   * Whether a root that awaits no sites, by its own last word or for lack of any, has been quiet
+   * for too long. In a crowded pact a second root would only take another question's place.
+   */
+  private boolean hasStalled(Holder root) {
+    Quiet last = quiet.get(root);
+    return last != null
+        && job.hasReached(last.since() + timetable.quietRootMillis())
+        && !context.isCrowded(query, root.since(), last.since());
+  }
+
+  /** A root that says that it awaits sites is believed, since a second would await them too. */
+  private void noteNews(Holder root, RootReport report) {
+    if (!(report instanceof RootReport.Running running)) {
+      quiet.remove(root);
+      return;
+    }
+    Standing standing = running.standing();
+    if (standing.getAwaited() == Awaited.NO_SITES || standing.equals(Standing.getDefaultInstance())) {
+      quiet.merge(
+          root,
+          new Quiet(standing.getAwaited(), job.now()),
+          (old, fresh) -> old.awaited() == fresh.awaited() ? old : fresh);
+      job.reviewSoon();
+    } else {
+      quiet.remove(root);
+    }
   }
 
   /** Adds a root unless one is working, and returns whether one is. */
@@ -208,7 +243,9 @@ final class RootSearch {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
-      reported.accept(root, RootReport.decode(outcome));
+      RootReport report = RootReport.decode(outcome);
+      noteNews(root, report);
+      reported.accept(root, report);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.muster.protocol.query.role;
 
+import org.muster.protocol.scheduling.Patience;
 import java.util.List;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
@@ -44,6 +45,16 @@ public record Context(
 
   public Loop loop() {
     return overlay.loop();
+  }
+
+  /**
+   * Whether the pact's load explains a delay that began at that moment, in a pass that began at the
+   * other. Any peer is then late now and then, and a second holder would be no quicker.
+   */
+  public boolean isCrowded(Query query, long startedAt, long moment) {
+    return loads.areProcessorsFull()
+        || (admission.wasQueueLongSince(startedAt)
+            && moment - startedAt >= Patience.ofASlowPassMillis(query));
   }
 
   public String self() {

@@ -361,16 +361,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   @Override
   public boolean mayAwaitSites() {
-    return progress() == 0 && workers().stream().anyMatch(rootContext::isWorking);
+    return progress() == 0;
   }
 
-  /**
-   * A second aggregator makes all of the group's sites send again, and all reducers start again.
-   */
   @Override
-  public boolean isOnlyCrowded() {
-    return job.context().loads().areProcessorsFull()
-        && workers().stream().anyMatch(rootContext::isWorking);
+  public boolean isDone() {
+    return hasServed();
   }
 
   @Override

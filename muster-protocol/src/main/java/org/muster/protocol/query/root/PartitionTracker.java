@@ -135,6 +135,11 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   }
 
   @Override
+  public boolean isDone() {
+    return progress() >= Topology.progress(job.query().getPlan().getStagesCount(), false);
+  }
+
+  @Override
   public long appointedAt() {
     return Math.max(requireNonNull(chosen).since(), roundBeganAt);
   }

@@ -15,10 +15,8 @@ interface Role {
     return false;
   }
 
-  /** Whether a backup would only take processors from holders that are working. */
-  default boolean isOnlyCrowded() {
-    return false;
-  }
+  /** Whether nothing more is wanted of its holder's engine, as things stand. */
+  boolean isDone();
 
   /** When its newest holder was given its present work. */
   long appointedAt();

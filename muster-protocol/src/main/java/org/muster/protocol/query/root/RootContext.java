@@ -1,5 +1,6 @@
 package org.muster.protocol.query.root;
 
+import org.muster.protocol.query.role.Context;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -163,28 +164,38 @@ final class RootContext {
   /** How long these peers have for work that has been due since that moment. */
   long patienceWith(List<String> sites, long since) {
     long left = timetable.replyBy() - since;
-    return sites.stream().anyMatch(this::isWorking)
+    return isOneWorking(sites, since)
         ? Patience.forWorkingPeerMillis(job.query(), since - startedAt, left)
         : Patience.forLagMillis(job.query(), since - startedAt, left);
   }
 
   long patienceWithAStallOf(Holder holder) {
     long left = timetable.replyBy() - job.now();
-    return job.context().loads().areProcessorsFull()
+    return isCrowded(job.now())
         ? Patience.forStallOnFullMachineMillis(job.now() - holder.since(), left)
         : Patience.forStallMillis(job.now() - holder.since(), left);
+  }
+
+  /** See {@link Context#isCrowded}. */
+  boolean isCrowded(long moment) {
+    return job.context().isCrowded(job.query(), startedAt, moment);
+  }
+
+  /** Whether any of these sites still works on what has been due since that moment. */
+  boolean isOneWorking(List<String> sites, long since) {
+    return sites.stream().anyMatch(site -> isWorking(site, since));
   }
 
   /**
    * Whether the site says that its queues move, and nothing tells against that. In a busy pact any
    * engine stands still for a second now and then, and {@link Speculation} finds those that hang.
    */
-  boolean isWorking(String site) {
+  private boolean isWorking(String site, long since) {
     PeerLoads loads = job.context().loads();
     boolean isBusy = job.context().admission().wasQueueLongSince(startedAt);
     return (loads.isWorking(site)
             || (isBusy && loads.hasLatelyReported(site) && !loads.isMute(site)))
-        && !job.context().health().isStarved(site)
+        && (!job.context().health().isStarved(site) || isCrowded(since))
         && !stuck.contains(site);
   }
 

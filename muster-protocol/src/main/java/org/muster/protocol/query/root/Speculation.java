@@ -1,5 +1,6 @@
 package org.muster.protocol.query.root;
 
+import org.muster.protocol.health.PeerLoads;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.muster.protocol.scheduling.Patience;
  * working and has sealed nothing gets none. If it lies, it could as well call its sites missing.
  *
  * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
- * comparison. It gets a backup whatever the others do.
+ * comparison. It gets a backup whatever the others do, unless it is done, or the pact was {@linkplain
+ * RootContext#isCrowded crowded} when they stopped.
  */
 final class Speculation {
   private static final int LEAST_BUDGET = 2;
@@ -53,8 +55,7 @@ final class Speculation {
     boolean someLag = least < finished && 2 * ahead >= held.size() - 1;
     int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
     for (Role role : held) {
-
-      if (standsStill(role) && !role.isOnlyCrowded() && role.backUp()) {
+      if (standsStill(role) && !role.isDone() && role.backUp()) {
         job.context().counters().add(Counter.BACKUPS, 1);
       }
       Lag lag = lags.get(role);
@@ -68,18 +69,22 @@ final class Speculation {
       }
       long patience = rootContext.patienceWith(role.workers(), lag.since());
       if (job.hasReached(Math.max(lag.since(), role.appointedAt()) + patience)
-          && !role.mayAwaitSites()
-          && !role.isOnlyCrowded()) {
+          && !(role.mayAwaitSites() && rootContext.isOneWorking(role.workers(), lag.since()))) {
         backUp(role, budget);
       }
     }
   }
 
   private boolean standsStill(Role role) {
-    long patience = Patience.forStandstillMillis(job.query(), deadline - job.now());
     return job.now() - role.appointedAt() >= leastLagMillis
-        && role.workers().stream()
-            .allMatch(site -> job.context().loads().standstillMillisOf(site) >= patience);
+        && role.workers().stream().allMatch(this::standsStill);
+  }
+
+  private boolean standsStill(String site) {
+    PeerLoads loads = job.context().loads();
+    long millis = loads.standstillMillisOf(site);
+    return millis >= Patience.forStandstillMillis(job.query(), deadline - job.now())
+        && (loads.isMute(site) || !rootContext.isCrowded(job.now() - millis));
   }
 
   private void backUp(Role role, int budget) {
