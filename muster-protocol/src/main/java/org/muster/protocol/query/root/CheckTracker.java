@@ -59,6 +59,9 @@ final class CheckTracker implements Cancellable {
     /** A step is not being confirmed, and nobody can be blamed. Says whether a backup was found. */
     boolean backUp();
 
+    /** Whether the role has a second live holder. */
+    boolean hasBackup();
+
     /** Two checkers have not been able to reproduce a step. */
     void overruled(boolean isProvedWrong);
   }
@@ -300,7 +303,9 @@ final class CheckTracker implements Cancellable {
       return;
     }
     hasCandidates = true;
-    while (!hasMajority && hasCandidates && against <= ENOUGH && !wouldPass(hoped, against)) {
+    // Once somebody has confirmed the step, checkers whose engines fail are outvoted however many.
+    long mostAgainst = ENOUGH + (inFavour.isEmpty() ? 0 : countResigned(step));
+    while (!hasMajority && hasCandidates && against <= mostAgainst && !wouldPass(hoped, against)) {
       appoint().ifPresent(hoped::add);
     }
     step.isOutOfCheckers =
@@ -316,11 +321,18 @@ final class CheckTracker implements Cancellable {
     if (step.hasPassed && dissent > 0) {
       var _ = publish(step);
     } else if (!step.hasPassed
-        && !hasBackup
+        && !(hasBackup && listener.hasBackup())
         && ((against >= ENOUGH && hoped.size() == inFavour.size())
             || (step.isOutOfCheckers && against > 0))) {
       hasBackup = listener.backUp();
     }
+  }
+
+  private long countResigned(Signed step) {
+    return appointees.values().stream()
+        .filter(checker -> checker.session == null && checker.counts())
+        .filter(checker -> !step.verdicts.containsKey(checker.site()))
+        .count();
   }
 
   /** Whether a suspected member that could check the step may only be busy. */

@@ -585,6 +585,11 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     }
 
     @Override
+    public boolean hasBackup() {
+      return put.hasBackup();
+    }
+
+    @Override
     public void overruled(boolean isProvedWrong) {
       Roster roster = job.context().overlay().roster();
       AggregatorAttempt attempt = attempts.get(holder);

@@ -240,6 +240,11 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     }
 
     @Override
+    public boolean hasBackup() {
+      return put.hasBackup();
+    }
+
+    @Override
     public void overruled(boolean isProvedWrong) {
       reports.remove(holder);
       rootContext.overrule(put, holder, isProvedWrong);
