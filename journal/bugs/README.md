@@ -11,6 +11,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Lost data
 
+- [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
 - [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
@@ -174,6 +175,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Wrong answers
 
+- [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
 - [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
@@ -211,7 +213,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [pmacct's flows with microseconds were dated by their export](pmaccts-microseconds-were-ignored.md)
 - [A stray record or another log silenced `partial_window`](partial-window-was-silenced.md)
 - [Parquet's unmarked text was stored with escapes](parquet-text-had-escapes.md)
-- [A connection that is reported as open is in no answer](open-connection-is-in-no-answer.md)
+- [A connection that was reported as open was in no answer](open-connection-is-in-no-answer.md)
 - [One lying member changed a large answer 15 times in 16](one-liar-changed-large-answers.md)
 - [One old gap began and ended at every tick](old-gap-began-and-ended-at-every-tick.md)
 - [In a scope of two, the other site could change the asker's rows](nobody-checked-a-scope-of-two.md)
@@ -496,10 +498,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
-- [An empty answer hides its coverage](empty-answer-hides-its-coverage.md)
-- [A question over an earlier answer shows a full coverage](earlier-answer-shows-full-coverage.md)
-- [A stored answer is shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
-- [An earlier answer's intervals compare as text](earlier-intervals-compare-as-text.md)
+- [An empty answer hid its coverage](empty-answer-hides-its-coverage.md)
+- [A question over an earlier answer showed a full coverage](earlier-answer-shows-full-coverage.md)
+- [A stored answer was shown below the minimum coverage](bare-answer-ignores-the-minimum.md)
+- [An earlier answer's columns lost their types](earlier-intervals-compare-as-text.md)
 - [An attached list is saved in a feed's place](attached-list-is-saved-in-a-feeds-place.md)
 - [A pivot's menu names the wrong sites](pivot-names-the-wrong-sites.md)
 - [Asking the missing sites gives a false all-clear](missing-sites-alone-give-an-all-clear.md)
@@ -517,6 +519,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [Refused batches gave the store's reserve away](refused-batches-gave-the-reserve-away.md)
 - [One upload to a frozen disk stopped the HTTP port](upload-stopped-the-http-port.md)
 - [A log that could not be written stopped the peer](stalled-log-stopped-the-peer.md)
 - [Each reopened database leaked heap](reopened-databases-leaked-heap.md)
@@ -673,6 +676,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A token passes its share by asking other sites](token-passes-its-share-at-other-sites.md)
 - [Refused questions cost a token nothing](refused-questions-cost-a-token-nothing.md)
 - [A share limits nothing at a site without limits](share-is-void-at-a-generous-site.md)
+- [A restart forgot a token's share, and a first burst passed it](share-was-an-estimate-in-memory.md)
+- [A site's audit log named only the first checker](later-checkers-were-in-no-sites-log.md)
 - [A statistic shows single flows](statistic-shows-single-flows.md)
 - [Masking misses some spellings of an own host](masking-misses-free-text.md)
 - [An erased address stays in free text](erasure-misses-free-text.md)
@@ -681,6 +686,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Answers that were owed
 
+- [An admission undid a move that was made after its request](admission-undid-a-move.md)
 - [A test of the console typed before its form had come](test-typed-before-the-form-came.md)
 - [Long scans kept a short question waiting](long-scans-filled-the-window.md)
 - [A few slow sites held every answer until its ceiling](slow-sites-held-every-answer.md)
@@ -853,3 +859,4 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
+- [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

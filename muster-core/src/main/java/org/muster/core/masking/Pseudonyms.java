@@ -63,7 +63,7 @@ public final class Pseudonyms {
     keyed = Hashing.hmacSha256(secret);
     List<IpNetwork> taken = new ArrayList<>();
     List<Block> placed = new ArrayList<>();
-    List<IpNetwork> largestFirst = new ArrayList<>(withMappedForms(ownNetworks));
+    List<IpNetwork> largestFirst = new ArrayList<>(withIpv6Forms(ownNetworks));
     largestFirst.sort(Comparator.comparingInt(Pseudonyms::hostBits).reversed());
     for (IpNetwork own : largestFirst) {
       ByteBuffer key = ByteBuffer.wrap(keyed.hashString("hosts of " + own, UTF_8).asBytes());
@@ -142,6 +142,40 @@ public final class Pseudonyms {
         hostBits(network) == 0 ? replacement(first.family(), first.high(), first.low()) : null;
     IpAddress shown = host == null ? opaqueFor(network.toString()) : host;
     return new IpNetwork(shown, shown.width());
+  }
+
+  /** Whether the network, as it is shown, holds other pseudonyms than those of its own hosts. */
+  boolean changesMembersOf(IpNetwork network) {
+    for (Block block : blocks) {
+      if (overlap(network, block.own())) {
+        return hostBits(network) > 0 && !network.equals(block.own());
+      }
+    }
+    return masks() && overlap(network, RANGE) && network.bits() < RANGE.bits();
+  }
+
+  /** The host behind a pseudonym, and the own network behind more of its block. */
+  IpNetwork behind(IpNetwork shown) {
+    for (Block block : blocks) {
+      if (block.shown().contains(shown.address()) && shown.bits() >= block.shown().bits()) {
+        IpAddress host = block.hostOf(shown.address());
+        return hostBits(shown) == 0 ? new IpNetwork(host, host.width()) : block.own();
+      }
+    }
+    return shown;
+  }
+
+  /**
+   * For a real address or part of an own network, which only a question can have brought: a network
+   * that lies in all that are wider than the own one, and in no other. Any other stays as it is.
+   */
+  IpNetwork blurred(IpNetwork network) {
+    IpAddress first = network.address();
+    Block block = blockOf(first.family(), first.high(), first.low());
+    if (block == null || network.bits() < block.own().bits()) {
+      return network;
+    }
+    return block.own().bits() == 0 ? RANGE : IpNetwork.holding(first, block.own().bits() - 1);
   }
 
   /** The text, with a pseudonym for each own address that is written in it. */
@@ -280,14 +314,20 @@ public final class Pseudonyms {
   }
 
   /**
-   * Adds the IPv6-mapped form of each IPv4 network. Some sensors log a host in that form, which
-   * would identify it just as well.
+   * Adds the IPv6-mapped, NAT64 and 6to4 forms of each IPv4 network. Some sensors log a host in
+   * such a form, which would identify it just as well.
    */
-  private static List<IpNetwork> withMappedForms(List<IpNetwork> networks) {
+  private static List<IpNetwork> withIpv6Forms(List<IpNetwork> networks) {
     List<IpNetwork> all = new ArrayList<>(networks);
     for (IpNetwork network : networks) {
       if (network.address().family() == 4) {
         all.add(new IpNetwork(IpAddress.parse("::ffff:" + network.address()), 96 + network.bits()));
+        all.add(
+            new IpNetwork(IpAddress.parse("64:ff9b::" + network.address()), 96 + network.bits()));
+        all.add(
+            new IpNetwork(
+                IpAddress.ipv6(0x2002L << 48 | network.address().low() << 16, 0),
+                16 + network.bits()));
       }
     }
     return new SiteNetworks(all).outermost();

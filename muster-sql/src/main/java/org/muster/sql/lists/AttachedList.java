@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
@@ -27,13 +28,15 @@ import org.muster.sql.tree.ValueText;
  * A table that the asker supplies, in the form in which it travels.
  *
  * @param pseudonymous the positions of the columns that hold a masked host's pseudonym
+ * @param objection why this question may not read it, which only binding the SQL shows that it does
  */
 public record AttachedList(
     ListReference reference,
     ByteString content,
     List<String> columnNames,
     List<SqlType> columnTypes,
-    Set<Integer> pseudonymous) {
+    Set<Integer> pseudonymous,
+    Optional<String> objection) {
   public static final int MOST_COLUMNS = 100;
 
   /** A column as a client describes it. Its type is named as in PostgreSQL. */
@@ -50,7 +53,23 @@ public record AttachedList(
         AnswerReferences.idOfList(name).isEmpty(),
         "\"%s\" is kept for the stored answer with that ID. Give the list another name.",
         name);
+    checkArgument(
+        Set.copyOf(Lists.transform(columns, Column::name)).size() == columns.size(),
+        "Two columns of \"%s\" have the same name.",
+        name);
     return named(name, columns, rows);
+  }
+
+  /** Stands for a list of which only the name is known, while a statement's types are sought. */
+  public static AttachedList unknown(String name) {
+    ListReference reference = ListReference.newBuilder().setName(name).build();
+    return new AttachedList(
+        reference, ByteString.EMPTY, List.of(), List.of(), Set.of(), Optional.empty());
+  }
+
+  /** The same bytes under finer types. An interval or an array is held as its text. */
+  public AttachedList readAs(List<SqlType> types) {
+    return new AttachedList(reference, content, columnNames, types, pseudonymous, objection);
   }
 
   /** The rows of a stored answer, under a name that no other list may have. */
@@ -108,7 +127,14 @@ public record AttachedList(
         content,
         columns.stream().map(Column::name).toList(),
         List.copyOf(types),
-        Set.copyOf(pseudonymous));
+        Set.copyOf(pseudonymous),
+        Optional.empty());
+  }
+
+  /** The same list, which a question is rejected for reading. */
+  public AttachedList barred(String why) {
+    return new AttachedList(
+        reference, content, columnNames, columnTypes, pseudonymous, Optional.of(why));
   }
 
   /** Whether all the numbers are exact numerics at the largest of their scales. */
@@ -134,10 +160,6 @@ public record AttachedList(
         name,
         MOST_COLUMNS);
     checkArgument(
-        Set.copyOf(Lists.transform(columns, Column::name)).size() == columns.size(),
-        "Two columns of \"%s\" have the same name.",
-        name);
-    checkArgument(
         rows.size() <= ListEncoding.MOST_ROWS,
         "\"%s\" has %s rows, and a list may have 100,000 at most.",
         name,
@@ -154,7 +176,8 @@ public record AttachedList(
     }
   }
 
-  private static SqlType typeNamed(String name) {
+  /** Throws {@link IllegalArgumentException} if no list can have that type. */
+  public static SqlType typeNamed(String name) {
     return switch (name.toLowerCase(Locale.ROOT)) {
       case "inet" -> SqlType.INET;
       case "cidr" -> SqlType.CIDR;

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Charge;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
@@ -58,6 +59,7 @@ final class RootSearch {
   private Roster roster;
   private Put<RunRequest, Outcome> put;
   private boolean oneHasResigned;
+  private Consumer<Charge> onCharge = _ -> {};
   private Cancellable progressCall = Cancellable.NOTHING;
 
   RootSearch(
@@ -90,6 +92,10 @@ final class RootSearch {
                     Precedence.of(query),
                     lastResort,
                     new Listener()));
+  }
+
+  void onCharge(Consumer<Charge> listener) {
+    onCharge = listener;
   }
 
   /** The answer must name all of these members that are addressed. */
@@ -243,6 +249,7 @@ final class RootSearch {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
+      onCharge.accept(outcome.getCharge());
       RootReport report = RootReport.decode(outcome);
       noteNews(root, report);
       reported.accept(root, report);
@@ -250,6 +257,7 @@ final class RootSearch {
 
     @Override
     public void replied(Holder root, Outcome outcome) {
+      onCharge.accept(outcome.getCharge());
       replied.accept(root, RootReport.decode(outcome));
     }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.query.role;
 
-import org.muster.protocol.scheduling.Patience;
 import java.util.List;
 import org.muster.core.execution.Engine;
 import org.muster.core.query.Audience;
@@ -20,6 +19,7 @@ import org.muster.protocol.query.trust.Attestations;
 import org.muster.protocol.query.trust.DisputeReports;
 import org.muster.protocol.query.trust.FailureReports;
 import org.muster.protocol.query.trust.QuerySignatures;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.admission.Admission;
 
 /** The services of one peer, which all its roles share. */

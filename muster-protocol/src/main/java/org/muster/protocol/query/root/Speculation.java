@@ -1,11 +1,11 @@
 package org.muster.protocol.query.root;
 
-import org.muster.protocol.health.PeerLoads;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.muster.protocol.health.PeerLoads;
 import org.muster.protocol.query.role.Counters.Counter;
 import org.muster.protocol.query.role.Job;
 import org.muster.protocol.scheduling.Patience;
@@ -20,8 +20,8 @@ import org.muster.protocol.scheduling.Patience;
  * working and has sealed nothing gets none. If it lies, it could as well call its sites missing.
  *
  * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
- * comparison. It gets a backup whatever the others do, unless it is done, or the pact was {@linkplain
- * RootContext#isCrowded crowded} when they stopped.
+ * comparison. It gets a backup whatever the others do, unless it is done, or the pact was
+ * {@linkplain RootContext#isCrowded crowded} when they stopped.
  */
 final class Speculation {
   private static final int LEAST_BUDGET = 2;
