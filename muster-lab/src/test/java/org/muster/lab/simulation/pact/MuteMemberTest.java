@@ -1,26 +1,26 @@
 package org.muster.lab.simulation.pact;
 
-import org.muster.protocol.query.wire.RunRequest;
-import org.muster.protocol.query.wire.RootReport;
-import org.muster.protocol.query.wire.Procedures;
-import org.muster.protocol.overlay.SessionResponder;
-import org.muster.core.testing.ExpectedFailure;
-import org.muster.core.query.Standing.Awaited;
-import org.muster.core.query.Standing;
-import org.muster.core.query.Outcome;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Standing.Awaited;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.SessionResponder;
+import org.muster.protocol.query.wire.Procedures;
+import org.muster.protocol.query.wire.RootReport;
+import org.muster.protocol.query.wire.RunRequest;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
@@ -267,13 +267,13 @@ class MuteMemberTest {
     Host host = site.host();
     host.restart();
     Directory directory = new Directory(site.name(), pact.firstRoster());
-    Overlay overlay = new Overlay(
+    Overlay overlay =
+        new Overlay(
             site.name(),
             host.loop(),
             host.transport(),
             directory,
-            ModelNotary.of(directory.get(), site.name()))
-;
+            ModelNotary.of(directory.get(), site.name()));
     overlay.start();
     pact.world().runFor(10_000);
     return overlay;

@@ -1,8 +1,8 @@
 package org.muster.lab.simulation.scenarios;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

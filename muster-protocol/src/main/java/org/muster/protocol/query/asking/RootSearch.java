@@ -1,7 +1,5 @@
 package org.muster.protocol.query.asking;
 
-import org.muster.core.query.Standing.Awaited;
-import org.muster.core.query.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,6 +13,8 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Standing;
+import org.muster.core.query.Standing.Awaited;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dht.Holder;
@@ -141,7 +141,8 @@ final class RootSearch {
       return;
     }
     Standing standing = running.standing();
-    if (standing.getAwaited() == Awaited.NO_SITES || standing.equals(Standing.getDefaultInstance())) {
+    if (standing.getAwaited() == Awaited.NO_SITES
+        || standing.equals(Standing.getDefaultInstance())) {
       quiet.merge(
           root,
           new Quiet(standing.getAwaited(), job.now()),
