@@ -167,6 +167,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [a-cheaper-shuffle.md](a-cheaper-shuffle.md): a cheaper shuffle, with every step checked
 - [sampling-checks.md](sampling-checks.md): checking a sample of a large pass
 - [replacing-holders.md](replacing-holders.md): replacing no holder for lateness alone
+- [repeated-work.md](repeated-work.md): the backups and rounds that a surge repeats, by their causes
 - [a-second-order.md](a-second-order.md): the logs in a second order
 - [shapes-and-loops.md](shapes-and-loops.md): cheaper stages for shapes that nobody tuned for
 - [floods-apart.md](floods-apart.md): a flood's rows in segments of their own, and keys that have a usual value

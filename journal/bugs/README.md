@@ -702,6 +702,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [Three checkers with failing engines stopped a step for good](failing-checkers-stopped-a-step.md)
+- [A root that stalls costs the answer](stalling-root-cost-the-answer.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)

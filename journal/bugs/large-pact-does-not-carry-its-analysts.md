@@ -10,4 +10,6 @@
 
 **Tried.** The line used to start all of a burst, whose questions then reached their ceilings together. [A window at the sites](../a-window-at-the-sites.md) and [a last call](../the-last-call.md) took the corner's misses from 15 to 29% to under 1%, and the refusals at 3,000 sites from 39% to 19%. `LineTest.aBurstReachesTheSitesAFewSecondsWorthAtATime` tests the window.
 
+[Fewer backups](../repeated-work.md) nearly halved the repeated rounds of a simulated surge, and took its misses only from 45% to 42%.
+
 **Still open.** It needs a faster engine and protocol.

@@ -6,6 +6,7 @@
 
 **Cause.** A seal counts only once it is confirmed. Its checker is a cell-mate, and only the cell has the seal's inputs.
 
-**What was tried.** Nothing yet. A checker in another cell would outlive it, but would read the single sites' rows of a cell that is not its own. Holding the blocks back until the verdict would pass the test, and cover no site more.
+**What was tried.** Nothing was built. A seal that nobody has checked cannot count, since an honest aggregator and a lying one then look alike. So its inputs would have to leave the cell with it, for a checker in another.
+That one would read the single sites' rows of a cell that is not its own, and [the bound on collusion](../bounding-an-accomplice.md) forbids it. At 3,000 sites a peer may send another cell 1.4 MB an hour for one asker, and a cell's contributions to one mean question are 2.5 MB. Holding the blocks back until the verdict would pass the test, and cover no site more.
 
 **Test.** `LostAggregatorTest.aCellThatIsLostOnceItsRowsAreOutCostsNothing` is expected to fail. `aCellThatIsLostBeforeItsCheckCostsJustItsOwnSites` demands that a seal without a verdict does not count, so a fix must make it strike the checker too.
