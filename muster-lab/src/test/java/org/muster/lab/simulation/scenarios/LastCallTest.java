@@ -62,6 +62,19 @@ class LastCallTest {
     assertThat(List.of(required, all, patient)).allMatch(reply -> missingFrom(reply).isEmpty());
   }
 
+  /** It would be left out half as late again as the others, and needs little longer than that. */
+  @Test
+  void soIsTheSlowestInABurstThatIsSlowAtEverySite() {
+    trial.pact.sites().forEach(site -> site.model().delayEachScan(120));
+    slow.model().delayEachScan(220);
+
+    Tally tally =
+        Tally.of(trial, () -> new Load(trial, List.of(Shape.HISTOGRAM)).openLoop(400, 100));
+
+    assertThat(tally.answers()).isEqualTo(40);
+    assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
+  }
+
   private List<Reply> askDuringTheLoad(Terms.Builder terms) {
     List<Reply> replies = new ArrayList<>();
     Site asker = trial.pact.sites().getFirst();
