@@ -30,7 +30,15 @@ Of the 34 wide passes that ended after several rounds, the first round won 28. S
 
 One rule, `Context.isCrowded`, says whether load explains a delay: the processors are full, or the pass is in a long queue and had already taken a fifth of its deadline. It replaces `Role.isOnlyCrowded`, and holds for aggregators, reducers, checkers and the root.
 
-ABLATION
+Each change was turned off alone, at 188 sites (`--cell-size 23`) with seed 1. One run's misses vary by about three points, so only the counts show a gain.
+
+| change | without it: backups, further rounds, missed % |
+| --- | --- |
+| all are on | 62, 35, 37.7 |
+| In a crowded pact an engine that stands still is no reason for a backup, unless it hangs | 109, 56, 34.3 |
+| There a starved peer's word that it is working counts | 96, 50, 37.7 |
+| A role that is done gets no backup | 64, 37, 34.3. The first change hides most such cases |
+| A stalled holder has the longer patience wherever the pact is crowded | No figure. That run ended on a reply that was over a second late, which was not traced. Stalled aggregators at 376 sites were 401 before and 390 after |
 
 | sites, seed | backups | further rounds of wide passes | answers a second | missed, % |
 | --- | --- | --- | --- | --- |
