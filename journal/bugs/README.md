@@ -704,6 +704,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
 - [Three checkers with failing engines stopped a step for good](failing-checkers-stopped-a-step.md)
 - [A root that stalls costs the answer](stalling-root-cost-the-answer.md)
+- [A burst that is slow at every site names a sound one `late`](burst-names-a-sound-site-late.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)

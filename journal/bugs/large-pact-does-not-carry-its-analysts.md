@@ -12,4 +12,9 @@
 
 [Fewer backups](../repeated-work.md) nearly halved the repeated rounds of a simulated surge, and took its misses only from 45% to 42%.
 
-**Still open.** It needs a faster engine and protocol.
+**Still open.** It needs a faster engine and protocol. These were seen under such loads too, and have no test of their own.
+
+- When 200 analysts begin at once, [some questions get a 429](../a-window-at-the-sites.md#what-it-costs) even from a pact that could just have served them.
+- At three times its best rate, `muster chaos overload` [keeps 70% of that rate](../promises-with-the-line.md#again-after-the-fixes), and an eighth of its misses are refusals at the deadline.
+- At 3,000 sites, a question that shuffles every source's values is now and then refused at its deadline.
+- In an earlier surge at that size, [five refusals came one to three seconds after their deadlines](../where-the-time-goes.md). None did in the latest.

@@ -15,10 +15,7 @@ final class LoadReports {
 
   private static final long KEPT_MILLIS = 15_000;
 
-  /**
-   * @param queuedAt when the peer last said that it had a long queue
-   */
-  private record Heard(LoadReport report, long at, long queuedAt) {}
+  private record Heard(LoadReport report, long at) {}
 
   private final Loop loop;
   private final Map<String, Heard> bySite = new LinkedHashMap<>();
@@ -28,10 +25,7 @@ final class LoadReports {
   }
 
   void heard(String site, LoadReport report) {
-    Heard before = bySite.get(site);
-    long queuedBefore = before == null ? Long.MIN_VALUE : before.queuedAt();
-    long queuedAt = report.getPace() == LoadReport.Pace.KEEPS_UP ? queuedBefore : loop.now();
-    bySite.put(site, new Heard(report, loop.now(), queuedAt));
+    bySite.put(site, new Heard(report, loop.now()));
   }
 
   /** Empty for a site that has said nothing lately. */
@@ -56,13 +50,6 @@ final class LoadReports {
   boolean areMostNewSince(long moment) {
     Collection<Heard> all = kept();
     return 4 * all.stream().filter(heard -> heard.at() < moment).count() <= all.size();
-  }
-
-  /** The last sites of a burst are still at work when the others' queues have emptied. */
-  boolean haveMostLatelyQueued() {
-    Collection<Heard> all = kept();
-    long since = loop.now() - KEPT_MILLIS;
-    return 2 * all.stream().filter(heard -> heard.queuedAt() >= since).count() > all.size();
   }
 
   /** The lower median among these reports and this peer's own. */

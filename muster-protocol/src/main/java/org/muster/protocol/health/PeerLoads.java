@@ -87,15 +87,6 @@ public final class PeerLoads {
     return reportOf(site).getPace();
   }
 
-  /**
-   * Whether most sites have lately had long queues, and this one's contributions take at most twice
-   * as long as the median's.
-   */
-  public boolean isSlowLikeTheOthers(String site) {
-    return others.haveMostLatelyQueued() && reportOf(site).getContributionMillis()
-        <= 2 * others.median(report(), LoadReport::getContributionMillis);
-  }
-
   /** Whether the site answers probes, but by its last word or for lack of any does no work. */
   public boolean isMute(String site) {
     return site.equals(overlay.self()) ? hangs(report()) : mute.contains(site);

@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ class LastCallTest {
 
   /** It would be left out half as late again as the others, and needs little longer than that. */
   @Test
+  @ExpectedFailure(value = "burst-names-a-sound-site-late", showing = "the missing are [LATE]")
   void soIsTheSlowestInABurstThatIsSlowAtEverySite() {
     trial.pact.sites().forEach(site -> site.model().delayEachScan(120));
     slow.model().delayEachScan(220);

@@ -87,7 +87,7 @@ final class LastCall {
   private Overdue count(List<String> awaited, int silent) {
     long mute = awaited.stream().filter(loads::isMute).count();
     long queuing =
-        awaited.stream().filter(site -> paceOf(site) == LoadReport.Pace.QUEUES).count();
+        awaited.stream().filter(site -> loads.paceOf(site) == LoadReport.Pace.QUEUES).count();
     return Overdue.newBuilder()
         .setSites(silent + awaited.size() - (int) mute)
         .setQueuing((int) queuing)
@@ -118,17 +118,8 @@ final class LastCall {
             || (loads.hasReportedSince(site, job.now() - WORD_MILLIS) && isQuickEnough(site)));
   }
 
-  /** Where most sites queue, one that is about as quick as they are does not fall behind them. */
-  private LoadReport.Pace paceOf(String site) {
-    LoadReport.Pace said = loads.paceOf(site);
-    return said == LoadReport.Pace.FALLS_BEHIND
-            && loads.isSlowLikeTheOthers(site)
-        ? LoadReport.Pace.QUEUES
-        : said;
-  }
-
   private boolean isQuickEnough(String site) {
-    return switch (paceOf(site)) {
+    return switch (loads.paceOf(site)) {
       case KEEPS_UP -> true;
       case QUEUES -> job.now() < queuesUntil;
       case FALLS_BEHIND, HANGS, UNRECOGNIZED -> false;
