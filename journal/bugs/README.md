@@ -12,7 +12,11 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 ## Lost data
 
 - [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
-- [A preallocated log that is filled out of order loses lines](room-that-is-filled-out-of-order.md)
+- [syslog-ng's repeats, and compressed messages, were skipped with no gap](syslog-ngs-repeats-were-skipped.md)
+- [Files that passed while a log had no follower left no gap](files-passed-a-resting-log.md)
+- [A folder's link that moved twice in a pause lost a day with no gap](folders-link-moved-twice.md)
+- [A pattern's new name lost its first file with no gap](new-names-files-left-no-gap.md)
+- [A preallocated log that was filled out of order lost lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
 - [A passing fault of the disk made a sound block unreadable for good](passing-fault-condemned-a-block-for-good.md)
 - [An older database took the newer write-ahead log, and lost batches in silence](older-database-took-a-newer-log.md)
@@ -177,7 +181,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 - [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
-- [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's connection counted twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's refusal counts twice in two imports](ftds-refusals-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
@@ -236,7 +241,11 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A standing question whose file was damaged vanished](damaged-watch-vanished.md)
 - [A collector kept settings that a reload had refused or removed](collector-kept-refused-settings.md)
 - [A standing question hid or invented changes](changes-were-hidden-or-invented.md)
-- [Under churn, a standing question reports no fall](changes-under-churn-are-hidden.md)
+- [A late flow was missed if its entry had left the list](late-flow-of-an-entry-that-left.md)
+- [A watch took its window for longer than it was](watch-misread-its-window.md)
+- [An upgraded watch does not make up the sweeps that 0.4.0 missed](upgrade-trusts-earlier-sweeps.md)
+- [A watch owed less than it had missed](watch-owed-too-little.md)
+- [Under churn, a standing question reported no fall](changes-under-churn-are-hidden.md)
 - [Flows that are not IP kept a gap open](arp-flows-kept-a-gap-open.md)
 - [An address that two feeds list was never swept](address-in-two-feeds-was-never-swept.md)
 - [A neighbour's log was taken for a followed file that had vanished](neighbours-log-was-taken-for-a-rotation.md)
@@ -493,9 +502,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
-- [Another log's archive is stored as a followed log's](unseen-twins-archive-is-stored.md)
-- [Flows that come again in another format count twice](another-format-counts-twice.md)
-- [Two devices that boot together share a sampling rate](devices-that-boot-together-share-a-rate.md)
+- [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
+- [Flows that came again in another format counted twice](another-format-counts-twice.md)
+- [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
 - [An empty answer hid its coverage](empty-answer-hides-its-coverage.md)
@@ -510,8 +519,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [An unfinished bucket looks like a fall](unfinished-bucket-looks-whole.md)
 - [A remark with a comma passed for a feed's header](remark-passed-for-a-header.md)
 - [A restart forgets an upgraded blocklist's shape](restart-forgets-an-upgraded-blocklists-shape.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [An error replaced a blocklist after an upgrade](error-replaced-an-upgraded-blocklist.md)
 - [A threshold over a list's entries was taken for swept](threshold-over-entries-was-called-swept.md)
@@ -604,6 +613,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Questions kept erased rows on the disk](questions-kept-erased-rows-on-the-disk.md)
+- [A token could not be revoked on a full disk](token-outlived-a-full-disk.md)
+- [Whoever saved a question could change another's watch of it](author-changed-anothers-watch.md)
 - [A mistyped SET left the next question wide](mistyped-verb-left-the-scope-wide.md)
 - [A title above the header hid a column of labels](title-hid-a-column-of-labels.md)
 - [Some failed changes of scope still sent the next question to every site](failed-set-was-overlooked.md)
@@ -699,14 +711,14 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A link with an expired token erased every tab of the console](old-link-erased-every-tab.md)
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
-- [After 10,000 keys, a late record repeats a local watch's alarms](forgotten-keys-are-swept-again.md)
-- [A clock that is far ahead, and then far behind, repeats a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
 - [Three checkers with failing engines stopped a step for good](failing-checkers-stopped-a-step.md)
 - [A root that stalls costs the answer](stalling-root-cost-the-answer.md)
 - [A burst that is slow at every site names a sound one `late`](burst-names-a-sound-site-late.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
+- [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
+- [A clock that was far ahead, and then far behind, repeated a watch's alarms](clock-wrong-both-ways-repeats-alarms.md)
 - [A feed's `Retry-After` was ignored](retry-after-was-ignored.md)
 - [A site that loses power costs twice the frames that were aimed at](power-loss-costs-many-probes.md)
 - [One long wait for a processor kept a loop ticking](one-long-wait-kept-a-loop-ticking.md)
@@ -860,6 +872,12 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A busy link hid a delivery, and a healthy cell was left out](busy-link-hid-a-delivery.md)
 - [An expulsion cost an honest aggregator its role for the whole query](expulsion-cost-an-aggregator-its-role.md)
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
-- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
+- [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
+- [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
+- [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)
+- [A JSON array with one object to a line lost all but its last record](json-array-was-malformed.md)
+- [A Cisco sender's memory was rewritten with each batch](cisco-memory-was-rewritten.md)
+- [A table that few sites need cost every store a block](waiting-starts-cost-every-store-a-block.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)

@@ -11,6 +11,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.store.ReopeningDatabase.Open;
 import org.muster.store.database.Database;
+import org.muster.store.database.DuckDbErrors;
 import org.muster.store.database.FreeBlocks;
 import org.muster.store.database.SideTable;
 import org.muster.store.errors.StoreException;
@@ -68,9 +69,29 @@ final class Purge {
    * Returns false if questions or a backup were in the way of some of the work.
    *
    * @param mayPause whether new readings may be made to wait until the running ones have ended, for
-   *     the checkpoints that need a moment without any
+   *     the checkpoints that need a moment without any. They always are if they have left it too
+   *     little memory, since that may last for as long as analysts ask
    */
   boolean run(boolean mayPause) throws StoreException {
+    try {
+      return takeSteps(mayPause);
+    } catch (StoreException e) {
+      if (!DuckDbErrors.isCausedByLackOfMemory(e)) {
+        throw e;
+      }
+      Database database = storage.current().database();
+      if (!database.tryToPauseReadings(LONGEST_PAUSE)) {
+        throw e;
+      }
+      try {
+        return takeSteps(false);
+      } finally {
+        database.resumeReadings();
+      }
+    }
+  }
+
+  private boolean takeSteps(boolean mayPause) throws StoreException {
     deleteExpired();
     long honoured = pins.least(Head::withdrawalSequence);
     List<Tombstone> due = storage.current().tombstones().upTo(honoured);
@@ -132,7 +153,7 @@ final class Purge {
                   "DELETE FROM %s WHERE ts < %s"
                       .formatted(Schema.name(table), StoredTables.timestamp(mark)));
             }
-            for (SideTable table : SideTables.ALL) {
+            for (SideTable table : SideTables.in(connection)) {
               table.dropBefore(connection, mark);
             }
           });
@@ -220,7 +241,9 @@ final class Purge {
         "batch NOT IN (SELECT sequence FROM ledger WHERE withdrawn_by <= %d)"
             .formatted(lastWithdrawal));
     kept.put(HeldArea.TABLE, "true");
-    SideTables.WITH_RECORDS.forEach(table -> kept.put(table, "true"));
+    inWritersTurn(
+        connection ->
+            SideTables.withRecordsIn(connection).forEach(table -> kept.put(table, "true")));
 
     for (Map.Entry<String, String> table : kept.entrySet()) {
       reorganiser.checkRoomToCopy(table.getKey());

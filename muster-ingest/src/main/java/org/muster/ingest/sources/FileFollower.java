@@ -33,6 +33,7 @@ import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Offer;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
+import org.muster.ingest.sources.Arrivals.Unseen;
 import org.muster.ingest.sources.FileChooser.Loss;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.SiteStore;
@@ -58,6 +59,9 @@ final class FileFollower implements Closeable {
 
   /** Within so many, no file is made, written and taken away. */
   private static final int QUIET_TIMES_OF_A_MOMENT = 5;
+
+  /** After so many, it looks again for other logs that begin as the live file does. */
+  private static final int QUIET_TIMES_OF_TWINS = 5;
 
   private final Path live;
   private final String writer;
@@ -106,16 +110,14 @@ final class FileFollower implements Closeable {
   private boolean strayWaits;
   private boolean rotationsAreDue = true;
   private long rotationsSeenNanos;
+  private long twinsSoughtNanos;
   private long stampOfStray;
   private boolean mayRepeat;
   private long busyAtNanos;
   private long newestStoredMillis;
-  private long lookedAtMillis;
 
-  /** So many files have had the log's name between two looks, and are yet to be sought. */
-  private long unseenFiles;
-
-  private long unseenSinceMillis;
+  /** The files that have had the log's name between two looks, and are yet to be sought. */
+  private Unseen unseen = Unseen.NONE;
 
   /**
    * @param followed the files of all the site's sources
@@ -132,7 +134,7 @@ final class FileFollower implements Closeable {
       Duration quietTime) {
     nanos = followed.nanos;
     left = new LeftFiles(nanos, followed.leftFiles, followed.writersOf);
-    writable = new WritableFiles(live, left, followed.writersOf);
+    writable = new WritableFiles(live, left, followed);
     senders = status.exporters();
     this.live = live;
     writer = Rotations.undatedNameOf(live);
@@ -171,8 +173,9 @@ final class FileFollower implements Closeable {
   }
 
   /** Makes this one of the logs of a pattern, which has been followed since that time. */
-  synchronized void joinPattern(Predicate<Path> fits, long sinceMillis) {
+  synchronized void joinPattern(Predicate<Path> fits, long sinceMillis, Arrivals arrivals) {
     isOfPattern = true;
+    writable.joinPattern(arrivals);
     sources = new OtherSources(live, opener.format(), sources.followed(), fits, store::positions);
     positions.awaitedByPatternSince(sinceMillis);
     rotations.leaveToPattern(fits);
@@ -212,7 +215,7 @@ final class FileFollower implements Closeable {
 
   /** Returns whether the files that it has left are yet to be looked at, or to be found. */
   synchronized boolean mayHaveLateLines() {
-    return rotationsAreDue || !gapOutOfReach.isEmpty();
+    return rotationsAreDue || !gapOutOfReach.isEmpty() || unseen.files() > 0;
   }
 
   synchronized boolean hasOpenFile() {
@@ -438,19 +441,14 @@ final class FileFollower implements Closeable {
     } else if (current == null && Files.exists(live) && !hasLiveLines()) {
       left.keep(OpenLog.inodeOf(live), live, false);
     }
-    long lookMillis = System.currentTimeMillis();
-    long unseen = writable.openLive(current == null ? 0 : current.log().inode());
-    if (unseen > 0) {
-      unseenSinceMillis = unseenFiles == 0 ? lookedAtMillis : unseenSinceMillis;
-      unseenFiles += unseen;
-    }
-    lookedAtMillis = lookMillis;
-    rotationsAreDue |= left.haveChanged();
-    left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     long now = nanos.getAsLong();
     boolean hasMissedLooks =
         watchedAtNanos == null
             || now - watchedAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_MOMENT;
+    unseen =
+        unseen.and(writable.openLive(current == null ? 0 : current.log().inode(), hasMissedLooks));
+    rotationsAreDue |= left.haveChanged();
+    left.closeRested(!rotationsAreDue, history.position().getWithWritersList());
     wasAway |= hasMissedLooks;
     emptyWentUnwatched =
         (emptyWentUnwatched || hasMissedLooks) && empty != 0 && !(isInPlace && !hasLiveLines());
@@ -489,14 +487,15 @@ final class FileFollower implements Closeable {
 
   private void seekUnseenFiles() throws IOException {
     FollowedFile file = current;
-    if (unseenFiles > 0
+    if (unseen.files() > 0
         && !(file != null && goesOnInLive(file))
-        && unseenFiles
+        && unseen.files()
             > chooser(_ -> {})
-                .countMadeSince(unseenSinceMillis, file == null ? null : file.log())) {
-      commitWith(List.of(unwatchedUntilNow()));
+                .countMadeSince(unseen.sinceMillis(), file == null ? null : file.log())) {
+      long newest = chooser(_ -> {}).latest().getNewestMillis();
+      commitWith(List.of(newest == 0 ? unseen.lines(store) : unwatchedUntilNow()));
     }
-    unseenFiles = 0;
+    unseen = Unseen.NONE;
   }
 
   /** A file was deleted while it was not open, and nothing shows whether it had a writer. */
@@ -540,9 +539,20 @@ final class FileFollower implements Closeable {
   /** Any lines that the site lacks were written after this time. */
   private long lastSeenMillis() throws IOException {
     long newest = chooser(_ -> {}).latest().getNewestMillis();
-    return newest != 0
-        ? newest
-        : Math.max(history.position().getEmpty().getSinceMillis(), history.lastRotationMillis());
+    if (newest != 0) {
+      return newest;
+    }
+    long seen =
+        Math.max(history.position().getEmpty().getSinceMillis(), history.lastRotationMillis());
+    FollowedFile first = current;
+    if (seen != 0 || first == null || !first.log().isCompressed()) {
+      return seen;
+    }
+    OpenLog archive = first.log();
+    return opener
+        .firstRecord(archive.path(), archive.start().fingerprint())
+        .map(record -> Math.min(record.timeMillis(), archive.modifiedMillis()))
+        .orElse(archive.modifiedMillis());
   }
 
   private static Gap unwatched(long fromMillis, long toMillis) {
@@ -616,6 +626,10 @@ final class FileFollower implements Closeable {
     }
     if (isLive) {
       history.noteLive(log.inode());
+      if (nanos.getAsLong() - twinsSoughtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_TWINS
+          && history.position().hasFile()) {
+        seekTwins(log);
+      }
     } else {
       locate(log);
     }
@@ -659,6 +673,12 @@ final class FileFollower implements Closeable {
       startOver();
     }
     return finished || goesOn || !batch.atEnd();
+  }
+
+  /** A pattern's own folder may have thousands of logs, each of which would look at all. */
+  private void seekTwins(OpenLog log) throws IOException {
+    twinsSoughtNanos = nanos.getAsLong();
+    history.noteTwins(rotations.twinsOf(log.start(), !isOfPattern));
   }
 
   /** Returns the open file's present path, and notes it if a restart would not look there. */
@@ -768,8 +788,8 @@ final class FileFollower implements Closeable {
       history.enterLate(name, file.log());
     } else {
       if (!history.hasEntered(name, file.log()) && file.log().isStillAt(live)) {
-        // A pattern's own folder may have thousands of logs, each of which would look at all.
-        history.noteTwins(rotations.twinsOf(file.log().start(), !isOfPattern));
+        history.forgetTwins();
+        seekTwins(file.log());
       }
       history.enter(name, file.log());
       history.passMalformed(file.log().start(), file.progress().getLast().getOffset());

@@ -2,8 +2,10 @@ package org.muster.ingest.sources;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,10 +23,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.muster.ingest.sources.FolderEvents.Event;
 import org.muster.ingest.sources.FormerFolders.Unseen;
 import org.muster.store.batches.Gap;
-import org.muster.store.batches.GapCause;
 
 /**
  * Follows all the logs whose names fit a pattern. Each is in the pattern's committed list before it
@@ -47,13 +47,11 @@ final class PatternFollower implements Closeable {
   /** Those that have yet to take their step in this round, with the latest first. */
   private final Deque<PatternLog> round = new ArrayDeque<>();
 
-  private final FolderEvents events;
+  private final Arrivals arrivals;
+  private final FolderTrail trail;
 
-  /** The names that have got a file which no listing has seen. */
-  private final Set<Path> unlisted = new HashSet<>();
-
-  /** Those of them whose files have left again, and are yet to be sought. */
-  private final Set<Path> lost = new HashSet<>();
+  /** Each new name, once for each file that has left it unseen and is yet to be sought. */
+  private final Multiset<Path> lost = HashMultiset.create();
 
   /** Those of the files that no log will read. They are committed with the list. */
   private final List<Gap> missed = new ArrayList<>();
@@ -64,13 +62,14 @@ final class PatternFollower implements Closeable {
   /** Every file that was in the folder at this time belongs to one of the logs. */
   private long completeAtMillis;
 
-  private final Arrears arrears = new Arrears();
+  private final Arrears arrears;
   private long roundBeganNanos;
   private volatile List<Gap> unstoredGaps = List.of();
   private @Nullable FollowedMapping mapping;
   private @Nullable Exporters senders;
   private @Nullable FolderListing listing;
   private long listedAtMillis;
+  private long listedAtNanos;
   private long sinceMillis;
   private boolean isLoaded;
   private boolean isCommitted;
@@ -87,8 +86,10 @@ final class PatternFollower implements Closeable {
     this.site = site;
     list = new PatternList(pattern, site.store());
     fits = pattern.matcher();
+    arrears = new Arrears(site.index().nanos);
     Path folder = pattern.folder();
-    events = new FolderEvents(name -> fits.test(folder.resolve(name)));
+    arrivals = new Arrivals(folder, name -> fits.test(folder.resolve(name)));
+    trail = new FolderTrail(site.index().folders);
     sinceMillis = Math.min(System.currentTimeMillis(), site.patternsSinceMillis());
   }
 
@@ -110,40 +111,43 @@ final class PatternFollower implements Closeable {
     // A log that has ended may yet have to tell a new one how far their file was read.
     boolean mayDrop = listing != null && round.isEmpty();
     long now = System.currentTimeMillis();
-    boolean sawAll = now - listedAtMillis < A_MOMENT.toMillis();
+    long nowNanos = site.index().nanos.getAsLong();
+    boolean sawAll =
+        now - listedAtMillis < A_MOMENT.toMillis()
+            && (listing == null || nowNanos - listedAtNanos < A_MOMENT.toNanos());
     OptionalLong nanos =
-        listing != null && sawAll
-            ? OptionalLong.of(site.index().nanos.getAsLong())
-            : OptionalLong.empty();
+        listing != null && sawAll ? OptionalLong.of(nowNanos) : OptionalLong.empty();
     FolderListing found;
     Path real;
-    var _ = events.watch(pattern.folder());
-    List<Event> changes = events.take();
+    arrivals.watch();
+    arrivals.count();
+    Set<Path> due = arrivals.names();
     try {
       real = pattern.folder().toRealPath();
       found = new FolderListing(pattern.folder(), fits, site.index().all(), sinceMillis);
     } catch (IOException e) {
       if (Arrears.isAbsence(e, pattern.folder())) {
-        arrears.caughtUp(System.nanoTime());
+        arrears.caughtUp(site.index().nanos.getAsLong());
       }
       throw e;
     }
-    lost.addAll(shortLived(changes, found));
     listing = found;
-    for (Path log : found.logs()) {
-      mayDrop &= !add(log, 0);
+    mayDrop &= !addListed(found);
+    for (Path name : due) {
+      if (logs.containsKey(name)) {
+        continue;
+      }
+      if (found.accountsFor(name)) {
+        arrivals.forget(name);
+      } else {
+        lost.add(name, (int) arrivals.take(name).files());
+      }
     }
     if (nanos.isEmpty() || !real.equals(realFolder) || !lost.isEmpty()) {
       mayDrop &= !addRotatedAway();
     }
-    if (!real.equals(realFolder)) {
-      unlisted.clear();
-    }
-    if (!lost.isEmpty()) {
-      // A writer's clock may be behind.
-      long newest = site.store().head().times().newestMillis();
-      long from = newest > 0 ? Math.min(newest, completeAtMillis) : completeAtMillis;
-      missed.add(Arrears.linesAfter(from, now, GapCause.UNWATCHED));
+    if (trail.look(pattern.folder(), fits, !sawAll).files() > 0 || !lost.isEmpty()) {
+      missed.add(Arrivals.Unseen.anySince(completeAtMillis).lines(site.store()));
       lost.clear();
     }
     isCommitted &= missed.isEmpty() && real.equals(realFolder);
@@ -156,29 +160,26 @@ final class PatternFollower implements Closeable {
       }
     }
     listedAtMillis = now;
+    listedAtNanos = nowNanos;
     commit();
   }
 
   /**
-   * Returns the new names whose files have left before any listing saw them, unless they have got
-   * another name that fits. A log that has a follower counts the files of its own name.
+   * Adds the logs that a listing has found, and opens their files. Returns whether there are any.
    */
-  private Set<Path> shortLived(List<Event> changes, FolderListing found) {
-    Set<Integer> renamings =
-        changes.stream().filter(Event::isArrival).map(Event::move).collect(toSet());
-    Set<Path> left = new HashSet<>();
-    for (Event change : changes) {
-      Path name = pattern.folder().resolve(change.name());
-      if (change.isArrival()) {
-        unlisted.add(name);
-      } else if (unlisted.remove(name)
-          && (change.move() == 0 || !renamings.contains(change.move()))) {
-        left.add(name);
+  private boolean addListed(FolderListing found) {
+    arrivals.count();
+    boolean hasAdded = false;
+    for (Path file : found.logs()) {
+      if (add(file, 0)) {
+        hasAdded = true;
+        if (found.has(file)) {
+          arrivals.expect(file, completeAtMillis);
+        }
+        requireNonNull(logs.get(file)).holdItsFile();
       }
     }
-    unlisted.removeIf(found::accountsFor);
-    left.removeIf(found::accountsFor);
-    return left;
+    return hasAdded;
   }
 
   /** Returns whether there are logs whose only files have left the folder unseen. */
@@ -190,7 +191,7 @@ final class PatternFollower implements Closeable {
     List<Gap> gaps = new ArrayList<>();
     for (Unseen file :
         new FormerFolders(pattern, site.index(), site.store())
-            .search(realFolder, completeAtMillis, lost)) {
+            .search(realFolder, completeAtMillis, Set.copyOf(lost))) {
       lost.remove(file.log());
       if (file.isInReach()) {
         hasAdded |= add(file.log(), 0);
@@ -209,14 +210,14 @@ final class PatternFollower implements Closeable {
   /** Gives the next log its turn. Returns false after a round in which all reached their ends. */
   boolean step() throws IOException {
     if (logs.isEmpty() && requireNonNull(listing).logs().stream().noneMatch(fits)) {
-      arrears.caughtUp(System.nanoTime());
+      arrears.caughtUp(site.index().nanos.getAsLong());
       throw new IOException("no file fits the pattern");
     }
     if (round.isEmpty()) {
       logs.values().stream()
           .sorted(comparingLong(PatternLog::writtenMillis).reversed())
           .forEach(round::add);
-      roundBeganNanos = System.nanoTime();
+      roundBeganNanos = site.index().nanos.getAsLong();
       stepsInRound = 0;
       hasMore = false;
     }
@@ -272,6 +273,15 @@ final class PatternFollower implements Closeable {
     for (int i = 0; i < files.getNamesCount(); i++) {
       add(pattern.folder().resolve(files.getNames(i)), files.getStamps(i));
     }
+    if (realFolder != null) {
+      trail.resume(realFolder, completeAtMillis);
+    }
+    // The last run may have ended between a log's listing and its first step.
+    Map<String, Path> unopened =
+        new HashMap<>(
+            Maps.uniqueIndex(logs.keySet(), log -> Positions.sourceName(pattern.format(), log)));
+    unopened.keySet().removeAll(site.store().positions(unopened.keySet()).keySet());
+    unopened.values().forEach(log -> arrivals.expect(log, sinceMillis));
     // Bookmarks outlive their files, so those that have none at first tell of no loss.
     listedAtMillis = committed.isPresent() ? 0 : Long.MAX_VALUE;
     isCommitted = committed.isPresent();
@@ -297,9 +307,10 @@ final class PatternFollower implements Closeable {
             readStamp,
             site.shown(),
             new RestingFiles(site.index().restingFiles),
+            arrivals,
             status -> {
               FileFollower follower = site.newFollower(pattern, source.path(), status);
-              follower.joinPattern(fits, sinceMillis);
+              follower.joinPattern(fits, sinceMillis, arrivals);
               if (senders != null) {
                 follower.reportTo(senders);
               }
@@ -336,7 +347,7 @@ final class PatternFollower implements Closeable {
 
   @Override
   public void close() throws IOException {
-    events.close();
+    arrivals.close();
     for (PatternLog log : logs.values()) {
       drop(log);
     }

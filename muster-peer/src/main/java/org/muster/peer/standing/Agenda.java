@@ -32,6 +32,8 @@ record Agenda(
   /** Late records that would take more ticks than these are swept, if the question can be. */
   private static final int MOST_BEFORE_A_SWEEP = 4;
 
+  private static final int MOST_BEFORE_A_COMPARISON = 10;
+
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Something that is owed, and the times that it stands for. It is asked as of the last. */
@@ -54,6 +56,7 @@ record Agenda(
     PAST_TICK,
     NEW_ENTRIES,
     OLD_RECORDS,
+    COMPARISON,
     SKIP
   }
 
@@ -64,6 +67,7 @@ record Agenda(
     }
     return newEntries()
         .or(() -> account.isTurnOfThePast ? Optional.empty() : tick)
+        .or(this::comparison)
         .or(this::past)
         .or(() -> tick);
   }
@@ -105,7 +109,10 @@ record Agenda(
   private long reach(long asOf) {
     return shape
         .window()
-        .map(window -> Math.max(asOf + 1, window.lastReaching(window.last(asOf) + 1)))
+        .map(
+            window ->
+                Math.clamp(
+                    window.lastReaching(window.last(asOf) + 1), asOf + 1, asOf + window.stride()))
         .orElse(Spans.DUSK);
   }
 
@@ -119,16 +126,21 @@ record Agenda(
         .findFirst();
   }
 
+  /** It waits for what is owed, but not for ever. */
+  private Optional<Work> comparison() {
+    long since = account.unlikeSince;
+    Kind kind = since == account.through ? Kind.PAST_TICK : Kind.COMPARISON;
+    boolean isOverdue =
+        account.through - since > MOST_BEFORE_A_COMPARISON * wish.intervalWithin(mostLoad);
+    return Optional.of(new Work(kind, since, account.through))
+        .filter(_ -> since != 0 && account.mayRetry && wish.mayOweMore(mostLoad))
+        .filter(_ -> isOverdue || account.due().isEmpty());
+  }
+
   private Optional<Work> past() {
     List<Span> due = account.due().all();
-    if (due.isEmpty()) {
-      return account.comparisons.stream()
-          .filter(_ -> wish.mayOweMore(mostLoad))
-          .map(asOf -> new Work(Kind.PAST_TICK, asOf, asOf))
-          .findFirst();
-    }
-    long lastSkipped =
-        Math.max(forgottenUntil == 0 ? Spans.DAWN : forgottenUntil, beyondAnHour(due));
+    boolean mayRepeat = forgottenUntil != 0 && account.checkpoints.isEmpty();
+    long lastSkipped = Math.max(mayRepeat ? forgottenUntil : Spans.DAWN, beyondAnHour(due));
     // A threshold is applied to all of the past at once only before the first tick.
     long lastSwept =
         account.lists.isEmpty() ? Spans.DAWN : shape.isPerRecord() ? Spans.DUSK : account.start - 1;
@@ -139,7 +151,10 @@ record Agenda(
     return inTurn(due)
         .filter(_ -> wish.mayOweMore(mostLoad))
         .map(
-            span -> {
+            whole -> {
+              Span span =
+                  new Span(
+                      whole.from(), Math.min(whole.until(), account.listedUntil(whole.from())));
               if (span.from() <= lastSwept
                   && (ticksFor(span) > MOST_BEFORE_A_SWEEP || span.from() <= lastSkipped)) {
                 long from = shape.isPerRecord() ? span.from() : Spans.DAWN;
@@ -148,6 +163,7 @@ record Agenda(
               }
               // Sites that have come back cannot tell the latest tick itself what they have stored.
               long latest = account.through - (account.unheardSince() == 0 ? 0 : 1);
+              latest = Math.min(latest, account.listedUntil(span.from()));
               long asOf = Math.max(span.from(), Math.min(latest, firstTickFor(span.from())));
               return new Work(Kind.PAST_TICK, firstRead(span.from(), asOf), asOf);
             });

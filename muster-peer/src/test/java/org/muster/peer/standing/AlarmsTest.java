@@ -11,6 +11,7 @@ import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Timestamps;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.lists.FileFeeds;
 import org.muster.peer.lists.NamedLists;
@@ -55,7 +55,9 @@ class AlarmsTest {
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<String> everListed = new HashSet<>();
 
-  /** The flows that have been stored while their targets were listed. */
+  private final Map<String, Long> leftAt = new HashMap<>();
+
+  /** The flows that have been stored while their targets were listed, or were dated then. */
   private final Set<Flow> matches = new HashSet<>();
 
   private final Map<String, JsonNode> events = new LinkedHashMap<>();
@@ -68,6 +70,7 @@ class AlarmsTest {
   private boolean hasToken = true;
   private boolean hasFaults;
   private boolean areFaultsBrief;
+  private boolean isAwayAtFirst;
   private boolean isLive = true;
   private int targets = 1;
   private List<String> sites;
@@ -95,6 +98,13 @@ class AlarmsTest {
   @MethodSource("seeds")
   void underFaultsEachMatchIsReportedOnceOrSkipped(int seed) throws Exception {
     hasFaults = true;
+    run(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 6})
+  void aSiteThatIsAwayAtFirstIsOwedForAllOfTheFirstWindow(int seed) throws Exception {
+    isAwayAtFirst = true;
     run(seed);
   }
 
@@ -145,13 +155,11 @@ class AlarmsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "clock-wrong-both-ways-repeats-alarms", showing = "reports of Flow")
   void aClockThatIsFarAheadAndThenFarBehindRepeatsNoAlarm() throws Exception {
     underFaultsEachMatchIsReportedOnceOrSkipped(30);
   }
 
   @Test
-  @ExpectedFailure(value = "forgotten-keys-are-swept-again", showing = "reports of Flow")
   void aLateRecordRepeatsNoAlarmWhoseKeyIsForgotten() throws Exception {
     startLocally();
     long first = now + SECOND;
@@ -168,7 +176,27 @@ class AlarmsTest {
       passMinutes(6);
     }
     store("a", first, target(0));
+    store("a", now - 5 * 60 * SECOND, target(9));
     settle(90 * SECOND);
+
+    assertThat(events.values()).noneMatch(event -> event.path("code").asText().equals("skipped"));
+  }
+
+  @Test
+  void anEntryThatHasLeftMatchesTheLateRecordsOfItsTimeAndNoLaterOnes() throws Exception {
+    startLocally();
+    feeds.put("one", target(1));
+    refresh("one");
+    passMinutes(5);
+    feeds.remove("one", target(1));
+    leftAt.put(target(1), now);
+    refresh("one");
+    passMinutes(30);
+    store("a", now - 31 * 60 * SECOND, target(1));
+    store("a", now - 60 * SECOND, target(1));
+    settle(90 * SECOND);
+
+    assertThat(events.values().toString()).doesNotContain(logs.flows.getLast().source());
   }
 
   /** This seed draws a local watch without a threshold. */
@@ -285,6 +313,10 @@ class AlarmsTest {
       feeds.putAll(list, List.of("192.0.2.1", target(0)));
       refresh(list);
     }
+    if (isAwayAtFirst && !isLocal) {
+      logs.away.add("b");
+      logs.flows.add(new Flow("b", "10.9.0.1", target(0), windowStart.applyAsLong(now), now - DAY));
+    }
     store(now - DAY);
     Settings settings =
         new Settings("watch", "ada", every, Settings.FOR_EVER, null, List.of(), true, isLocal);
@@ -383,7 +415,7 @@ class AlarmsTest {
           refresh(gaining);
         }
       } else if (feeds.get(list).size() > 1) {
-        feeds.get(list).remove(random.nextInt(1, feeds.get(list).size()));
+        leftAt.put(feeds.get(list).remove(random.nextInt(1, feeds.get(list).size())), now);
         refresh(list);
       }
     }
@@ -403,6 +435,9 @@ class AlarmsTest {
             target,
             millis,
             isLocal ? clock() : now));
+    if ((!hasFaults || areFaultsBrief) && millis < leftAt.getOrDefault(target, Long.MIN_VALUE)) {
+      matches.add(logs.flows.getLast());
+    }
     noteMatches();
   }
 

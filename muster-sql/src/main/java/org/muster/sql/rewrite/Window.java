@@ -28,7 +28,10 @@ public record Window(List<Edge> starts, List<Edge> ends) {
   }
 
   public long last(long asOf) {
-    long first = first(asOf);
+    return endAfter(first(asOf), asOf);
+  }
+
+  private long endAfter(long first, long asOf) {
     return ends.stream()
         .map(edge -> edge.at(asOf))
         .filter(end -> end >= first)
@@ -46,11 +49,22 @@ public record Window(List<Edge> starts, List<Edge> ends) {
   }
 
   /**
+   * The last instant whose window may have a record, given when that would leave if the window
+   * stayed as long as it is at {@code asOf}. One that begins at a whole hour grows.
+   */
+  public long lastHolding(long leavesAt, long asOf) {
+    return starts.stream()
+        .mapToLong(edge -> edge.lastReaching(leavesAt - (asOf - edge.at(asOf))))
+        .reduce(leavesAt, Math::max);
+  }
+
+  /**
    * The longest interval at which the query can be asked again and again, and leave nothing out.
    */
   public long stride() {
     return starts.stream()
-        .mapToLong(edge -> Math.max(edge.period, last(edge.movesAt) + 1 - edge.value))
+        .mapToLong(
+            edge -> Math.max(edge.period, endAfter(edge.value, edge.movesAt) + 1 - edge.value))
         .min()
         .orElseThrow();
   }
