@@ -7,6 +7,7 @@
 **Cause.** No other member could lead it, so the asker led it itself, and soon knew the outcome. But others do not follow an asker, so its own refusal stood only if no other root was found by the deadline.
 
 **Fix.** Its own refusal is final if the terms fail for the `outdated` sites alone. They have said so themselves, and no other root would change that.
+A model tester then found that a scope of such sites alone, which the asker cannot lead, named them `late` at the deadline. The asker now notes who turned the lead down as `outdated`, names them so, and refuses as soon as that is all of them.
 
 **Test.** `MixedVersionsTest.theOnlySiteOfItsVersionIsSoonRefusedAndToldWhy` took 20 s, and allows 4.
 

@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.core.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;

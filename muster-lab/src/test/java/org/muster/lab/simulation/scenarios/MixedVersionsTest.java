@@ -3,9 +3,9 @@ package org.muster.lab.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
@@ -42,13 +42,21 @@ class MixedVersionsTest {
     trial.healAndFinish();
   }
 
-  @Test
-  void theOnlySiteOfItsVersionIsSoonRefusedAndToldWhy() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlySiteOfItsVersionIsSoonRefusedAndToldWhy(boolean addressesOnlyOthers) {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(7, 0.05);
+    List<String> others = trial.pact.sites().stream().limit(6).map(Site::name).toList();
+    Terms terms =
+        addressesOnlyOthers
+            ? Audience.of(others, List.of(), List.of()).address(Trial.TERMS)
+            : Trial.TERMS;
     Site asker = trial.pact.sites().getLast();
     long askedAt = trial.world.now();
 
-    Reply reply = trial.ask(asker, Shape.CHANGED_OPERATOR);
+    Reply reply =
+        trial.world.await(
+            30_000, done -> trial.clients.ask(asker, Shape.CHANGED_OPERATOR, terms, done));
 
     assertThat(((Reply.Refused) reply).refusal().getMissingList())
         .hasSize(6)

@@ -13,6 +13,7 @@ import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.query.Standing;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dht.Holder;
@@ -54,6 +55,9 @@ public final class Asking implements Cancellable {
   }
 
   private static final long SEARCH_GAP_MILLIS = 250;
+
+  private static final String ALL_OUTDATED =
+      "Every site that was addressed runs a version that cannot compute this question.";
 
   private static final String NO_MAJORITY =
       "Too few members replied by the deadline to tell which sites are of these kinds or regions. Ask again, or name the sites.";
@@ -239,8 +243,18 @@ public final class Asking implements Cancellable {
     fallbacks.forgetReach(root);
     switch (reply) {
       case RootReport.Resigned(boolean isOutdated) when !isOutdated -> roots.noteResignation();
-      case RootReport.Resigned _, RootReport.Running _, Answered _ -> roots.dismiss(root);
+      case RootReport.Resigned _ -> dismissOutdated(root);
+      case RootReport.Running _, Answered _ -> roots.dismiss(root);
       case QueryResult uncheckable -> weigh(root, uncheckable);
+    }
+  }
+
+  /** A scope need not include this peer, and may then have nobody to lead the query. */
+  private void dismissOutdated(Holder root) {
+    fallbacks.noteOutdated(root.site());
+    roots.dismiss(root);
+    if (context.addressed(query).stream().map(Member::site).allMatch(fallbacks::isOutdated)) {
+      finish(Refused.of(unanswered().refusal(), ALL_OUTDATED));
     }
   }
 
@@ -305,8 +319,11 @@ public final class Asking implements Cancellable {
 
   private Refused unanswered() {
     Refused refused =
-        FallbackResults.withoutRoot(
-            context.overlay().roster(), query.getTerms(), context.health().presumedReachable());
+        fallbacks.namingTheOutdated(
+            FallbackResults.withoutRoot(
+                context.overlay().roster(),
+                query.getTerms(),
+                context.health().presumedReachable()));
     return state == State.LEARNING_ROSTER ? Refused.of(refused.refusal(), NO_MAJORITY) : refused;
   }
 

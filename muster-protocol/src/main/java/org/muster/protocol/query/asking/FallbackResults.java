@@ -2,10 +2,12 @@ package org.muster.protocol.query.asking;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ public final class FallbackResults {
   private @Nullable Refused notReceived;
 
   private @Nullable Refused ownRefusal;
+
+  /** The members that could not lead the query, since their version cannot compute it. */
+  private final Set<String> outdated = new HashSet<>();
 
   FallbackResults() {}
 
@@ -89,6 +94,22 @@ public final class FallbackResults {
 
   void forgetOffer() {
     notReceived = null;
+  }
+
+  void noteOutdated(String site) {
+    outdated.add(site);
+  }
+
+  boolean isOutdated(String site) {
+    return outdated.contains(site);
+  }
+
+  Refused namingTheOutdated(Refused refused) {
+    Refusal.Builder refusal = refused.refusal().toBuilder();
+    refusal.getMissingBuilderList().stream()
+        .filter(site -> isOutdated(site.getSite()))
+        .forEach(site -> site.setReason(Reason.OUTDATED));
+    return new Refused(refusal.build());
   }
 
   void noteOwnRefusal(Refused refused) {
