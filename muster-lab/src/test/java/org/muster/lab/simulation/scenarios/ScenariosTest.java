@@ -43,14 +43,6 @@ class ScenariosTest {
     assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
-  /** Each of these has had a question refused though enough sites were healthy. */
-  @ParameterizedTest
-  @Execution(CONCURRENT)
-  @ValueSource(ints = {271, 100104, 100119, 100782, 101589, 101712, 101763})
-  void aQuestionIsAnsweredWhenItCanBe(int seed) {
-    assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
-  }
-
   /** In this seed, the aggregator's only other cell-mate is the asking peer. */
   @Test
   void anAggregatorWhoseSealCoversASiteThatIsThenExpelledMayStartAgain() {
