@@ -19,6 +19,7 @@ import org.muster.protocol.query.trust.Attestations;
 import org.muster.protocol.query.trust.DisputeReports;
 import org.muster.protocol.query.trust.FailureReports;
 import org.muster.protocol.query.trust.QuerySignatures;
+import org.muster.protocol.scheduling.Patience;
 import org.muster.protocol.scheduling.admission.Admission;
 
 /** The services of one peer, which all its roles share. */
@@ -44,6 +45,16 @@ public record Context(
 
   public Loop loop() {
     return overlay.loop();
+  }
+
+  /**
+   * Whether the pact's load explains a delay that began at that moment, in a pass that began at the
+   * other. Any peer is then late now and then, and a second holder would be no quicker.
+   */
+  public boolean isCrowded(Query query, long startedAt, long moment) {
+    return loads.areProcessorsFull()
+        || (admission.wasQueueLongSince(startedAt)
+            && moment - startedAt >= Patience.ofASlowPassMillis(query));
   }
 
   public String self() {
