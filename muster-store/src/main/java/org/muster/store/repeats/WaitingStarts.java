@@ -6,7 +6,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
@@ -26,10 +25,8 @@ public final class WaitingStarts {
   public static final String NAME = "waiting_starts";
   public static final SideTable TABLE = new Definition();
 
-  /** Some starts of one kind of log. */
-  public record Group(long kind, Origin origin, List<Flow> starts) {}
-
-  private final Map<Long, Boolean> kindsWithTotals = new ConcurrentHashMap<>();
+  /** Some starts from one source. */
+  public record Group(Origin origin, List<Flow> starts) {}
 
   /** It is written in the store's turn. */
   private volatile long earliestDueMillis = Long.MIN_VALUE;
@@ -45,9 +42,8 @@ public final class WaitingStarts {
     TABLE.makeIfAbsent(transaction.connection());
     Sql.update(
         transaction.connection(),
-        "INSERT INTO waiting_starts VALUES (?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO waiting_starts (batch, source, import_id, due, dated, starts) VALUES (?, ?, ?, ?, ?, ?)",
         transaction.nextSequence(),
-        group.kind(),
         group.origin().source(),
         group.origin().importId(),
         dueMillis,
@@ -87,34 +83,14 @@ public final class WaitingStarts {
         : List.of();
   }
 
-  /** Returns false only if the {@link TotalsTable} has no entry that is filed under this kind. */
-  public boolean mayHaveTotals(Transaction transaction, long kind) throws SQLException {
-    Boolean known = kindsWithTotals.get(kind);
-    if (known == null) {
-      known = new TotalsTable(transaction).hasAnyOf(kind);
-      // A withdrawal may yet be rolled back.
-      if (transaction.head().withdrawalSequence() == transaction.before().withdrawalSequence()) {
-        kindsWithTotals.put(kind, known);
-      }
-    }
-    return known;
-  }
-
-  public void noteTotals(long kind) {
-    kindsWithTotals.put(kind, true);
-  }
-
   private static List<Group> take(Transaction transaction, String condition, Object... values)
       throws SQLException {
     List<Group> groups =
         Sql.list(
             transaction.connection(),
-            "SELECT kind, source, import_id, starts FROM waiting_starts WHERE " + condition,
+            "SELECT source, import_id, starts FROM waiting_starts WHERE " + condition,
             row ->
-                new Group(
-                    row.getLong(1),
-                    new Origin(row.getString(2), row.getString(3)),
-                    decode(row.getBytes(4))),
+                new Group(new Origin(row.getString(1), row.getString(2)), decode(row.getBytes(3))),
             values);
     if (!groups.isEmpty()) {
       Sql.update(transaction.connection(), "DELETE FROM waiting_starts WHERE " + condition, values);
@@ -140,7 +116,7 @@ public final class WaitingStarts {
 
     @Override
     public String columns() {
-      return "batch BIGINT, kind BIGINT, source TEXT, import_id TEXT, due BIGINT, dated BIGINT, starts BLOB";
+      return "batch BIGINT, source TEXT, import_id TEXT, due BIGINT, dated BIGINT, starts BLOB";
     }
 
     @Override
