@@ -91,19 +91,23 @@ public final class CiscoKinds {
     }
     List<Flow> ways = flows.stream().flatMap(flow -> Stream.of(flow, flow.reversed())).toList();
     Set<Long> shared = new HashSet<>();
-    StoredFlows.like(
+    StoredFlows stored =
+        StoredFlows.like(
             transaction,
             ways,
             Matches.startsOf(flows),
-            Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART))
-        .forEach(
-            (index, stored) -> {
-              if (isOfKind(stored.flow(), !areEvents)
-                  && (seeksAny || others.contains(stored.batch()))) {
-                reported.add(flows.get(index / 2));
-                shared.add(stored.batch());
-              }
-            });
+            Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART));
+    for (Flow flow : flows) {
+      Stream.concat(stored.near(flow), stored.near(flow.reversed()))
+          .filter(row -> isOfKind(row.flow(), !areEvents))
+          .filter(row -> seeksAny || others.contains(row.batch()))
+          .findAny()
+          .ifPresent(
+              row -> {
+                reported.add(flow);
+                shared.add(row.batch());
+              });
+    }
     new SharedBatches(transaction).add(shared, origin);
   }
 

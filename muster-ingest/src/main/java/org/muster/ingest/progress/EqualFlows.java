@@ -1,14 +1,13 @@
 package org.muster.ingest.progress;
 
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import java.sql.SQLException;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -26,6 +25,16 @@ import org.muster.store.writing.Transaction;
  */
 final class EqualFlows {
   private static final long SECOND = 1_000;
+
+  private record Values(StoredFlows.Ends ends, long second, long packets, long bytes) {
+    static Values of(Flow flow) {
+      return new Values(
+          StoredFlows.Ends.of(flow),
+          Math.floorDiv(flow.timeMillis(), SECOND),
+          flow.packets(),
+          flow.bytes());
+    }
+  }
 
   private EqualFlows() {}
 
@@ -49,21 +58,22 @@ final class EqualFlows {
     }
     List<Flow> flows =
         indexes.stream().map(i -> (Flow) offer.records().get(i).rows().getFirst()).toList();
-    ListMultimap<Integer, Found> stored =
-        StoredFlows.ofOtherFiles(
+    ListMultimap<Values, Found> stored = LinkedListMultimap.create();
+    StoredFlows.ofOtherFiles(
             transaction,
             offer.origin(),
             flows,
             Matches.startsOf(flows),
-            Range.closed(-SECOND, SECOND));
-    Multiset<Found> taken = HashMultiset.create();
+            Range.closed(-SECOND, SECOND))
+        .all()
+        .forEach(row -> stored.put(Values.of(row.flow()), row));
     Set<Long> shared = new HashSet<>();
-    for (int i = 0; i < flows.size(); i++) {
-      List<Found> alike = stored.get(i);
-      for (Found row : alike) {
-        if (areEqual(flows.get(i), row.flow(), offer)
-            && taken.count(row) < Collections.frequency(alike, row)) {
-          taken.add(row);
+    for (int i = 0; i < flows.size() && !stored.isEmpty(); i++) {
+      for (Iterator<Found> rows = stored.get(Values.of(flows.get(i))).iterator();
+          rows.hasNext(); ) {
+        Found row = rows.next();
+        if (areEqual(flows.get(i), row.flow(), offer)) {
+          rows.remove();
           if (judged.get(indexes.get(i)).fate() == Fate.NEW) {
             equal.set(indexes.get(i));
             shared.add(row.batch());
@@ -82,18 +92,16 @@ final class EqualFlows {
 
   /**
    * One time may be the other without its fraction. Otherwise times that differ are of two devices.
-   * A named device's flow may well be another's to the millisecond, and so may two sampled packets.
+   * A named device's flow may well be another's to the millisecond, and so may two sampled packets,
+   * or a scan and the row of its start.
    */
   private static boolean areEqual(Flow ours, Flow stored, Offer offer) {
-    long apart = Math.abs(ours.timeMillis() - stored.timeMillis());
     boolean isRounded = ours.timeMillis() % SECOND == 0 || stored.timeMillis() % SECOND == 0;
     Integer duration = ours.durationMillis();
     Integer storedDuration = stored.durationMillis();
-    return ours.bytes() == stored.bytes()
-        && ours.packets() == stored.packets()
-        && (apart == 0 ? offer.device().isEmpty() : apart < SECOND && isRounded)
+    return (ours.timeMillis() == stored.timeMillis() ? offer.device().isEmpty() : isRounded)
         && (duration == null || storedDuration == null
-            ? ours.packets() != 1
+            ? ours.packets() != 1 && ours.bytes() > 0
             : Math.abs(duration - storedDuration) <= SECOND);
   }
 }
