@@ -11,3 +11,5 @@
 **Test.** `TokensTest.aTokenIsRevokedThoughNoNewFileCanBeWritten`.
 
 **Cost.** None. A file system that copies on write may still need room for that byte.
+
+**Attempt to break it.** For a model tester the token stopped at once with no free block or inode, also with CRLF or indented lines. If the lock file has been deleted and no inode is free, the command still fails aloud.
