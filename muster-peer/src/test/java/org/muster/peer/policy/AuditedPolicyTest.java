@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -587,6 +588,10 @@ class AuditedPolicyTest {
     world.runFor(2_000);
 
     assertThat(mayRunLocally()).isTrue();
+    assertThat(onDisk())
+        .filteredOn(entry -> entry.outcome() == Outcome.LOCAL)
+        .extracting(entry -> entry.asked().query())
+        .contains(HexFormat.of().toHexDigits(lastKey));
   }
 
   @Test
