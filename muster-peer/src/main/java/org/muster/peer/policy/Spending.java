@@ -5,6 +5,7 @@ import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.muster.core.runtime.Disk;
@@ -72,7 +73,9 @@ final class Spending {
 
   private void giveBack() {
     long latestDue = minute() - MINUTES_KEPT;
-    byTokenAndMinute.columnKeySet().removeIf(minute -> minute <= latestDue);
+    for (String token : List.copyOf(byTokenAndMinute.rowKeySet())) {
+      byTokenAndMinute.row(token).keySet().removeIf(minute -> minute <= latestDue);
+    }
   }
 
   private long minute() {
