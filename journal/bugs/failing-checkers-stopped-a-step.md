@@ -1,6 +1,6 @@
 # Three checkers with failing engines stopped a step for good
 
-**Fixed.** Owed answer. No row was wrong. A model found it with seed 271 of `simulate mixed`. It may be the cause of [the six seeds of an earlier sweep](../promises-with-the-line.md#2000-new-seeds), which had the same refusal. Their draws have changed since, so that is not proved.
+**Fixed.** Owed answer. No row was wrong. A model found it with seed 271 of `simulate mixed`. [Six seeds of an earlier sweep](../promises-with-the-line.md#2000-new-seeds) had the same refusal. Four of them pass now, though their draws have changed, and two fail [for another reason](last-check-misses-the-deadline.md).
 
 **How it showed.** 49 of 73 sites were healthy, and a question was refused at its deadline with "The query could not be finished". Every block had been reduced, and every fault had been repaired nine seconds before.
 

@@ -22,4 +22,9 @@ Three more changes gained nothing, on the first 600 questions, of which 3 were r
 
 **Test.** `BreakingLinksTest.theyCostTimeButNoAnswer` is expected to fail. Any change of timing draws the losses anew, and at this rate its first 600 questions are all answered in one draw of 15. So it then goes on to the first refusal, for up to 3,000 questions. `theyCostFewAnswers` allows 10 refusals in those 600. A fix must also lower the slowest waits.
 
+**In `simulate mixed`.** After [the fix for failing checkers](failing-checkers-stopped-a-step.md), one of 500 new seeds failed, 300132, and so did two of an earlier sweep's six, 101763 and 100782. The first and the last also fail without this round's changes, and the second was not run there.
+At the deadline each had reduced every block, and lacked only verdicts on reducers' first stages, though their later stages were confirmed. Each had its cells split into many small groups.
+We infer that the stage's inputs were still on their way to the checker, in the small chunks that some seeds draw. In the first two, the overdue checkers had been given two more, which need the same inputs from the same holder.
+None is in the suite: 100782 takes six minutes, and any change of timing draws the others anew.
+
 **Still open.** Links that number their frames and send lost ones again would remove the waits. Producers could also push the first partition to its checker themselves.
