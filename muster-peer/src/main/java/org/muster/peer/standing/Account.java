@@ -381,8 +381,8 @@ final class Account {
 
   private boolean areOwedFor(Span span, Set<String> names) {
     return names.stream()
-        .map(sites::get)
-        .allMatch(site -> site != null && !site.owed.within(span.from(), span.until()).isEmpty());
+        .map(name -> sites.getOrDefault(name, new Site()))
+        .noneMatch(site -> site.owed.within(span.from(), span.until()).isEmpty());
   }
 
   /** Notes that something past has been asked, with an answer or without. */

@@ -11,6 +11,8 @@ import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -71,6 +73,11 @@ class AlarmsTest {
   private boolean hasFaults;
   private boolean areFaultsBrief;
   private boolean isAwayAtFirst;
+
+  /** Whether a row takes two flows. The second is at any site, and waits here for a while. */
+  private boolean needsPairs;
+
+  private final Deque<Flow> partners = new ArrayDeque<>();
   private boolean isLive = true;
   private int targets = 1;
   private List<String> sites;
@@ -106,6 +113,14 @@ class AlarmsTest {
   void aSiteThatIsAwayAtFirstIsOwedForAllOfTheFirstWindow(int seed) throws Exception {
     isAwayAtFirst = true;
     run(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aThresholdIsFoundThoughItsRecordsAreLateAndItsSitesAwayInTurn(int seed) throws Exception {
+    needsPairs = true;
+    areFaultsBrief = true;
+    underFaultsEachMatchIsReportedOnceOrSkipped(seed);
   }
 
   /** Sites come and go, ticks stall or are refused, and the peer restarts within ten seconds. */
@@ -231,6 +246,9 @@ class AlarmsTest {
 
   private void settle(long every) throws Exception {
     isLive = false;
+    while (!partners.isEmpty()) {
+      storePartner();
+    }
     hasToken = true;
     clockError = 0;
     logs.away.clear();
@@ -281,13 +299,14 @@ class AlarmsTest {
   }
 
   private void start(long every) throws Exception {
-    isLocal = random.nextBoolean();
-    boolean beginsAtAMinute = random.nextInt(5) == 0;
+    isLocal = random.nextBoolean() && !needsPairs;
+    boolean beginsAtAMinute = random.nextInt(needsPairs ? 2 : 5) == 0;
     window =
         beginsAtAMinute ? 60 * SECOND : SECOND * List.of(2, 5, 10, 30, 120).get(random.nextInt(5));
     windowStart = asOf -> beginsAtAMinute ? asOf - asOf % window : asOf - window + 1;
     sites = isLocal ? List.of("a") : List.of("a", "b", "c", "d");
     logs = new ModelLogs(sites, windowStart, this::clock, () -> isLocal ? clock() : now);
+    logs.threshold = needsPairs ? 2 : 1;
     logs.whileAsked = () -> pass(hasFaults && isLive && random.nextInt(20) == 0 ? 20 * SECOND : 10);
     String sql =
         "SELECT src_ip, dst_ip FROM flows WHERE %s %s GROUP BY 1, 2 %s"
@@ -298,7 +317,9 @@ class AlarmsTest {
                 isLocal
                     ? "AND (dst_ip IN (SELECT ip FROM one) OR dst_ip IN (SELECT ip FROM two))"
                     : "",
-                random.nextInt(3) == 0 ? "HAVING count(*) > 0" : "");
+                needsPairs
+                    ? "HAVING count(*) > 1"
+                    : random.nextInt(3) == 0 ? "HAVING count(*) > 0" : "");
     new JsonFiles<>(saved, SavedQuestion.class)
         .write(
             "watch",
@@ -398,6 +419,9 @@ class AlarmsTest {
   /** Meanwhile a site may store a flow, which may be late or dated ahead, and a feed may change. */
   private void pass(long millis) {
     now += millis;
+    if (!partners.isEmpty() && random.nextInt(4) == 0) {
+      storePartner();
+    }
     if (isLive && random.nextInt(3) == 0) {
       long longest = random.nextInt(20) == 0 ? DAY : 100 * SECOND;
       store(
@@ -435,10 +459,23 @@ class AlarmsTest {
             target,
             millis,
             isLocal ? clock() : now));
+    if (needsPairs) {
+      Flow first = logs.flows.getLast();
+      // In a window that slides, only flows of one instant are sure to meet in a tick.
+      boolean slides = windowStart.applyAsLong(1) != 0;
+      long time = slides ? millis : random.nextLong(windowStart.applyAsLong(millis), millis + 1);
+      partners.add(
+          new Flow(sites.get(random.nextInt(sites.size())), first.source(), target, time, 0));
+    }
     if ((!hasFaults || areFaultsBrief) && millis < leftAt.getOrDefault(target, Long.MIN_VALUE)) {
       matches.add(logs.flows.getLast());
     }
     noteMatches();
+  }
+
+  private void storePartner() {
+    Flow flow = partners.remove();
+    logs.flows.add(new Flow(flow.site(), flow.source(), flow.target(), flow.millis(), now));
   }
 
   private void refresh(String list) {

@@ -4,6 +4,7 @@ import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
@@ -41,6 +42,9 @@ final class ModelLogs implements Pact {
   Runnable whileAsked = () -> {};
   double budgetShare;
   int asked;
+
+  /** So many flows make a row. */
+  int threshold = 1;
 
   private final List<String> sites;
   private final LongUnaryOperator windowStart;
@@ -102,7 +106,14 @@ final class ModelLogs implements Pact {
         .limit(tick.snapshot().map(CoveredSite::getSequence).orElse(Long.MAX_VALUE))
         .filter(flow -> !away.contains(flow.site) && flow.millis >= from && flow.millis <= until)
         .filter(flow -> question.lists().isEmpty() || listed.contains(flow.target))
-        .forEach(flow -> rows.addArray().add(flow.source).add(flow.target));
+        .map(flow -> List.of(flow.source, flow.target))
+        .collect(ImmutableMultiset.toImmutableMultiset())
+        .forEachEntry(
+            (ends, count) -> {
+              if (count >= threshold) {
+                rows.addArray().add(ends.getFirst()).add(ends.getLast());
+              }
+            });
     ArrayNode warnings = answer.putArray("warnings");
     question
         .warnings()
