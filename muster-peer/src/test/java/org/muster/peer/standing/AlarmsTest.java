@@ -248,6 +248,8 @@ class AlarmsTest {
     isLive = false;
     while (!partners.isEmpty()) {
       storePartner();
+      pass(SECOND);
+      work();
     }
     hasToken = true;
     clockError = 0;
@@ -271,6 +273,11 @@ class AlarmsTest {
   }
 
   private void judge() {
+    assertThat(events.values())
+        .as("events that list only some of their rows")
+        .noneMatch(
+            event ->
+                !isLocal && event.path("appeared_count").asInt() > event.path("appeared").size());
     Multiset<String> reported = HashMultiset.create();
     events
         .values()
