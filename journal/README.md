@@ -66,6 +66,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
+- [repair-of-a-large-archive.md](repair-of-a-large-archive.md): whether repair or the link is the limit
 - [hunt-at-full-size.md](hunt-at-full-size.md): why 3,000 sites do not carry the hunt, and what was tried
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state
@@ -167,6 +168,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [a-cheaper-shuffle.md](a-cheaper-shuffle.md): a cheaper shuffle, with every step checked
 - [sampling-checks.md](sampling-checks.md): checking a sample of a large pass
 - [replacing-holders.md](replacing-holders.md): replacing no holder for lateness alone
+- [repeated-work.md](repeated-work.md): the backups and rounds that a surge repeats, by their causes
 - [a-second-order.md](a-second-order.md): the logs in a second order
 - [shapes-and-loops.md](shapes-and-loops.md): cheaper stages for shapes that nobody tuned for
 - [floods-apart.md](floods-apart.md): a flood's rows in segments of their own, and keys that have a usual value

@@ -12,6 +12,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 ## Lost data
 
 - [A backup with a setting that is gone could not be restored](backup-with-a-former-setting.md)
+- [syslog-ng's repeats, and compressed messages, were skipped with no gap](syslog-ngs-repeats-were-skipped.md)
+- [Files that passed while a log had no follower left no gap](files-passed-a-resting-log.md)
+- [A folder's link that moved twice in a pause lost a day with no gap](folders-link-moved-twice.md)
 - [A pattern's new name lost its first file with no gap](new-names-files-left-no-gap.md)
 - [A preallocated log that was filled out of order lost lines](room-that-is-filled-out-of-order.md)
 - [An empty database took a newer write-ahead log](empty-database-took-a-newer-log.md)
@@ -178,7 +181,8 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 - [Smaller faults of the console](consoles-smaller-faults.md)
 - [Expired rows of an erased address were held](expired-rows-were-held.md)
-- [An FTD's connection counts twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's connection counted twice in two imports](ftds-two-imports-count-twice.md)
+- [An FTD's refusal counts twice in two imports](ftds-refusals-count-twice.md)
 - [A test's lines grew a week old](dated-lines-outlived-a-test.md)
 - [Withdrawing a posted batch left its rows](withdrawal-of-a-post-left-its-rows.md)
 - [Two sFlow probes on one host kept a gap open](two-sflow-probes-kept-a-gap-open.md)
@@ -499,7 +503,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A replay said that an honest site's rows differed](honest-replay-did-not-match.md)
 - [Answers said too little of what they rested on](answers-said-too-little-of-their-basis.md)
 - [Another log's archive was stored as a followed log's](unseen-twins-archive-is-stored.md)
-- [Flows that come again in another format count twice](another-format-counts-twice.md)
+- [Flows that came again in another format counted twice](another-format-counts-twice.md)
 - [Two devices that booted together shared a sampling rate](devices-that-boot-together-share-a-rate.md)
 - [The missing sites are asked with another named list](missing-sites-get-another-named-list.md)
 - [A site's masked hosts miss its own blocklist](masked-hosts-miss-their-blocklist.md)
@@ -609,6 +613,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [Questions kept erased rows on the disk](questions-kept-erased-rows-on-the-disk.md)
 - [A token could not be revoked on a full disk](token-outlived-a-full-disk.md)
 - [Whoever saved a question could change another's watch of it](author-changed-anothers-watch.md)
 - [A mistyped SET left the next question wide](mistyped-verb-left-the-scope-wide.md)
@@ -707,6 +712,9 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A last row passed for a closing line](last-row-passed-for-a-closing-line.md)
 - [A further port of a listed address is never swept](further-port-is-never-swept.md)
 - [A question that only the asker and one other site could answer was refused](two-sites-of-a-version-get-no-answer.md)
+- [Three checkers with failing engines stopped a step for good](failing-checkers-stopped-a-step.md)
+- [A root that stalls costs the answer](stalling-root-cost-the-answer.md)
+- [A burst that is slow at every site names a sound one `late`](burst-names-a-sound-site-late.md)
 - [A site that stalled again took its cell out of a short question](second-stall-took-its-cell.md)
 - [The only site of its version waited its whole deadline for a refusal](only-site-of-a-version-was-refused-late.md)
 - [After 10,000 keys, a late record repeated a local watch's alarms](forgotten-keys-are-swept-again.md)
@@ -866,6 +874,10 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 - [A restricted list turns down a question that does not read it](restricted-list-rejects-its-namesake.md)
 - [A backfill, and each file of a numbered pattern, was a silent sender for a week](backfill-was-a-silent-sender.md)
 - [A pattern's new log that came compressed left a gap from 1970](compressed-new-log-left-a-gap-from-1970.md)
-- [A reboot leaves a needless gap](reboot-leaves-a-needless-gap.md)
+- [A reboot leaves a gap though it has lost nothing](reboot-leaves-a-needless-gap.md)
+- [An FTD's file of 0.4.0 is held when it is imported again](ftds-old-file-is-held.md)
+- [A JSON array with one object to a line lost all but its last record](json-array-was-malformed.md)
+- [A Cisco sender's memory was rewritten with each batch](cisco-memory-was-rewritten.md)
+- [A table that few sites need cost every store a block](waiting-starts-cost-every-store-a-block.md)
 - [A site without limits is declined by the others](generous-site-is-declined.md)
 - [Backups' copies used up an analyst's hour](backups-copies-used-up-the-hour.md)
