@@ -18,6 +18,8 @@
 
 **A wrong guess.** At first a comparison waited until nothing was owed. With a late record at each tick and no budget to spare, no fall had been reported after 30 ticks. Now it goes first after ten.
 
+**Attempt to break it.** A model tester let the fall happen at a site that was away. The one comparison lacked that site and found nothing, and no other was asked. Now a comparison stays owed for each site that it, or a tick, has lacked. If values are still unreported when that site is back, it begins at the site's last tick. A key that has truly changed since then can so be reported a second time. Test: `StandingQuestionTest.andThoughItHappenedAtASiteThatWasAway`.
+
 **Test.** `StandingQuestionTest.aFallIsFoundThoughEveryAnswerLacksAnotherSite`, `andThoughLateRecordsTakeAllTheRoomForPastTicks` and `noChangeIsInventedThoughEveryAnswerLacksAnotherSite`. The scripted pact had to learn the new question. `StandingQuestionsIT.twoTicksOverOtherSitesAreComparedInOneQuestion` asks it of real peers.
 
 **Cost.** Without `--only-new`, a tick whose values and sites both differ costs a question of twice the size, and one more tick if anything has changed. In a large pact that is most ticks. They are paced like any past tick, so a watch that is at its limit is asked half as often. That was not measured at scale. A question without `now()` has no earlier instant, and is still judged by growth alone.

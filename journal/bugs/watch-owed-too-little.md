@@ -14,4 +14,6 @@
 
 **Test.** `StandingQuestionTest.aLateRecordIsOwedUntilAWindowThatBeginsAtTheHourLetsItGo` and `aThresholdThatNeedsTwoSitesIsFoundThoughTheyRestartInTurn`, and `AlarmsTest.aSiteThatIsAwayAtFirstIsOwedForAllOfTheFirstWindow`.
 
+The oracle now also draws a threshold that needs two flows, at any sites and stored at any times (`AlarmsTest.aThresholdIsFoundThoughItsRecordsAreLateAndItsSitesAwayInTurn`). With the third bug planted, 5 of 14 seeds failed, and those are kept. With the first planted none did, so only its own test guards it.
+
 **Cost.** A rolling restart has a threshold's ticks asked once more. Sites that are not all back together within a day are never read together, and that is not reported: each answer named whom it lacked, and met the minimum coverage.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -161,6 +162,9 @@ final class Account {
    * comparison has found changes, and it is asked again to report them.
    */
   long unlikeSince;
+
+  /** The tick since which no comparison could have seen a change at each of these sites. */
+  Map<String, Long> uncompared = new TreeMap<>();
 
   /** Ticks whose sites have all been read, but never together, as a threshold may need. */
   Spans piecemeal = new Spans();
@@ -319,6 +323,22 @@ final class Account {
       heldAt = newestStored(answer);
       versions.forEach((name, version) -> hold(name, version.number()));
     }
+  }
+
+  /** Notes what must be compared after the latest tick. Call this before {@link #answered}. */
+  void noteValues(ReportedRows.News news, Answer answer) {
+    Set<String> missing = Findings.missingFrom(answer);
+    LongStream back =
+        uncompared.entrySet().stream()
+            .filter(site -> news.hasUnreported() && !missing.contains(site.getKey()))
+            .mapToLong(Map.Entry::getValue);
+    unlikeSince =
+        LongStream.concat(LongStream.of(unlikeSince, news.unlikeTick()), back)
+            .filter(tick -> tick != 0 && tick < through)
+            .min()
+            .orElse(0);
+    uncompared.keySet().retainAll(missing);
+    missing.forEach(site -> uncompared.putIfAbsent(site, toldAt == 0 ? through : toldAt));
   }
 
   /** Whether a clock that was set back has stayed so for long enough to be believed. */

@@ -80,11 +80,11 @@ record Bookkeeper(State state, Events events) {
           (name, mark) -> Mark.before(reading.versions.getOrDefault(name, mark.version())));
     }
     report(reading, verdict, answer, news);
+    if (shape.isDated()) {
+      account.noteValues(news, answer);
+    }
     account.answered(
         work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
-    if (account.unlikeSince == 0 && shape.isDated()) {
-      account.unlikeSince = news.unlikeTick();
-    }
     state.problem = null;
     state.lastTick =
         new State.Tick(
@@ -102,6 +102,8 @@ record Bookkeeper(State state, Events events) {
     account.isTurnOfThePast = false;
     account.mayRetry = isAnswer(verdict) || lastingProblem(reading, verdict).isPresent();
     if (account.mayRetry) {
+      reading.uncompared.forEach(
+          site -> account.uncompared.merge(site, account.unlikeSince, Math::min));
       state.reported = state.reported.outdated(reading.changedKeys);
       account.unlikeSince = reading.changedKeys.isEmpty() ? 0 : account.through;
     }

@@ -52,8 +52,10 @@ final class Reading {
   volatile @Nullable Findings found;
   volatile ReportedRows.@Nullable News news;
 
-  /** What a comparison has found. */
+  /** What a comparison has found, and the sites that it lacked. */
   volatile Set<Long> changedKeys = Set.of();
+
+  volatile Set<String> uncompared = Set.of();
 
   /** Why the answer does not suit a standing question, if it does not. */
   volatile String objection = "";
@@ -258,6 +260,7 @@ final class Reading {
   }
 
   private boolean compareInstants(Answer both) {
+    uncompared = Findings.missingFrom(both);
     changedKeys = Set.copyOf(rowsOf(both, true).less(rowsOf(both, false)).groups().keySet());
     return false;
   }

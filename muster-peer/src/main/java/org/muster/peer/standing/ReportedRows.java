@@ -124,12 +124,14 @@ record ReportedRows(
    * What is news in an answer.
    *
    * @param unlikeTick unless 0, an earlier tick, which had other values but also other sites
+   * @param hasUnreported whether any values differ from those that were reported
    * @param next what to remember once it has been reported
    */
   record News(
       List<List<JsonNode>> appeared,
       List<List<JsonNode>> changed,
       long unlikeTick,
+      boolean hasUnreported,
       ReportedRows next) {
     boolean isEmpty() {
       return appeared.isEmpty() && changed.isEmpty();
@@ -141,6 +143,7 @@ record ReportedRows(
           appeared.stream().filter(isFresh).toList(),
           changed.stream().filter(isFresh).toList(),
           unlikeTick,
+          hasUnreported,
           next);
     }
   }
@@ -206,6 +209,7 @@ record ReportedRows(
     final List<List<JsonNode>> appeared = new ArrayList<>();
     final List<List<JsonNode>> changed = new ArrayList<>();
     long unlikeTick;
+    boolean hasUnreported;
 
     Comparison(Findings found, Settings settings, long asOf) {
       this.found = found;
@@ -258,6 +262,7 @@ record ReportedRows(
           if (seen.digest != values.digest && seen.digest != values.latest.digest) {
             unlikeTick = unlikeTick == 0 ? known.seenAt : Math.min(unlikeTick, known.seenAt);
           }
+          hasUnreported |= seen.digest != values.digest;
           values = values.after(asOf, seen);
         }
         next.put(key, new Known(asOf, goneAt, peaks, values));
@@ -327,6 +332,7 @@ record ReportedRows(
           appeared,
           changed,
           unlikeTick,
+          hasUnreported,
           new ReportedRows(
               answer.sql(), answer.columns(), settings.keyColumns(), next, lacked, forgotten));
     }

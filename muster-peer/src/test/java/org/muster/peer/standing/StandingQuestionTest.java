@@ -826,6 +826,22 @@ class StandingQuestionTest {
   }
 
   @Test
+  void andThoughItHappenedAtASiteThatWasAway() throws Exception {
+    pact.rows = "['192.0.2.1', 100, 1]";
+    pass(1);
+    long before = now;
+    pact.rows = "['192.0.2.1', 10, 1]";
+    pact.missing = new String[] {"there"};
+    passAndCatchUp(3);
+    assertThat(posted).hasSize(1);
+
+    pact.rowsAsOf.put(before, "['192.0.2.1', 100, 1]");
+    pact.missing = new String[] {"yonder"};
+    passAndCatchUp(3);
+    assertThat(posted).map(event -> event.at("/changed/0/1").asInt()).containsExactly(0, 10);
+  }
+
+  @Test
   void noChangeIsInventedThoughEveryAnswerLacksAnotherSite() throws Exception {
     pact.whileAsked =
         () -> {
