@@ -37,6 +37,6 @@ On real processes, two watches that 0.4.0 had run were upgraded by a kill, with 
 
 ## What it costs, and what stays
 
-- `peer/standing` grew from 2,885 lines to about 3,600, and with later fixes to about 3,950, though it was not meant to. The five kinds of tick and their classes went, but the account for each site, the causes of warnings, pauses, damaged files and whole reports are new.
+- `peer/standing` grew from 2,885 lines to about 3,600, and with later fixes to about 4,050, though it was not meant to. The five kinds of tick and their classes went, but the account for each site, the causes of warnings, pauses, damaged files and whole reports are new.
 - A member's peer that restarts with its clock set forward can overlook what it stored between its last tick and that restart.
 - Ticks have milliseconds. With a window that begins at a whole hour, a record inside the last millisecond of the hour is in none.

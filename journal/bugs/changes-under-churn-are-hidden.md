@@ -18,7 +18,7 @@
 
 **A wrong guess.** At first a comparison waited until nothing was owed. With a late record at each tick and no budget to spare, no fall had been reported after 30 ticks. Now it goes first after ten.
 
-**Attempt to break it.** A model tester let the fall happen at a site that was away. The one comparison lacked that site and found nothing, and no other was asked. Now a comparison stays owed for each site that it, or a tick, has lacked. If values are still unreported when that site is back, it begins at the site's last tick. A key that has truly changed since then can so be reported a second time. Test: `StandingQuestionTest.andThoughItHappenedAtASiteThatWasAway`.
+**Attempt to break it.** A model tester let the fall happen at a site that was away. The one comparison lacked that site and found nothing, and no other was asked. Now a comparison stays owed for each site that it, or a tick, has lacked. If values are still unreported when that site is back, it begins at the site's last tick. A key that has truly changed since then can so be reported a second time. The first form of that let each lacking site inherit the comparison's start, which under churn then never moved, so one true change was reported for ever. Test: `StandingQuestionTest.andThoughItHappenedAtASiteThatWasAway`.
 
 **Test.** `StandingQuestionTest.aFallIsFoundThoughEveryAnswerLacksAnotherSite`, `andThoughLateRecordsTakeAllTheRoomForPastTicks` and `noChangeIsInventedThoughEveryAnswerLacksAnotherSite`. The scripted pact had to learn the new question. `StandingQuestionsIT.twoTicksOverOtherSitesAreComparedInOneQuestion` asks it of real peers.
 

@@ -166,6 +166,9 @@ final class Account {
   /** The tick since which no comparison could have seen a change at each of these sites. */
   Map<String, Long> uncompared = new TreeMap<>();
 
+  /** The same for all other sites, or 0. */
+  long comparedUntil;
+
   /** Ticks whose sites have all been read, but never together, as a threshold may need. */
   Spans piecemeal = new Spans();
 
@@ -332,13 +335,23 @@ final class Account {
         uncompared.entrySet().stream()
             .filter(site -> news.hasUnreported() && !missing.contains(site.getKey()))
             .mapToLong(Map.Entry::getValue);
+    comparedUntil =
+        comparedUntil == 0 || comparedUntil >= through ? news.unlikeTick() : comparedUntil;
     unlikeSince =
-        LongStream.concat(LongStream.of(unlikeSince, news.unlikeTick()), back)
+        LongStream.concat(LongStream.of(comparedUntil), back)
             .filter(tick -> tick != 0 && tick < through)
             .min()
             .orElse(0);
-    uncompared.keySet().retainAll(missing);
+    uncompared.keySet().removeIf(site -> !news.hasUnreported() && !missing.contains(site));
     missing.forEach(site -> uncompared.putIfAbsent(site, toldAt == 0 ? through : toldAt));
+  }
+
+  void compared(Set<String> missing, boolean hasFoundChanges) {
+    uncompared.keySet().retainAll(missing);
+    missing.forEach(
+        site -> uncompared.putIfAbsent(site, comparedUntil == 0 ? through : comparedUntil));
+    comparedUntil = 0;
+    unlikeSince = hasFoundChanges ? through : 0;
   }
 
   /** Whether a clock that was set back has stayed so for long enough to be believed. */

@@ -102,10 +102,8 @@ record Bookkeeper(State state, Events events) {
     account.isTurnOfThePast = false;
     account.mayRetry = isAnswer(verdict) || lastingProblem(reading, verdict).isPresent();
     if (account.mayRetry) {
-      reading.uncompared.forEach(
-          site -> account.uncompared.merge(site, account.unlikeSince, Math::min));
       state.reported = state.reported.outdated(reading.changedKeys);
-      account.unlikeSince = reading.changedKeys.isEmpty() ? 0 : account.through;
+      account.compared(reading.uncompared, !reading.changedKeys.isEmpty());
     }
   }
 

@@ -849,8 +849,14 @@ class StandingQuestionTest {
           pact.rows = "['192.0.2.1', %d, 1]".formatted(100 - pact.asOfs.size() % 7);
         };
     passAndCatchUp(10);
-
     assertThat(posted).hasSize(1);
+
+    pact.asOfs.forEach(asOf -> pact.rowsAsOf.put(asOf, "['192.0.2.1', 200, 1]"));
+    pact.rowsAsOf.put(now + MINUTE, "['192.0.2.1', 90, 1]");
+    passAndCatchUp(4);
+    int afterATrueChange = posted.size();
+    passAndCatchUp(10);
+    assertThat(posted).hasSizeGreaterThan(1).hasSize(afterATrueChange);
   }
 
   /** The site adds the present length of the window to a late record's time, here 15 minutes. */
