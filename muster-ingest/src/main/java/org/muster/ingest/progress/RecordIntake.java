@@ -87,18 +87,18 @@ public final class RecordIntake {
   }
 
   /** Stores a follower's reports of open connections, if no record came with them. */
-  public void take(List<Flow> openFlows, String kind, Origin origin) throws StoreException {
+  public void take(List<Flow> openFlows, Origin origin) throws StoreException {
     if (!openFlows.isEmpty()) {
-      store.transact(null, transaction -> appendAlone(openFlows, kind, origin, false, transaction));
+      store.transact(null, transaction -> appendAlone(openFlows, origin, false, transaction));
     }
   }
 
   private Receipt appendAlone(
-      List<Flow> openFlows, String kind, Origin origin, boolean isLast, Transaction transaction)
+      List<Flow> openFlows, Origin origin, boolean isLast, Transaction transaction)
       throws SQLException, StoreException {
     LogBatch batch =
-        new OpenFlows(store, transaction, kind, origin)
-            .count(LogBatch.withoutRows().from(origin), openFlows, isLast);
+        new OpenFlows(store, transaction, origin)
+            .addTo(LogBatch.withoutRows().from(origin), openFlows, isLast);
     return Iterables.isEmpty(batch.rows())
         ? Receipt.unchanged(transaction.head())
         : transaction.append(batch);
@@ -134,9 +134,7 @@ public final class RecordIntake {
               .from(request.offer().origin()));
     } else if (request.totals().isEmpty() && request.offer().records().isEmpty()) {
       Offer offer = request.offer();
-      count(
-          appendAlone(offer.openFlows(), offer.kind(), offer.origin(), offer.ends(), transaction),
-          outcome);
+      count(appendAlone(offer.openFlows(), offer.origin(), offer.ends(), transaction), outcome);
     } else if (request.totals().isEmpty()) {
       Dating dating =
           new Dating(
@@ -397,7 +395,7 @@ public final class RecordIntake {
     boolean isLast = offer.ends() && !offer.reader().follows();
     BatchPart flows = parts.get(new Destination(Table.FLOWS, null));
     if (flows == null || flows.isEmpty()) {
-      count(appendAlone(open, offer.kind(), offer.origin(), isLast, transaction), outcome);
+      count(appendAlone(open, offer.origin(), isLast, transaction), outcome);
     }
     for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
       BatchPart part = each.getValue();
@@ -407,12 +405,10 @@ public final class RecordIntake {
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         FileRecord line = each.getKey().cutLine();
         new CiscoKinds(transaction, offer.kind(), offer.origin()).note(part.rows);
-        OpenFlows counter = new OpenFlows(store, transaction, offer.kind(), offer.origin());
         if (line != null) {
-          batch = counter.countCut(batch);
           new CutLines(transaction).keep(batch, line.text(), line.possibleRows());
         } else if (batch.table() == Table.FLOWS) {
-          batch = counter.count(batch, open, isLast);
+          batch = new OpenFlows(store, transaction, offer.origin()).addTo(batch, open, isLast);
         }
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

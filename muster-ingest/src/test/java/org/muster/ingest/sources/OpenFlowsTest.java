@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,15 +22,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Exports;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -75,15 +81,15 @@ class OpenFlowsTest {
 
   @ParameterizedTest
   @EnumSource
-  void eachReportAddsItsGrowthAtItsOwnTimeThroughRestarts(Way way) throws Exception {
+  void eachReportIsFoundAtItsOwnTimeThroughRestarts(Way way) throws Exception {
     send(way, LogFormat.FORTIGATE, interim(9, 120, 1_000));
     restart();
     send(way, LogFormat.FORTIGATE, interim(9, 240, 5_000));
-    assertThat(rows()).containsExactly("0+120 1000", "120+120 4000");
+    assertThat(rows()).containsExactly("120+null 0", "240+null 0");
 
     restart();
     send(way, LogFormat.FORTIGATE, closed(9, 300, 5_500));
-    assertThat(rows()).containsExactly("0+120 1000", "120+120 4000", "240+60 500");
+    assertThat(rows()).containsExactly("0+300 5500", "120+null 0", "240+null 0");
   }
 
   @ParameterizedTest
@@ -95,7 +101,7 @@ class OpenFlowsTest {
     assertThat(rows()).containsExactly("0+2 70", "0+null 0", "0+null 0");
 
     send(way, LogFormat.ASA, tornDown(2, 30, 0), tornDown(3, 600, 900));
-    assertThat(rows()).containsExactly("0+2 70", "0+600 900", "0+null 0", "0+null 0");
+    assertThat(rows()).containsExactly("0+2 70", "0+30 0", "0+600 900", "0+null 0", "0+null 0");
   }
 
   @ParameterizedTest
@@ -114,10 +120,13 @@ class OpenFlowsTest {
     assertThat(rows()).containsExactly("0+2 70");
   }
 
-  @Test
-  void aConnectionThatIsFirstHeardOfLateIsFoundAtBothTimes() throws Exception {
-    send(Way.SHIPPED, LogFormat.FORTIGATE, interim(9, 7_200, 1_000));
-    assertThat(rows()).containsExactly("0+7200 1000", "7200+null 0");
+  @ParameterizedTest
+  @EnumSource
+  void aReportThatComesAgainAddsNoRow(Way way) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      send(way, LogFormat.FORTIGATE, interim(9, 7_200, 1_000), interim(9, 7_200, 1_000));
+      assertThat(rows()).containsExactly("7200+null 0");
+    }
   }
 
   @ParameterizedTest
@@ -147,36 +156,120 @@ class OpenFlowsTest {
     assertThat(bytes()).isEqualTo(total);
   }
 
+  /**
+   * Connections overlap on two ports, as pings and two sensors' do. Their lines come in any batches
+   * and by any way, and batches are withdrawn and come again.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyHistoryAddsUpToItsEnds(int seed) throws Exception {
+    Random random = new Random(seed);
+    SortedMap<Integer, String> byTime = new TreeMap<>();
+    long total = 0;
+    for (int connection = 0, from = 0;
+        connection < 10;
+        connection++, from += 1 + random.nextInt(200)) {
+      int port = 1 + random.nextInt(2);
+      int seconds = 0;
+      long bytes = 0;
+      for (int left = random.nextInt(4); left >= 0; left--) {
+        seconds += left == 0 ? 2 + random.nextInt(100) : 120;
+        bytes += random.nextInt(1_000);
+        byTime.put(
+            100 * (from + seconds) + connection,
+            session(
+                left == 0 ? "13" : "20",
+                left == 0 ? "close" : "accept",
+                port,
+                from,
+                seconds,
+                bytes));
+      }
+      total += bytes;
+    }
+    List<List<String>> batches =
+        new ArrayList<>(Lists.partition(List.copyOf(byTime.values()), 1 + seed % 7));
+    if (seed % 2 == 0) {
+      Collections.shuffle(batches, random);
+    }
+    List<List<Long>> numbers = new ArrayList<>();
+    for (List<String> lines : batches) {
+      long before = store.head().sequence();
+      send(Way.values()[random.nextInt(2)], LogFormat.FORTIGATE, lines.toArray(String[]::new));
+      numbers.add(LongStream.rangeClosed(before + 1, store.head().sequence()).boxed().toList());
+    }
+    assertThat(bytes()).isEqualTo(total);
+
+    for (int i = 0; i < batches.size(); i += 1 + random.nextInt(3)) {
+      store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.copyOf(numbers.get(i)), true));
+      send(Way.IMPORTED, LogFormat.FORTIGATE, batches.get(i).toArray(String[]::new));
+      assertThat(bytes()).as("after batch %d came again", i).isEqualTo(total);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FOLLOWED", mode = EnumSource.Mode.EXCLUDE)
+  void anErasedConnectionStaysOutThoughItsEndStatesAnotherStart(Way way) throws Exception {
+    String[] lines = {interim(9, 120, 3_000), session("13", "close", 9, 1, 199, 4_000)};
+    send(way, LogFormat.FORTIGATE, lines);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("192.0.2.1")));
+    if (way == Way.IMPORTED) {
+      store.withdraw(Withdrawal.ofImport(lastImport));
+    }
+    send(Way.IMPORTED, LogFormat.FORTIGATE, lines);
+    assertThat(rows()).isEmpty();
+  }
+
+  @Test
+  void anUndoneReportTakesNoByte() throws Exception {
+    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 3_000));
+    String first = lastImport;
+    send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 4_000));
+    store.withdraw(new Withdrawal.OfImport(first, true));
+    for (int again = 0; again < 2; again++) {
+      send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 4_000));
+      assertThat(bytes()).isEqualTo(4_000);
+    }
+  }
+
+  @Test
+  void theArchiveOfWhatCameBySyslogAddsNothing() throws Exception {
+    String[] lines = {interim(9, 120, 3_000), closed(9, 200, 4_000)};
+    send(Way.SYSLOG, LogFormat.FORTIGATE, lines);
+    send(Way.IMPORTED, LogFormat.FORTIGATE, lines);
+    assertThat(bytes()).isEqualTo(4_000);
+  }
+
+  @Test
+  void aConnectionOfAMonthIsFoundAtItsReport() throws Exception {
+    int month = 30 * 86_400;
+    send(Way.SHIPPED, LogFormat.FORTIGATE, session("20", "accept", 9, -month, month, 1_000));
+    assertThat(rows()).containsExactly("0+null 0");
+  }
+
+  @Test
+  @ExpectedFailure(value = "open-connections-bytes-come-late", showing = "the bytes so far")
+  void anOpenConnectionsBytesAreCounted() throws Exception {
+    send(Way.SHIPPED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
+    assertThat(bytes()).as("the bytes so far").isEqualTo(1_000);
+  }
+
   @Test
   void twoFirewallsThatSeeOneConnectionEachCountIt() throws Exception {
     String report = interim(9, 120, 1_000);
     send(Way.SYSLOG, LogFormat.FORTIGATE, report, report.replace("FG1", "FG2"));
     String end = closed(9, 200, 1_500);
-    send(Way.SYSLOG, LogFormat.FORTIGATE, end, end.replace("FG1", "FG2"));
+    send(Way.SYSLOG, LogFormat.FORTIGATE, end, closed(9, 201, 1_500).replace("FG1", "FG2"));
     assertThat(bytes()).isEqualTo(3_000);
   }
 
   @Test
-  void reportsAddNothingToAnEndThatWasStoredWithoutThem() throws Exception {
+  void reportsAddNoByteToAnEndThatWasStoredWithoutThem() throws Exception {
     String end = closed(9, 300, 5_500);
     send(Way.IMPORTED, LogFormat.FORTIGATE, end);
     send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000), end);
-    assertThat(rows()).containsExactly("0+300 5500");
+    assertThat(rows()).containsExactly("0+300 5500", "120+null 0");
     assertThat(store.head().heldRecords()).isZero();
-  }
-
-  @Test
-  void anUndoneImportsBytesCountWhenItComesAgain() throws Exception {
-    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
-    String first = lastImport;
-    send(Way.IMPORTED, LogFormat.FORTIGATE, closed(9, 300, 5_500));
-    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(first)))
-        .hasMessageContaining("the only copy");
-
-    store.withdraw(new Withdrawal.OfImport(first, true));
-    assertThat(bytes()).isEqualTo(4_500);
-    send(Way.IMPORTED, LogFormat.FORTIGATE, interim(9, 120, 1_000));
-    assertThat(bytes()).isEqualTo(5_500);
   }
 
   @Test
@@ -209,7 +302,7 @@ class OpenFlowsTest {
         LogFormat.ZEEK,
         json.formatted("conn_long", START.getEpochSecond(), 200, 1_200));
     send(Way.SHIPPED, LogFormat.ZEEK, json.formatted("conn", START.getEpochSecond(), 250, 1_230));
-    assertThat(rows()).containsExactly("0+100 1000", "100+100 200", "200+50 30");
+    assertThat(rows()).containsExactly("0+250 1230", "100+null 0", "200+null 0");
   }
 
   @Test
@@ -257,6 +350,11 @@ class OpenFlowsTest {
     send(Way.IMPORTED, LogFormat.ASA, event.formatted(1), tornDown(2, 60, 1_000));
     send(way, LogFormat.ASA, tornDown(1, 60, 1_000), event.formatted(2), event.formatted(3));
     assertThat(bytes()).isEqualTo(3_000);
+  }
+
+  static IntStream seeds() {
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("histories", 6)), IntStream.of(28, 42));
   }
 
   private static String tabbed(String line) {
