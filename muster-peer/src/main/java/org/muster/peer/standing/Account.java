@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -161,6 +162,12 @@ final class Account {
    * comparison has found changes, and it is asked again to report them.
    */
   long unlikeSince;
+
+  /** The tick since which no comparison could have seen a change at each of these sites. */
+  Map<String, Long> uncompared = new TreeMap<>();
+
+  /** The same for all other sites, or 0. */
+  long comparedUntil;
 
   /** Ticks whose sites have all been read, but never together, as a threshold may need. */
   Spans piecemeal = new Spans();
@@ -321,6 +328,32 @@ final class Account {
     }
   }
 
+  /** Notes what must be compared after the latest tick. Call this before {@link #answered}. */
+  void noteValues(ReportedRows.News news, Answer answer) {
+    Set<String> missing = Findings.missingFrom(answer);
+    LongStream back =
+        uncompared.entrySet().stream()
+            .filter(site -> news.hasUnreported() && !missing.contains(site.getKey()))
+            .mapToLong(Map.Entry::getValue);
+    comparedUntil =
+        comparedUntil == 0 || comparedUntil >= through ? news.unlikeTick() : comparedUntil;
+    unlikeSince =
+        LongStream.concat(LongStream.of(comparedUntil), back)
+            .filter(tick -> tick != 0 && tick < through)
+            .min()
+            .orElse(0);
+    uncompared.keySet().removeIf(site -> !news.hasUnreported() && !missing.contains(site));
+    missing.forEach(site -> uncompared.putIfAbsent(site, toldAt == 0 ? through : toldAt));
+  }
+
+  void compared(Set<String> missing, boolean hasFoundChanges) {
+    uncompared.keySet().retainAll(missing);
+    missing.forEach(
+        site -> uncompared.putIfAbsent(site, comparedUntil == 0 ? through : comparedUntil));
+    comparedUntil = 0;
+    unlikeSince = hasFoundChanges ? through : 0;
+  }
+
   /** Whether a clock that was set back has stayed so for long enough to be believed. */
   boolean hasSettled(long asOf) {
     return setBackAt != 0 && asOf - setBackAt >= ReportedRows.HOLD_MILLIS;
@@ -381,8 +414,8 @@ final class Account {
 
   private boolean areOwedFor(Span span, Set<String> names) {
     return names.stream()
-        .map(sites::get)
-        .allMatch(site -> site != null && !site.owed.within(span.from(), span.until()).isEmpty());
+        .map(name -> sites.getOrDefault(name, new Site()))
+        .noneMatch(site -> site.owed.within(span.from(), span.until()).isEmpty());
   }
 
   /** Notes that something past has been asked, with an answer or without. */
