@@ -529,6 +529,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Crashes and hangs
 
+- [A look-up of stored flows took all the memory](look-up-of-stored-flows-took-all-memory.md)
 - [Refused batches gave the store's reserve away](refused-batches-gave-the-reserve-away.md)
 - [One upload to a frozen disk stopped the HTTP port](upload-stopped-the-http-port.md)
 - [A log that could not be written stopped the peer](stalled-log-stopped-the-peer.md)
@@ -614,6 +615,7 @@ One that is proved to have no fix is marked as *a limit*. The manual states it, 
 
 ## Security
 
+- [An erased flow returned without its fraction of a second](erased-flow-returned-without-its-fraction.md)
 - [Questions kept erased rows on the disk](questions-kept-erased-rows-on-the-disk.md)
 - [A token could not be revoked on a full disk](token-outlived-a-full-disk.md)
 - [Whoever saved a question could change another's watch of it](author-changed-anothers-watch.md)

@@ -6,14 +6,18 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
+import org.muster.store.batches.HeldRecord;
+import org.muster.store.batches.HoldCause;
 import org.muster.store.batches.LogBatch;
 import org.muster.store.batches.Origin;
+import org.muster.store.batches.Remark;
 import org.muster.store.repeats.CiscoBatches;
 import org.muster.store.repeats.StoredFlows;
 import org.muster.store.writing.SharedBatches;
@@ -22,6 +26,8 @@ import org.muster.store.writing.Transaction;
 /**
  * An FTD may report a connection both in a teardown and in an event, and only the first counts. A
  * parser remembers the reports of its own source. This finds those of other sources and imports.
+ * They are held, since nothing shows that they are of the same device, or of the same use of those
+ * ports.
  */
 public final class CiscoKinds {
   /** One kind may date a connection's start late by as long as it was idle, which UDP is. */
@@ -42,16 +48,25 @@ public final class CiscoKinds {
     this.origin = origin;
   }
 
-  /** Returns the batch without what is {@link #reported}. It must be the transaction's next. */
+  /** Returns the batch with what is {@link #reported} held. It must be the transaction's next. */
   public LogBatch admit(LogBatch batch) throws SQLException {
     Set<Row> reported = reported(batch.rows());
-    Iterable<? extends Row> rows =
-        reported.isEmpty()
-            ? batch.rows()
-            : ImmutableList.copyOf(Iterables.filter(batch.rows(), row -> !reported.contains(row)));
+    if (reported.isEmpty()) {
+      note(batch.rows());
+      return batch;
+    }
+    List<Row> rows = new ArrayList<>();
+    List<Remark> remarks = new ArrayList<>(batch.remarks());
+    for (Row row : batch.rows()) {
+      if (reported.contains(row)) {
+        remarks.add(new HeldRecord(HoldCause.REPEATED_RECORDS, "", row.toString(), List.of(row)));
+      } else {
+        rows.add(row);
+      }
+    }
     note(rows);
     return new LogBatch(
-        batch.table(), rows, batch.key(), batch.bookmark(), batch.remarks(), batch.origin());
+        batch.table(), rows, batch.key(), batch.bookmark(), remarks, batch.origin());
   }
 
   /** Returns the rows whose connections the site has in the other kind. */

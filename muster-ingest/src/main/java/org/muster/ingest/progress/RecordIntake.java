@@ -284,9 +284,6 @@ public final class RecordIntake {
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
       String unnamed = judgement.batchWithoutAName(hash).map(String::valueOf).orElse("");
-      if (hash.fate() == Fate.NEW && !reported.isEmpty() && !Collections.disjoint(reported, rows)) {
-        hash = hash.with(Fate.SKIPPED, 0);
-      }
       Admission.Verdict verdict = admission.on(rows, known(hash, barred.on(record), unnamed));
       if (verdict == Admission.Verdict.SKIP_ERASED) {
         outcome.setErasedRows(outcome.getErasedRows() + rows.size());
@@ -322,7 +319,7 @@ public final class RecordIntake {
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + dating.formerError().toMillis()) {
         part.add(record.heldAs(HoldCause.BEFORE_UPGRADE, ""));
-      } else if (equal.get(i)) {
+      } else if (equal.get(i) || (!reported.isEmpty() && !Collections.disjoint(reported, rows))) {
         part.add(record.heldAs(HoldCause.REPEATED_RECORDS, ""));
       } else {
         part.add(record);

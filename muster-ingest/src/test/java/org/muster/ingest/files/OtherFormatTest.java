@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -115,13 +116,29 @@ class OtherFormatTest {
     String first = load(LogFormat.ASA, isEventFirst ? EVENT : TEARDOWN).id();
     load(LogFormat.ASA, isEventFirst ? TEARDOWN : EVENT);
     assertThat(bytes()).isEqualTo(1_000);
-    assertThat(store.head().heldRecords()).isZero();
+    assertThat(store.head().heldRecords()).as("it may be another device's").isOne();
 
     assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(first)))
         .hasMessageContaining("the only copy");
     store.withdraw(new Withdrawal.OfImport(first, true));
     load(LogFormat.ASA, isEventFirst ? TEARDOWN : EVENT);
     assertThat(bytes()).isEqualTo(1_000);
+  }
+
+  @Test
+  void noLaterConnectionWithTheSamePortsIsLost() throws Exception {
+    load(LogFormat.ASA, TEARDOWN);
+    load(LogFormat.ASA, EVENT.replace("11:01:00", "11:03:00").replace("11:00:00", "11:02:00"));
+    assertThat(bytes() + 1_000 * store.head().heldRecords()).isEqualTo(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasedFlowStaysOutWithOrWithoutItsFraction(boolean isCsvFirst) throws Exception {
+    load(LogFormat.NFDUMP, isCsvFirst ? CSV : JSON);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("198.51.100.20")));
+    load(LogFormat.NFDUMP, isCsvFirst ? JSON : CSV);
+    assertThat(bytes()).isZero();
   }
 
   @Test

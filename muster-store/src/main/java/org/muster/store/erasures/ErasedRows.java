@@ -91,6 +91,11 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
 
+    /** Another format may have no fractions. */
+    Event inWholeSeconds() {
+      return new Event(millis - Math.floorMod(millis, 1_000), source, destination, ports);
+    }
+
     /** Names a row that was dated after its erasure. A true record may yet come with that time. */
     long misdated() {
       return ~exactly();
@@ -108,8 +113,16 @@ public final class ErasedRows {
       return Stream.of(this, reversed());
     }
 
+    /** Erasures of release 0.4.0 hashed the fraction too. */
     Stream<Long> likenesses() {
-      return eitherWay().flatMap(way -> Stream.of(way.inAnyZone(), ~way.source, way.misdated()));
+      return eitherWay()
+          .flatMap(
+              way ->
+                  Stream.of(
+                      way.inAnyZone(),
+                      way.inWholeSeconds().inAnyZone(),
+                      ~way.source,
+                      way.misdated()));
     }
   }
 
@@ -229,7 +242,8 @@ public final class ErasedRows {
       bars.add(allOf(address, unhashed));
       bars.add(perhapsOf(address, Math.min(unhashed + ALL_ZONES_MILLIS, nowMillis)));
     }
-    bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
+    bars.add(
+        Bars.of(Lists.transform(events, each -> each.inWholeSeconds().inAnyZone()), nowMillis));
     if (!events.isEmpty()) {
       bars.add(Bars.of(events.stream().map(Event::atAnyTime).distinct().toList(), nowMillis));
       long latest = nowMillis + FAST_CLOCK_MILLIS;
