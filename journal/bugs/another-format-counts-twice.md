@@ -16,3 +16,5 @@
 
 **Cost.** An import reads the stored flows of its own time, if there are any. Its first form joined each record with every row of the same ends, and an older test of a flood then took over 100 GB outside the heap, until the kernel ended it. Each row is now found once, and at most 200,000 for a batch.
 Two devices that count whole seconds and see one flow have it held, unless they are named with `--device`. A running source does not seek its records in this way, and nor is a firewall's row sought, since retried packets are equal.
+
+**Timed by a model tester,** once each on a busy machine: 300,000 unsorted Zeek flows, into a day that had 1.5 million, took 32.5 s against 16.2 s in 0.4.0.

@@ -6,8 +6,9 @@
 
 **Cause.** An erasure knew a row in another zone or year, but only to the millisecond.
 
-**Fix.** That likeness is now hashed by the whole second. Such a row is held as `possibly_erased`. Rows are also sought in the earlier form, which erasures of 0.4.0 have.
+**Fix.** An erasure also hashes each row's second. A row of that second is held as `possibly_erased` if just one of the two has a fraction.
+The first form held every row of that second, in any zone, which `PostedRowsTest` showed to be a needless doubt.
 
 **Test.** `OtherFormatTest.anErasedFlowStaysOutWithOrWithoutItsFraction`.
 
-**Cost.** Two more hashes are looked up for each row that is dated before an erasure. A row of the erased address with the same ports is held if it lies in the same second of a quarter of an hour, where it had to lie in the same millisecond.
+**Cost.** An erasure takes up to 200 kB more, and each row that is dated before one has two more hashes looked up. Erasures of 0.4.0 lack these hashes.

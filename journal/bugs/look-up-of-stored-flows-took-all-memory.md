@@ -8,6 +8,6 @@
 
 **Fix.** Each pair of ends is sought once, and at most 200,000 rows are read.
 
-**Test.** `ImporterTest` shows the first form, though only by taking the machine's memory. The bound has no test in the suite. RERUN
+**Test.** `ImporterTest` shows the first form, though only by taking the machine's memory. The bound has no test in the suite. With it, the tester's import took 3.1 s and the peer lived.
 
 **Cost.** Within such a flood a repeat in another format can be missed, and count twice.

@@ -20,7 +20,6 @@ import org.muster.store.batches.Origin;
 import org.muster.store.batches.Remark;
 import org.muster.store.repeats.CiscoBatches;
 import org.muster.store.repeats.StoredFlows;
-import org.muster.store.writing.SharedBatches;
 import org.muster.store.writing.Transaction;
 
 /**
@@ -105,7 +104,6 @@ public final class CiscoKinds {
       return;
     }
     List<Flow> ways = flows.stream().flatMap(flow -> Stream.of(flow, flow.reversed())).toList();
-    Set<Long> shared = new HashSet<>();
     StoredFlows stored =
         StoredFlows.like(
             transaction,
@@ -113,17 +111,12 @@ public final class CiscoKinds {
             Matches.startsOf(flows),
             Range.closed(-MOST_MILLIS_APART, MOST_MILLIS_APART));
     for (Flow flow : flows) {
-      Stream.concat(stored.near(flow), stored.near(flow.reversed()))
+      if (Stream.concat(stored.near(flow), stored.near(flow.reversed()))
           .filter(row -> isOfKind(row.flow(), !areEvents))
-          .filter(row -> seeksAny || others.contains(row.batch()))
-          .findAny()
-          .ifPresent(
-              row -> {
-                reported.add(flow);
-                shared.add(row.batch());
-              });
+          .anyMatch(row -> seeksAny || others.contains(row.batch()))) {
+        reported.add(flow);
+      }
     }
-    new SharedBatches(transaction).add(shared, origin);
   }
 
   private List<Flow> ofOneKind(Iterable<? extends Row> rows, boolean areEvents) {

@@ -2,7 +2,6 @@ package org.muster.ingest.files;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,11 +117,8 @@ class OtherFormatTest {
     assertThat(bytes()).isEqualTo(1_000);
     assertThat(store.head().heldRecords()).as("it may be another device's").isOne();
 
-    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(first)))
-        .hasMessageContaining("the only copy");
-    store.withdraw(new Withdrawal.OfImport(first, true));
-    load(LogFormat.ASA, isEventFirst ? TEARDOWN : EVENT);
-    assertThat(bytes()).isEqualTo(1_000);
+    store.withdraw(Withdrawal.ofImport(first));
+    assertThat(store.head().heldRecords()).as("the only copy is kept").isOne();
   }
 
   @Test

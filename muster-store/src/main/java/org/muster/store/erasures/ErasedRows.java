@@ -91,9 +91,14 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
 
-    /** Another format may have no fractions. */
-    Event inWholeSeconds() {
-      return new Event(millis - Math.floorMod(millis, 1_000), source, destination, ports);
+    boolean hasFraction() {
+      return millis % 1_000 != 0;
+    }
+
+    /** Names its second, for a row that has a fraction where another format has none. */
+    long inItsSecond(boolean withFraction) {
+      return Bars.hash(
+          source, destination, ports, Math.floorDiv(millis, 1_000), withFraction ? 1 : 0);
     }
 
     /** Names a row that was dated after its erasure. A true record may yet come with that time. */
@@ -113,14 +118,13 @@ public final class ErasedRows {
       return Stream.of(this, reversed());
     }
 
-    /** Erasures of release 0.4.0 hashed the fraction too. */
     Stream<Long> likenesses() {
       return eitherWay()
           .flatMap(
               way ->
                   Stream.of(
                       way.inAnyZone(),
-                      way.inWholeSeconds().inAnyZone(),
+                      way.inItsSecond(!hasFraction()),
                       ~way.source,
                       way.misdated()));
     }
@@ -242,9 +246,12 @@ public final class ErasedRows {
       bars.add(allOf(address, unhashed));
       bars.add(perhapsOf(address, Math.min(unhashed + ALL_ZONES_MILLIS, nowMillis)));
     }
-    bars.add(
-        Bars.of(Lists.transform(events, each -> each.inWholeSeconds().inAnyZone()), nowMillis));
+    bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
     if (!events.isEmpty()) {
+      bars.add(
+          Bars.of(
+              events.stream().map(each -> each.inItsSecond(each.hasFraction())).distinct().toList(),
+              nowMillis));
       bars.add(Bars.of(events.stream().map(Event::atAnyTime).distinct().toList(), nowMillis));
       long latest = nowMillis + FAST_CLOCK_MILLIS;
       List<Long> hashes =
