@@ -91,6 +91,16 @@ public final class ErasedRows {
       return Bars.hash(source, destination, ports, ~Math.floorMod(millis, QUARTER_HOUR_MILLIS));
     }
 
+    boolean hasFraction() {
+      return millis % 1_000 != 0;
+    }
+
+    /** Names its second, for a row that has a fraction where another format has none. */
+    long inItsSecond(boolean withFraction) {
+      return Bars.hash(
+          source, destination, ports, Math.floorDiv(millis, 1_000), withFraction ? 1 : 0);
+    }
+
     /** Names a row that was dated after its erasure. A true record may yet come with that time. */
     long misdated() {
       return ~exactly();
@@ -109,7 +119,14 @@ public final class ErasedRows {
     }
 
     Stream<Long> likenesses() {
-      return eitherWay().flatMap(way -> Stream.of(way.inAnyZone(), ~way.source, way.misdated()));
+      return eitherWay()
+          .flatMap(
+              way ->
+                  Stream.of(
+                      way.inAnyZone(),
+                      way.inItsSecond(!hasFraction()),
+                      ~way.source,
+                      way.misdated()));
     }
   }
 
@@ -231,6 +248,10 @@ public final class ErasedRows {
     }
     bars.add(Bars.of(Lists.transform(events, Event::inAnyZone), nowMillis));
     if (!events.isEmpty()) {
+      bars.add(
+          Bars.of(
+              events.stream().map(each -> each.inItsSecond(each.hasFraction())).distinct().toList(),
+              nowMillis));
       bars.add(Bars.of(events.stream().map(Event::atAnyTime).distinct().toList(), nowMillis));
       long latest = nowMillis + FAST_CLOCK_MILLIS;
       List<Long> hashes =
