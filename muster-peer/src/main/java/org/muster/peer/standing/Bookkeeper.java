@@ -80,11 +80,11 @@ record Bookkeeper(State state, Events events) {
           (name, mark) -> Mark.before(reading.versions.getOrDefault(name, mark.version())));
     }
     report(reading, verdict, answer, news);
+    if (shape.isDated()) {
+      account.noteValues(news, answer);
+    }
     account.answered(
         work.span().from(), answer, shape, reading.isLate ? Map.of() : reading.versions);
-    if (account.unlikeSince == 0 && shape.isDated()) {
-      account.unlikeSince = news.unlikeTick();
-    }
     state.problem = null;
     state.lastTick =
         new State.Tick(
@@ -103,7 +103,7 @@ record Bookkeeper(State state, Events events) {
     account.mayRetry = isAnswer(verdict) || lastingProblem(reading, verdict).isPresent();
     if (account.mayRetry) {
       state.reported = state.reported.outdated(reading.changedKeys);
-      account.unlikeSince = reading.changedKeys.isEmpty() ? 0 : account.through;
+      account.compared(reading.uncompared, !reading.changedKeys.isEmpty());
     }
   }
 
