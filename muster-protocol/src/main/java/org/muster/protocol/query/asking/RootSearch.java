@@ -14,7 +14,6 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.query.Standing;
-import org.muster.core.query.Standing.Awaited;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dht.Holder;
@@ -36,7 +35,6 @@ import org.muster.protocol.scheduling.Patience;
 
 /** Keeps a query put at a working root: an owner of its key, in the asking peer's own cell. */
 final class RootSearch {
-  private record Quiet(Awaited awaited, long since) {}
 
   private final Job job;
   private final Context context;
@@ -47,7 +45,7 @@ final class RootSearch {
   private final BiConsumer<Holder, RootReport> replied;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
-  private final Map<Holder, Quiet> quiet = new HashMap<>();
+  private final Map<Holder, Long> quietSince = new HashMap<>();
   private final Map<Holder, String> firstCheckers = new HashMap<>();
 
   /**
@@ -124,32 +122,24 @@ final class RootSearch {
   }
 
   /**
-   * Whether a root that awaits no sites, by its own last word or for lack of any, has been quiet
-   * for too long. In a crowded pact a second root would only take another question's place.
+   * Whether a root has taken the query on, and has had no news for too long. In a crowded pact a
+   * second root would only take another question's place.
    */
   private boolean hasStalled(Holder root) {
-    Quiet last = quiet.get(root);
-    return last != null
-        && job.hasReached(last.since() + timetable.quietRootMillis())
-        && !context.isCrowded(query, root.since(), last.since());
+    Long since = quietSince.get(root);
+    return since != null
+        && job.hasReached(since + timetable.quietRootMillis())
+        && !context.isCrowded(query, root.since(), since);
   }
 
-  /** A root that says that it awaits sites is believed, since a second would await them too. */
+  /** A root that says what it awaits is believed, since a second would take as long. */
   private void noteNews(Holder root, RootReport report) {
-    if (!(report instanceof RootReport.Running running)) {
-      quiet.remove(root);
-      return;
-    }
-    Standing standing = running.standing();
-    if (standing.getAwaited() == Awaited.NO_SITES
-        || standing.equals(Standing.getDefaultInstance())) {
-      quiet.merge(
-          root,
-          new Quiet(standing.getAwaited(), job.now()),
-          (old, fresh) -> old.awaited() == fresh.awaited() ? old : fresh);
+    if (report instanceof RootReport.Running running
+        && running.standing().equals(Standing.getDefaultInstance())) {
+      quietSince.putIfAbsent(root, job.now());
       job.reviewSoon();
     } else {
-      quiet.remove(root);
+      quietSince.remove(root);
     }
   }
 
